@@ -1,0 +1,60 @@
+package dev.convoy.index;
+
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.RecordBatch;
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy's committed history and its search index: a function of a prefix of the shard's log.
+ *
+ * <p>{@link #apply}, {@link #openWriter} and the writer's methods are called by one thread at a
+ * time. Every other method may be called by any thread. An idle instance holds no thread, timer or
+ * open Lucene writer.
+ */
+public interface ShardIndex extends Closeable {
+  /** Returns the sequence number after the last applied operation. */
+  long getAppliedEnd();
+
+  /**
+   * Applies committed records that start at {@link #getAppliedEnd}. Deterministic, rejects no
+   * record, and does not wait for a flush. Later snapshots contain the records.
+   */
+  void apply(RecordBatch batch);
+
+  /** Returns a validator for a primary whose whole log is applied. It replaces any earlier one. */
+  ShardWriter openWriter(long epoch, long term);
+
+  ShardSnapshot acquireSnapshot() throws IOException;
+
+  /**
+   * Returns whole records from {@code fromSeqNo} on: at least one, then no more than {@code
+   * maxBytes}. At the applied end the batch is empty and the digest is the copy's current one.
+   * Returns null if no record starts at {@code fromSeqNo}.
+   */
+  @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) throws IOException;
+
+  /** Returns the heap that a {@link #flush} would release. Cheap. */
+  long getUnflushedBytes();
+
+  /** Returns whether the memory tail has reached the size at which it should be flushed. Cheap. */
+  boolean shouldFlush();
+
+  /** Returns the end of the last durable commit, which is the applied end after a reopen. */
+  long getFlushedEnd();
+
+  /** Makes everything applied so far durable. Blocks; {@link #apply} continues meanwhile. */
+  void flush() throws IOException;
+
+  /** Runs the merges that the merge policy asks for, if any. Blocks; flushes continue meanwhile. */
+  void merge() throws IOException;
+
+  /** Flushes, then merges down to {@code maxSegmentCount} segments. Blocks. */
+  void forceMerge(int maxSegmentCount) throws IOException;
+
+  /** Pins the files of the last durable commit, or returns null before the first flush. */
+  @Nullable CommitFiles acquireCommit() throws IOException;
+
+  ShardStatistics getStatistics() throws IOException;
+}

@@ -1,0 +1,35 @@
+package dev.convoy.index;
+
+import dev.convoy.model.ShardId;
+import java.io.Closeable;
+import java.io.IOException;
+import org.apache.lucene.index.IndexReader;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable, thread-safe view of exactly the operations below {@link #getEnd}. */
+public interface ShardSnapshot extends Closeable {
+  /** The numeric doc values field that holds each document's sequence number. */
+  String SEQ_NO_FIELD = "_seq_no";
+
+  ShardId getShardId();
+
+  long getEnd();
+
+  /** Returns the segments and the memory tail. Replaced and deleted documents are not live. */
+  IndexReader getReader();
+
+  /** Returns the newest mapping in the history, or null if the history is empty. */
+  @Nullable LoggedMapping getMapping();
+
+  /** Returns the document that operation {@code seqNo} wrote. */
+  StoredDocument readDocument(long seqNo) throws IOException;
+
+  /** Returns the sequence number of the live document with this id, or -1. */
+  long findSeqNo(String id) throws IOException;
+
+  /** A mapping as the history recorded it. */
+  record LoggedMapping(long version, String json) {}
+
+  /** {@code source} holds the bytes that the client sent. */
+  record StoredDocument(String id, long seqNo, long primaryTerm, long version, byte[] source) {}
+}

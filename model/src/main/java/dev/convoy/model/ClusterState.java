@@ -1,0 +1,107 @@
+package dev.convoy.model;
+
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * One immutable version of a cluster's catalog and placement. Versions share structure, so applying
+ * a delta costs time in proportion to the delta.
+ */
+public record ClusterState(
+    long version,
+    ClusterInfo cluster,
+    PSortedMap<String, NodeInfo> nodes,
+    PSortedMap<Long, IndexInfo> indices,
+    PSortedMap<String, IndexInfo> indicesByName,
+    PSortedMap<String, StreamInfo> streams,
+    PSortedMap<ShardId, ShardPlacement> shards,
+    PSortedMap<String, Resource> resources) {
+
+  public static final ClusterState EMPTY =
+      new ClusterState(
+          0,
+          ClusterInfo.getDefaultInstance(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty());
+
+  /** Applies removals, then insertions. The caller checks the delta's base version. */
+  public ClusterState apply(MetadataDelta delta) {
+    PSortedMap<String, IndexInfo> byName = indicesByName;
+    for (long uuid : delta.getRemovedIndicesList()) {
+      IndexInfo removed = indices.get(uuid);
+      byName = removed == null ? byName : byName.minus(removed.getName());
+    }
+    return new ClusterState(
+        delta.getVersion(),
+        delta.hasCluster() ? delta.getCluster() : cluster,
+        update(nodes, delta.getRemovedNodesList(), delta.getNodesList(), NodeInfo::getName),
+        update(indices, delta.getRemovedIndicesList(), delta.getIndicesList(), IndexInfo::getUuid),
+        update(byName, List.of(), delta.getIndicesList(), IndexInfo::getName),
+        update(streams, delta.getRemovedStreamsList(), delta.getStreamsList(), StreamInfo::getName),
+        update(
+            shards,
+            delta.getRemovedShardsList().stream().map(ShardId::fromKey).toList(),
+            delta.getShardsList(),
+            placement -> ShardId.fromKey(placement.getKey())),
+        update(
+            resources,
+            delta.getRemovedResourcesList().stream().map(ClusterState::formatResourceKey).toList(),
+            delta.getResourcesList(),
+            ClusterState::formatResourceKey));
+  }
+
+  /** Returns the delta that turns {@link #EMPTY} into this state. */
+  public MetadataDelta toSnapshot() {
+    return MetadataDelta.newBuilder()
+        .setVersion(version)
+        .setCluster(cluster)
+        .addAllNodes(nodes.values())
+        .addAllIndices(indices.values())
+        .addAllStreams(streams.values())
+        .addAllShards(shards.values())
+        .addAllResources(resources.values())
+        .build();
+  }
+
+  public @Nullable Resource findResource(Resource.Kind kind, String name) {
+    return resources.get(kind + "/" + name);
+  }
+
+  /** Returns the resources of one kind, ordered by name. */
+  public List<Resource> listResources(Resource.Kind kind) {
+    // '0' is the character after '/'.
+    SortedMap<String, Resource> range = resources.subMap(kind + "/", kind + "0");
+    return List.copyOf(range.values());
+  }
+
+  private static String formatResourceKey(Resource resource) {
+    return resource.getKind() + "/" + resource.getName();
+  }
+
+  private static <K, V> PSortedMap<K, V> update(
+      PSortedMap<K, V> map, List<K> removedKeys, List<V> values, Function<V, K> keyFunction) {
+    PSortedMap<K, V> result = map;
+    for (K key : removedKeys) {
+      result = result.minus(key);
+    }
+    for (V value : values) {
+      result = result.plus(keyFunction.apply(value), value);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.convoy.model;
+
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** A document id that derives from the operation's origin, so it is neither sent nor indexed. */
+public record GeneratedId(ShardId shardId, long epoch, long term, long seqNo) {
+  private static final int MAX_BYTES = 48;
+  private static final int MIN_TEXT_LENGTH = 16;
+
+  /** Returns the id that {@code text} spells, or null if it is no generated id of that index. */
+  public static @Nullable GeneratedId parse(String text, long indexUuid) {
+    if (text.length() < MIN_TEXT_LENGTH
+        || !text.regionMatches(
+            0, new GeneratedId(new ShardId(indexUuid, 0), 0, 0, 0).toString(), 0, 10)) {
+      return null;
+    }
+    try {
+      var input = new ByteReader(Base64.getUrlDecoder().decode(text));
+      var id =
+          new GeneratedId(
+              input.readShardId(), input.readVarLong(), input.readVarLong(), input.readVarLong());
+      return id.shardId.indexUuid() == indexUuid && id.toString().equals(text) ? id : null;
+    } catch (IllegalArgumentException | CorruptDataException notGenerated) {
+      return null;
+    }
+  }
+
+  @Override
+  public String toString() {
+    var output = new ByteWriter(MAX_BYTES);
+    output.writeShardId(shardId);
+    output.writeVarLong(epoch);
+    output.writeVarLong(term);
+    output.writeVarLong(seqNo);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
+  }
+}

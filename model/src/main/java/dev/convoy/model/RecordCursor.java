@@ -1,0 +1,105 @@
+package dev.convoy.model;
+
+import java.util.zip.CRC32C;
+
+/**
+ * Iterates over concatenated log records without copying them.
+ *
+ * <p>A record holds the operations of one shard request. It is never split or rewritten, so every
+ * copy in every region stores the same bytes. Format, in varints: body length, operation count (at
+ * least 1), origin epoch, origin term, request session, request number, then the body, which only
+ * the index module interprets.
+ */
+public final class RecordCursor {
+  private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private final ByteReader reader;
+  private long firstSeqNo;
+  private int operationCount;
+  private int recordOffset;
+  private int bodyOffset;
+  private long epoch;
+  private long term;
+  private long sessionId;
+  private long requestNumber;
+
+  public RecordCursor(long firstSeqNo, byte[] bytes, int offset, int length) {
+    this.reader = new ByteReader(bytes, offset, length);
+    this.firstSeqNo = firstSeqNo;
+  }
+
+  /** Moves to the next record and returns whether there is one. */
+  public boolean next() {
+    if (reader.remaining() == 0) {
+      return false;
+    }
+    firstSeqNo += operationCount;
+    recordOffset = reader.position();
+    int bodyLength = reader.readVarInt();
+    operationCount = reader.readVarInt();
+    epoch = reader.readVarLong();
+    term = reader.readVarLong();
+    sessionId = reader.readVarLong();
+    requestNumber = reader.readVarLong();
+    bodyOffset = reader.skip(bodyLength);
+    return true;
+  }
+
+  /** Returns the history digest after this record, given the digest before it (0 at the start). */
+  public long extendDigest(long digest) {
+    var checksum = new CRC32C();
+    checksum.update(reader.array(), recordOffset, recordLength());
+    return (Long.rotateLeft(digest, 29) + checksum.getValue() + 1) * DIGEST_MULTIPLIER;
+  }
+
+  /** Returns a copy of this record as a batch of its own. */
+  public RecordBatch copyRecord() {
+    var output = new ByteWriter(recordLength());
+    output.writeBytes(array(), recordOffset, recordLength());
+    return new RecordBatch(firstSeqNo, operationCount, output.array());
+  }
+
+  public long firstSeqNo() {
+    return firstSeqNo;
+  }
+
+  public int operationCount() {
+    return operationCount;
+  }
+
+  public long end() {
+    return firstSeqNo + operationCount;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public RequestId requestId() {
+    return new RequestId(sessionId, requestNumber);
+  }
+
+  public byte[] array() {
+    return reader.array();
+  }
+
+  public int recordOffset() {
+    return recordOffset;
+  }
+
+  public int recordLength() {
+    return reader.position() - recordOffset;
+  }
+
+  public int bodyOffset() {
+    return bodyOffset;
+  }
+
+  public int bodyLength() {
+    return reader.position() - bodyOffset;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.convoy.server.config;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's configuration file. The YAML keys are these names in snake case.
+ *
+ * @param holdsData false for a dedicated controller or coordinator
+ * @param controllers every controller of the cluster; this node is one if its name is listed
+ * @param socksProxy {@code host:port} of a SOCKS5 proxy for outgoing transport connections
+ * @param remoteStores the object stores of other clusters, by cluster name
+ */
+public record NodeConfig(
+    String clusterName,
+    String nodeName,
+    String zone,
+    Path dataDir,
+    boolean holdsData,
+    Endpoint http,
+    Endpoint transport,
+    List<Controller> controllers,
+    @Nullable String socksProxy,
+    @Nullable ObjectStoreConfig objectStore,
+    Map<String, ObjectStoreConfig> remoteStores) {
+
+  /** A listening socket. {@code advertisedAddress} defaults to {@code host:port}. */
+  public record Endpoint(String host, int port, String advertisedAddress) {}
+
+  /** A controller's node name and transport address. */
+  public record Controller(String name, String address) {}
+
+  /** An S3 bucket. */
+  public record ObjectStoreConfig(
+      String endpoint, String region, String bucket, String accessKey, String secretKey) {
+    @Override
+    public String toString() {
+      return endpoint + "/" + bucket;
+    }
+  }
+}

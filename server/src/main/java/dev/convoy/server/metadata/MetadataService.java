@@ -1,0 +1,56 @@
+package dev.convoy.server.metadata;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.MetadataDelta;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's view of the cluster state, and its channel to the controller. No method blocks. */
+public interface MetadataService {
+  /** Returns the newest state known here: {@link ClusterState#EMPTY} until the node registered. */
+  ClusterState getState();
+
+  /**
+   * Registers this boot with the controller, retrying until it succeeds, and starts heartbeats.
+   * Listeners never see a state older than the one that holds the registration.
+   *
+   * @param previousSessionId the session that the data directory last recorded, or 0
+   */
+  CompletableFuture<Registration> register(long previousSessionId);
+
+  /** Listeners run in order on one thread, after {@link #getState} changed, and must not block. */
+  void addListener(Listener listener);
+
+  /**
+   * Runs a command, retrying through a controller failover for up to 30 seconds. Completes once
+   * {@link #getState} includes the change, or fails with a {@code ConvoyException}.
+   */
+  CompletableFuture<CommandResult> submit(Command command);
+
+  /**
+   * Returns a {@link System#nanoTime} such that {@link #getState}, read afterwards, holds every
+   * catalog change that the leader cluster committed before that time.
+   */
+  long getCatalogFreshAtNanos();
+
+  /**
+   * Returns for how much longer this cluster may acknowledge writes: zero or less without the write
+   * lease, and {@link Long#MAX_VALUE} outside a failover group.
+   */
+  long getWriteLeaseRemainingNanos();
+
+  /**
+   * The controller's answer to a boot.
+   *
+   * @param diskIsCurrent whether {@code previousSessionId} was this node's latest session
+   */
+  record Registration(long sessionId, boolean diskIsCurrent) {}
+
+  /** Observes state changes. */
+  @FunctionalInterface
+  interface Listener {
+    /** {@code delta} lists every entity that was added, changed or removed since the last call. */
+    void onStateChanged(ClusterState state, MetadataDelta delta);
+  }
+}

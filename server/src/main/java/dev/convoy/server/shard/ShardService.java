@@ -1,0 +1,57 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ShardId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The shard copies on this node. No method blocks, and completions must not block. */
+public interface ShardService {
+  /** Runs writes on local primaries. Completes with one response per write, in order. */
+  CompletableFuture<List<ShardWriteResponse>> write(List<ShardWrite> writes);
+
+  @Nullable LocalCopy findCopy(ShardId shardId);
+
+  Collection<? extends LocalCopy> listCopies();
+
+  /** One copy on this node. */
+  interface LocalCopy {
+    ShardId getShardId();
+
+    /** Returns the index. It may be searched unless the state is {@link State#RECOVERING}. */
+    ShardIndex getIndex();
+
+    State getState();
+
+    /** Returns whether this copy is the primary and has committed in its term. */
+    boolean isActivePrimary();
+
+    /**
+     * Returns an upper bound on the age of the oldest acknowledged write that a snapshot acquired
+     * after this call lacks, or {@link Long#MAX_VALUE} if nobody has vouched for this copy.
+     */
+    long getStalenessNanos();
+
+    /** Returns the highest committed end that this copy or its source has reported. */
+    long getKnownCommittedEnd();
+
+    /** Completes once the applied end reaches {@code end}, or fails with 503 on a timeout. */
+    CompletableFuture<@Nullable Void> waitUntilApplied(long end, Duration timeout);
+
+    CompletableFuture<@Nullable Void> flush();
+
+    CompletableFuture<@Nullable Void> forceMerge(int maxSegmentCount);
+  }
+
+  /** The {@code state} that {@code _checkpoints} reports. */
+  enum State {
+    /** Has not caught up since it was created or since an unclean restart. Answers no read. */
+    RECOVERING,
+    STARTED,
+    /** The history that it needs is gone. Serves its prefix but promises no freshness. */
+    STALE
+  }
+}

@@ -1,0 +1,54 @@
+package dev.convoy.transport;
+
+/** The kinds of message between nodes. The wire format uses {@link #getCode}. */
+public enum Action {
+  RAFT(1, Purpose.METADATA, false),
+  CONTROLLER_HEARTBEAT(2, Purpose.METADATA, false),
+  CONTROLLER_COMMAND(3, Purpose.METADATA, false),
+  METADATA_FETCH(4, Purpose.METADATA, false),
+  CATALOG_FETCH(5, Purpose.METADATA, true),
+  FAILOVER(6, Purpose.METADATA, true),
+
+  REPLICATE(10, Purpose.REPLICATION, false),
+  FOLLOW(11, Purpose.FOLLOWING, true),
+  SHARD_WRITE(12, Purpose.FORWARDING, false),
+  SHARD_ADMIN(13, Purpose.ADMINISTRATION, false),
+
+  SEARCH(20, Purpose.SEARCH, false),
+  GET(21, Purpose.SEARCH, false),
+
+  NODE_STATISTICS(30, Purpose.ADMINISTRATION, false);
+
+  /** What bytes are counted under. Actions of one purpose share a connection per node pair. */
+  public enum Purpose {
+    METADATA,
+    REPLICATION,
+    FOLLOWING,
+    FORWARDING,
+    SEARCH,
+    ADMINISTRATION
+  }
+
+  private final int code;
+  private final Purpose purpose;
+  private final boolean crossCluster;
+
+  Action(int code, Purpose purpose, boolean crossCluster) {
+    this.code = code;
+    this.purpose = purpose;
+    this.crossCluster = crossCluster;
+  }
+
+  public int getCode() {
+    return code;
+  }
+
+  public Purpose getPurpose() {
+    return purpose;
+  }
+
+  /** Returns whether a node of another cluster may send this action. */
+  public boolean isCrossCluster() {
+    return crossCluster;
+  }
+}

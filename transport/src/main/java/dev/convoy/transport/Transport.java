@@ -1,0 +1,40 @@
+package dev.convoy.transport;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Compressed, checksummed and counted messages between nodes, addressed as {@code host:port}.
+ *
+ * <p>No method blocks. Connections open on demand. Handlers and completions run on I/O threads and
+ * must not block. A message to this node's own address skips the socket.
+ */
+public interface Transport {
+  /**
+   * Sends a one-way message. Messages of one action to one address arrive in order, but any may be
+   * dropped when the connection fails or its bounded queue is full.
+   */
+  void send(String address, Action action, byte[] payload);
+
+  /**
+   * Sends a request. The future fails with the handler's {@code ConvoyException}, or with {@link
+   * TransportException} on a timeout and as soon as the connection fails.
+   */
+  CompletableFuture<byte[]> request(
+      String address, Action action, byte[] payload, Duration timeout);
+
+  void registerMessageHandler(Action action, BiConsumer<Peer, byte[]> handler);
+
+  void registerRequestHandler(Action action, RequestHandler handler);
+
+  /** Reports the address of a node whose connection, in either direction, closed or was refused. */
+  void addDisconnectListener(Consumer<String> listener);
+
+  /** Answers one kind of request. */
+  @FunctionalInterface
+  interface RequestHandler {
+    CompletableFuture<byte[]> handle(Peer sender, byte[] payload);
+  }
+}
