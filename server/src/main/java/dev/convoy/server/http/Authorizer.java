@@ -1,0 +1,16 @@
+package dev.convoy.server.http;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a request's credential before its body is read. Runs on an I/O thread. */
+@FunctionalInterface
+public interface Authorizer {
+  Authorizer ALLOW_ALL = (authorizationHeader, route) -> name -> true;
+
+  /**
+   * Returns the index and stream names on which the caller holds the route's privilege. Throws a
+   * {@code ConvoyException} with status 401 or 403 if the caller may not use the route.
+   */
+  Predicate<String> authorize(@Nullable String authorizationHeader, Route route);
+}

@@ -1,0 +1,115 @@
+package dev.convoy.server.http;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.Quantities;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A routed and authorized request. Every accessor reports bad input with status 400.
+ *
+ * @param parameters the decoded path and query parameters
+ * @param body the decompressed body, empty if there is none
+ * @param permittedNames the indices and streams on which the caller holds the route's privilege
+ * @param receivedNanos the {@link System#nanoTime} at which the request's headers arrived
+ */
+public record RestRequest(
+    Route route,
+    Map<String, String> parameters,
+    byte[] body,
+    Predicate<String> permittedNames,
+    long receivedNanos) {
+
+  public @Nullable String findParameter(String name) {
+    return parameters.get(name);
+  }
+
+  public String getParameter(String name) {
+    String value = parameters.get(name);
+    if (value == null) {
+      throw ConvoyException.illegalArgument("parameter [" + name + "] is required");
+    }
+    return value;
+  }
+
+  public String getParameter(String name, String defaultValue) {
+    return parameters.getOrDefault(name, defaultValue);
+  }
+
+  /** A parameter without a value is true. */
+  public boolean getBoolean(String name, boolean defaultValue) {
+    String value = getParameter(name, Boolean.toString(defaultValue));
+    return switch (value) {
+      case "", "true" -> true;
+      case "false" -> false;
+      default -> throw createValueError(name, value, "[true] or [false]");
+    };
+  }
+
+  public long getLong(String name, long defaultValue) {
+    String value = parameters.get(name);
+    try {
+      return value == null ? defaultValue : Long.parseLong(value);
+    } catch (NumberFormatException malformed) {
+      throw createValueError(name, value, "an integer");
+    }
+  }
+
+  public int getInt(String name, int defaultValue) {
+    long value = getLong(name, defaultValue);
+    if (value != (int) value) {
+      throw createValueError(name, parameters.get(name), "a 32-bit integer");
+    }
+    return (int) value;
+  }
+
+  public Duration getDuration(String name, Duration defaultValue) {
+    String value = parameters.get(name);
+    return value == null ? defaultValue : Quantities.parseDuration(name, value);
+  }
+
+  /** Returns the non-empty, comma-separated values of a parameter. */
+  public List<String> getList(String name) {
+    return Arrays.stream(getParameter(name, "").split(",", -1))
+        .map(String::strip)
+        .filter(value -> !value.isEmpty())
+        .toList();
+  }
+
+  /** Parses the body as one JSON object. An absent body is an empty object. */
+  public ObjectNode parseBody() {
+    JsonNode tree = Json.MAPPER.readTree(body);
+    if (tree instanceof ObjectNode object) {
+      return object;
+    }
+    if (tree.isMissingNode()) {
+      return Json.MAPPER.createObjectNode();
+    }
+    throw new ConvoyException(400, "parse_exception", "request body must be a JSON object");
+  }
+
+  /** Throws a 403 unless the caller holds the route's privilege on this index or stream name. */
+  public void checkAccess(String name) {
+    if (!permittedNames.test(name)) {
+      throw new ConvoyException(
+          403,
+          "security_exception",
+          "the credential lacks the [%s] privilege on [%s]"
+              .formatted(route.privilege().name().toLowerCase(Locale.ROOT), name));
+    }
+  }
+
+  private static ConvoyException createValueError(
+      String name, @Nullable String value, String expected) {
+    return ConvoyException.illegalArgument(
+        "parameter [%s] must be %s but was [%s]".formatted(name, expected, value));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.convoy.server.http;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import java.nio.charset.StandardCharsets;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A response whose body is the first {@code length} bytes of {@code buffer}. The server applies
+ * {@code pretty}, {@code filter_path} and the Elasticsearch media types to JSON bodies.
+ */
+public record RestResponse(int status, String contentType, byte[] buffer, int length) {
+  public static final String JSON_TYPE = "application/json; charset=UTF-8";
+  public static final String TEXT_TYPE = "text/plain; charset=UTF-8";
+
+  public static RestResponse ofJson(JsonNode body) {
+    return ofJson(200, body);
+  }
+
+  public static RestResponse ofJson(int status, JsonNode body) {
+    return ofJson(status, Json.MAPPER.writeValueAsBytes(body));
+  }
+
+  public static RestResponse ofJson(int status, byte[] body) {
+    return new RestResponse(status, JSON_TYPE, body, body.length);
+  }
+
+  public static RestResponse ofText(String contentType, String body) {
+    byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+    return new RestResponse(200, contentType, bytes, bytes.length);
+  }
+
+  public static RestResponse ofAcknowledgement() {
+    return ofJson(Json.MAPPER.createObjectNode().put("acknowledged", true));
+  }
+
+  public static RestResponse ofError(Throwable failure) {
+    ConvoyException error = RestErrors.translate(failure);
+    return ofJson(error.getStatus(), RestErrors.formatResponse(error));
+  }
+}

@@ -1,0 +1,23 @@
+package dev.convoy.server.http;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One endpoint.
+ *
+ * @param pattern a path in which a segment in braces, such as {@code {target}}, is a parameter
+ * @param parameters the accepted query parameters, besides those that every route accepts
+ */
+public record Route(
+    String method, String pattern, Privilege privilege, Set<String> parameters, Handler handler) {
+
+  /**
+   * Answers a request. Runs on an I/O thread and must not block. A {@code ConvoyException}, thrown
+   * or in the future, becomes an error response.
+   */
+  @FunctionalInterface
+  public interface Handler {
+    CompletableFuture<RestResponse> handle(RestRequest request);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.convoy.server.rest;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.server.http.RestRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+
+/**
+ * Resolves a target expression: comma-separated index names, stream names, {@code *} wildcards,
+ * {@code -} exclusions and {@code _all}.
+ *
+ * <p>Privileges on a backing index are those on its stream. A wildcard skips what the caller may
+ * not access; a concrete name fails with 403, whether or not it exists.
+ */
+public final class TargetResolver {
+  /** The query parameters that the resolver reads. */
+  public static final Set<String> PARAMETERS =
+      Set.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+
+  private TargetResolver() {}
+
+  /** Resolves the {@code {target}} path parameter, which defaults to all indices. */
+  public static List<IndexInfo> resolveIndices(ClusterState state, RestRequest request) {
+    return resolveIndices(state, request, request.getParameter("target", "*"));
+  }
+
+  /** Returns distinct indices in expression order, with a stream's oldest index first. */
+  public static List<IndexInfo> resolveIndices(
+      ClusterState state, RestRequest request, String expression) {
+    Map<Long, IndexInfo> indices = new LinkedHashMap<>();
+    for (String part : expression.split(",", -1)) {
+      if (part.startsWith("-")) {
+        expandWildcard(state, request, part.substring(1))
+            .forEach(index -> indices.remove(index.getUuid()));
+      } else {
+        resolvePart(state, request, part).forEach(index -> indices.put(index.getUuid(), index));
+      }
+    }
+    if (indices.isEmpty() && !request.getBoolean("allow_no_indices", true)) {
+      throw ConvoyException.indexNotFound(expression);
+    }
+    return List.copyOf(indices.values());
+  }
+
+  /** Returns a stream's indices, oldest first. */
+  public static List<IndexInfo> listBackingIndices(ClusterState state, StreamInfo stream) {
+    List<IndexInfo> indices = new ArrayList<>(stream.getIndexUuidsCount());
+    for (long uuid : stream.getIndexUuidsList()) {
+      indices.add(Objects.requireNonNull(state.indices().get(uuid)));
+    }
+    return indices;
+  }
+
+  public static IndexInfo getWriteIndex(ClusterState state, StreamInfo stream) {
+    long uuid = stream.getIndexUuids(stream.getIndexUuidsCount() - 1);
+    return Objects.requireNonNull(state.indices().get(uuid));
+  }
+
+  /** Returns the name by which privileges on {@code index} are granted. */
+  public static String getAccessName(IndexInfo index) {
+    return index.getStream().isEmpty() ? index.getName() : index.getStream();
+  }
+
+  static boolean isWildcard(String part) {
+    return part.contains("*") || part.equals("_all");
+  }
+
+  /** Returns the values whose key matches, reading only the range of the pattern's prefix. */
+  static <V> List<V> findMatches(SortedMap<String, V> valuesByName, String pattern) {
+    int starIndex = pattern.indexOf('*');
+    String prefix = starIndex < 0 ? pattern : pattern.substring(0, starIndex);
+    return valuesByName.tailMap(prefix).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().startsWith(prefix))
+        .filter(entry -> Wildcards.matches(pattern, entry.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private static List<IndexInfo> resolvePart(ClusterState state, RestRequest request, String part) {
+    if (isWildcard(part)) {
+      return expandsOpenIndices(request)
+          ? expandWildcard(state, request, part.equals("_all") ? "*" : part)
+          : List.of();
+    }
+    StreamInfo stream = state.streams().get(part);
+    IndexInfo index = stream == null ? state.indicesByName().get(part) : null;
+    request.checkAccess(index == null ? part : getAccessName(index));
+    if (stream != null) {
+      return listBackingIndices(state, stream);
+    }
+    if (index == null && !request.getBoolean("ignore_unavailable", false)) {
+      throw ConvoyException.indexNotFound(part);
+    }
+    return index == null ? List.of() : List.of(index);
+  }
+
+  private static List<IndexInfo> expandWildcard(
+      ClusterState state, RestRequest request, String pattern) {
+    List<IndexInfo> indices = new ArrayList<>();
+    for (StreamInfo stream : findMatches(state.streams(), pattern)) {
+      indices.addAll(listBackingIndices(state, stream));
+    }
+    for (IndexInfo index : findMatches(state.indicesByName(), pattern)) {
+      // Backing indices are hidden: their own names match only a pattern that starts with a dot.
+      if (index.getStream().isEmpty() || pattern.startsWith(".")) {
+        indices.add(index);
+      }
+    }
+    indices.removeIf(index -> !request.permittedNames().test(getAccessName(index)));
+    return indices;
+  }
+
+  /** Every index is open, so other values of {@code expand_wildcards} select nothing. */
+  private static boolean expandsOpenIndices(RestRequest request) {
+    List<String> values = request.getList("expand_wildcards");
+    if (!Set.of("all", "open", "closed", "hidden", "none").containsAll(values)) {
+      throw ConvoyException.illegalArgument("invalid [expand_wildcards] value " + values);
+    }
+    return values.isEmpty() || values.contains("open") || values.contains("all");
+  }
+}
