@@ -1,0 +1,20 @@
+package dev.convoy.index.document;
+
+import dev.convoy.index.mapping.MappedField;
+
+/**
+ * Receives a document's indexable values in source order, once per field and multi-field. A field
+ * may repeat, not necessarily consecutively. Byte ranges hold valid UTF-8 and are overwritten after
+ * the call.
+ */
+public interface FieldVisitor {
+  void visitKeyword(MappedField field, byte[] bytes, int offset, int length);
+
+  void visitText(MappedField field, byte[] bytes, int offset, int length);
+
+  /** Receives an integer, epoch milliseconds, 0 or 1, or {@code FieldType.encodeDouble}. */
+  void visitLong(MappedField field, long value);
+
+  /** Receives coordinates as Lucene's {@code GeoEncodingUtils} encodes them. */
+  void visitGeoPoint(MappedField field, int latitude, int longitude);
+}

@@ -1,0 +1,126 @@
+package dev.convoy.index.mapping;
+
+import static dev.convoy.index.mapping.MappingNormalizer.createError;
+import static dev.convoy.index.mapping.MappingNormalizer.requireObject;
+
+import dev.convoy.model.Json;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Chooses the definition of an unmapped field from its first value. */
+public final class DynamicRules {
+  private static final Set<String> CONDITIONS =
+      Set.of("match_mapping_type", "match", "unmatch", "path_match", "path_unmatch");
+  private static final List<String> DETECTED_TYPES =
+      List.of("*", "string", "long", "double", "boolean", "date", "object");
+  private static final DateFormat ISO_DATE = DateFormat.of("strict_date_optional_time");
+  private static final DateFormat SLASH_DATE =
+      DateFormat.of("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis");
+  private static final Pattern INTEGER = Pattern.compile("-?\\d{1,18}");
+  private static final Pattern DECIMAL = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
+
+  private final JsonNode root;
+
+  DynamicRules(JsonNode root) {
+    this.root = root;
+  }
+
+  /**
+   * Returns the definition for a field whose first value starts with {@code token}.
+   *
+   * @param text the value, if it is a string
+   */
+  public ObjectNode inferDefinition(String path, JsonToken token, String text) {
+    String detectedType =
+        switch (token) {
+          case START_OBJECT -> "object";
+          case VALUE_NUMBER_INT -> "long";
+          case VALUE_NUMBER_FLOAT -> "double";
+          case VALUE_TRUE, VALUE_FALSE -> "boolean";
+          default -> detectStringType(text);
+        };
+    for (JsonNode namedTemplate : root.path("dynamic_templates")) {
+      JsonNode template = namedTemplate.iterator().next();
+      if (matchesTemplate(template, path, detectedType)) {
+        return applyTemplate(template, detectedType);
+      }
+    }
+    ObjectNode definition = Json.MAPPER.createObjectNode().put("type", getFieldType(detectedType));
+    if (detectedType.equals("string")) {
+      ObjectNode keyword = definition.putObject("fields").putObject("keyword");
+      keyword.put("type", "keyword").put("ignore_above", 256);
+    } else if (detectedType.equals("date") && !ISO_DATE.canParse(text)) {
+      definition.put("format", SLASH_DATE.getPattern());
+    }
+    return definition;
+  }
+
+  static void validateTemplates(JsonNode templates) {
+    if (!templates.isArray()
+        || !templates.valueStream().allMatch(entry -> entry.isObject() && entry.size() == 1)) {
+      throw createError("[dynamic_templates] must be an array of objects with one named template");
+    }
+    for (JsonNode namedTemplate : templates) {
+      JsonNode template = namedTemplate.iterator().next();
+      requireObject("dynamic_templates.mapping", template.path("mapping"));
+      for (var entry : template.properties()) {
+        boolean isCondition = CONDITIONS.contains(entry.getKey()) && entry.getValue().isString();
+        if (!isCondition && !entry.getKey().equals("mapping")) {
+          throw createError("unsupported dynamic template parameter [" + entry + "]");
+        }
+      }
+      String detectedType = template.path("match_mapping_type").asString("*");
+      if (!DETECTED_TYPES.contains(detectedType)) {
+        throw createError(
+            "[match_mapping_type] is [" + detectedType + "], expected one of " + DETECTED_TYPES);
+      }
+      MappingNormalizer.normalizeField("dynamic_templates", applyTemplate(template, detectedType));
+    }
+  }
+
+  private String detectStringType(String text) {
+    if (DECIMAL.matcher(text).matches()) {
+      if (!root.path("numeric_detection").asBoolean(false)) {
+        return "string";
+      }
+      return INTEGER.matcher(text).matches() ? "long" : "double";
+    }
+    boolean detectDates = root.path("date_detection").asBoolean(true);
+    return detectDates && (ISO_DATE.canParse(text) || SLASH_DATE.canParse(text))
+        ? "date"
+        : "string";
+  }
+
+  private static String getFieldType(String detectedType) {
+    return switch (detectedType) {
+      case "string", "*" -> "text";
+      case "double" -> "float";
+      default -> detectedType;
+    };
+  }
+
+  private static ObjectNode applyTemplate(JsonNode template, String detectedType) {
+    var definition = (ObjectNode) template.path("mapping").deepCopy();
+    if (definition.path("type").asString("{dynamic_type}").equals("{dynamic_type}")) {
+      definition.put("type", getFieldType(detectedType));
+    }
+    return definition;
+  }
+
+  private static boolean matchesTemplate(JsonNode template, String path, String detectedType) {
+    String name = path.substring(path.lastIndexOf('.') + 1);
+    return matchesWildcard(template.path("match_mapping_type").asString("*"), detectedType)
+        && matchesWildcard(template.path("match").asString("*"), name)
+        && matchesWildcard(template.path("path_match").asString("*"), path)
+        && !matchesWildcard(template.path("unmatch").asString(""), name)
+        && !matchesWildcard(template.path("path_unmatch").asString(""), path);
+  }
+
+  private static boolean matchesWildcard(String pattern, String text) {
+    return text.matches(Pattern.quote(pattern).replace("*", "\\E.*\\Q"));
+  }
+}

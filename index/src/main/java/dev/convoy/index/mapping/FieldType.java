@@ -1,0 +1,74 @@
+package dev.convoy.index.mapping;
+
+import java.util.Locale;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The type of a leaf field. */
+public enum FieldType {
+  KEYWORD,
+  TEXT,
+  DATE,
+  LONG,
+  INTEGER,
+  SHORT,
+  BYTE,
+  DOUBLE,
+  FLOAT,
+  BOOLEAN,
+  GEO_POINT;
+
+  private final String jsonName = name().toLowerCase(Locale.ROOT);
+
+  public static @Nullable FieldType findByJsonName(String jsonName) {
+    for (FieldType type : values()) {
+      if (type.jsonName.equals(jsonName)) {
+        return type;
+      }
+    }
+    return null;
+  }
+
+  public String getJsonName() {
+    return jsonName;
+  }
+
+  public boolean isIntegral() {
+    return this == LONG || this == INTEGER || this == SHORT || this == BYTE;
+  }
+
+  public boolean isFloatingPoint() {
+    return this == DOUBLE || this == FLOAT;
+  }
+
+  /** Returns whether values are indexed as sortable longs: numbers, dates and booleans. */
+  public boolean isStoredAsLong() {
+    return this != KEYWORD && this != TEXT && this != GEO_POINT;
+  }
+
+  /** Returns the largest value of an integral type. The smallest is {@code -max - 1}. */
+  public long getMaxValue() {
+    return switch (this) {
+      case INTEGER -> Integer.MAX_VALUE;
+      case SHORT -> Short.MAX_VALUE;
+      case BYTE -> Byte.MAX_VALUE;
+      default -> Long.MAX_VALUE;
+    };
+  }
+
+  /** Returns the sortable long of a floating-point type's value, rounded to its precision. */
+  public long encodeDouble(double value) {
+    return this == FLOAT
+        ? NumericUtils.floatToSortableInt((float) value)
+        : NumericUtils.doubleToSortableLong(value);
+  }
+
+  /** Returns the number that a sortable long of this type represents. */
+  public double decodeDouble(long storedValue) {
+    return switch (this) {
+      case FLOAT -> NumericUtils.sortableIntToFloat((int) storedValue);
+      case DOUBLE -> NumericUtils.sortableLongToDouble(storedValue);
+      default -> (double) storedValue;
+    };
+  }
+}

@@ -1,0 +1,224 @@
+package dev.convoy.index.mapping;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.convoy.index.mapping.ObjectField.Dynamic;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** An index's field definitions. Immutable. Invalid input throws a 400 {@link ConvoyException}. */
+public final class Mapping {
+  public static final String TIMESTAMP_FIELD = "@timestamp";
+  public static final String FIELD_LIMIT_SETTING = "index.mapping.total_fields.limit";
+  public static final String DEPTH_LIMIT_SETTING = "index.mapping.depth.limit";
+  public static final Mapping EMPTY = new Mapping(Json.MAPPER.createObjectNode(), List.of());
+
+  private static final Set<String> METADATA_FIELDS =
+      Set.of(
+          "_id",
+          "_index",
+          "_source",
+          "_seq_no",
+          "_primary_term",
+          "_version",
+          "_routing",
+          "_field_names",
+          "_ignored");
+  private static final int MAX_CACHED_JSON_CHARS = 4 << 20;
+
+  /** Thousands of backing indices have the same mapping and share one instance. */
+  private static final Cache<String, Mapping> CACHE =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_JSON_CHARS)
+          .<String, Mapping>weigher((json, _) -> json.length())
+          .build();
+
+  private final JsonNode root;
+  private final String json;
+  private final Map<String, MappedField> fieldsByName = new HashMap<>();
+  private final Map<String, ObjectField> objectsByName = new HashMap<>();
+  private final List<MappedField> fields;
+
+  /** {@code leadingNames} get the first ordinals; other fields follow in tree order. */
+  private Mapping(JsonNode root, List<String> leadingNames) {
+    this.root = root;
+    this.json = root.toString();
+    var ordinals = new HashMap<String, Integer>();
+    leadingNames.forEach(name -> ordinals.put(name, ordinals.size()));
+    addObject("", root, Dynamic.TRUE, ordinals);
+    this.fields =
+        fieldsByName.values().stream()
+            .sorted(Comparator.comparingInt(MappedField::ordinal))
+            .toList();
+  }
+
+  /** Parses the content of {@code mappings}; blank text is the empty mapping. Cached. */
+  public static Mapping parse(String json) {
+    try {
+      return json.isBlank() ? EMPTY : CACHE.get(json, key -> fromTree(Json.MAPPER.readTree(key)));
+    } catch (JacksonException e) {
+      throw MappingNormalizer.createError("Failed to parse mapping: " + e.getOriginalMessage());
+    }
+  }
+
+  /** Returns whether documents and mappings must not use this name at the top level. */
+  public static boolean isMetadataField(String path) {
+    return METADATA_FIELDS.contains(path);
+  }
+
+  /** Splits a dotted field name, rejecting blank components. */
+  public static List<String> splitPath(String path) {
+    List<String> names = List.of(path.split("\\.", -1));
+    for (String name : names) {
+      if (name.isBlank()) {
+        throw MappingNormalizer.createError(
+            "field name [" + path + "] is blank or has a blank path component");
+      }
+    }
+    return names;
+  }
+
+  /** Returns the limit on fields, multi-fields and objects, given flat index settings. */
+  public static int getFieldLimit(Map<String, String> settings) {
+    return Integer.parseInt(settings.getOrDefault(FIELD_LIMIT_SETTING, "1000"));
+  }
+
+  /** Adds the fields of {@code update} and changes mutable parameters. Fails on a conflict. */
+  public Mapping merge(Mapping update) {
+    return mergeWith(MappingMerger.EXPLICIT, update);
+  }
+
+  /** Adds the fields of {@code update} that this mapping lacks. Never fails. */
+  public Mapping mergeDynamic(Mapping update) {
+    return mergeWith(MappingMerger.DYNAMIC, update);
+  }
+
+  /** Like {@link #merge}, but a conflicting field keeps its definition. Never fails. */
+  public Mapping mergeLenient(Mapping update) {
+    return mergeWith(MappingMerger.LENIENT, update);
+  }
+
+  /** Returns this mapping with the ordinals of an earlier {@link #listFieldNames}. */
+  public Mapping withOrdinals(List<String> fieldNames) {
+    boolean unchanged = listFieldNames().subList(0, fieldNames.size()).equals(fieldNames);
+    return unchanged ? this : new Mapping(root, fieldNames);
+  }
+
+  /** Checks the field count and the object depth against flat index settings. */
+  public void checkLimits(Map<String, String> settings) {
+    int fieldLimit = getFieldLimit(settings);
+    if (fields.size() + objectsByName.size() - 1 > fieldLimit) {
+      throw ConvoyException.illegalArgument(
+          "Limit of total fields [" + fieldLimit + "] has been exceeded");
+    }
+    int depthLimit = Integer.parseInt(settings.getOrDefault(DEPTH_LIMIT_SETTING, "20"));
+    for (String name : objectsByName.keySet()) {
+      if (!name.isEmpty() && splitPath(name).size() >= depthLimit) {
+        throw ConvoyException.illegalArgument(
+            "Limit of mapping depth [%d] has been exceeded due to object field [%s]"
+                .formatted(depthLimit, name));
+      }
+    }
+  }
+
+  /** Returns the leaf field or multi-field with this full dotted name. */
+  public @Nullable MappedField findField(String name) {
+    return fieldsByName.get(name);
+  }
+
+  public @Nullable ObjectField findObject(String name) {
+    return objectsByName.get(name);
+  }
+
+  public ObjectField getRootObject() {
+    return Objects.requireNonNull(objectsByName.get(""));
+  }
+
+  public MappedField getField(int ordinal) {
+    return fields.get(ordinal);
+  }
+
+  /** Returns the leaf fields and multi-fields, by ordinal. */
+  public List<MappedField> listFields() {
+    return fields;
+  }
+
+  public List<String> listFieldNames() {
+    return fields.stream().map(MappedField::name).toList();
+  }
+
+  public DynamicRules getDynamicRules() {
+    return new DynamicRules(root);
+  }
+
+  /** Returns the canonical JSON, as {@code GET _mapping} shows it under {@code mappings}. */
+  public String toJson() {
+    return json;
+  }
+
+  private static Mapping fromTree(JsonNode tree) {
+    return new Mapping(MappingNormalizer.normalizeRoot(tree), List.of());
+  }
+
+  /** Returns this instance if nothing changes. Existing fields keep their ordinals. */
+  private Mapping mergeWith(MappingMerger merger, Mapping update) {
+    JsonNode merged = merger.mergeField("", root, update.root);
+    return merged.equals(root) ? this : new Mapping(merged, listFieldNames());
+  }
+
+  private void addObject(
+      String path, JsonNode definition, Dynamic inherited, Map<String, Integer> ordinals) {
+    String dynamicName = definition.path("dynamic").asString(inherited.name());
+    var dynamic = Dynamic.valueOf(dynamicName.toUpperCase(Locale.ROOT));
+    var object = new ObjectField(path, dynamic, definition.path("enabled").asBoolean(true));
+    objectsByName.put(path, object);
+    for (var entry : definition.path("properties").properties()) {
+      String childPath = object.resolvePath(entry.getKey());
+      if (MappingNormalizer.isObjectField(entry.getValue())) {
+        addObject(childPath, entry.getValue(), dynamic, ordinals);
+      } else {
+        addField(childPath, entry.getValue(), ordinals);
+      }
+    }
+  }
+
+  private MappedField addField(String path, JsonNode definition, Map<String, Integer> ordinals) {
+    int ordinal = ordinals.computeIfAbsent(path, _ -> ordinals.size());
+    var multiFields = new ArrayList<MappedField>();
+    for (var entry : definition.path("fields").properties()) {
+      multiFields.add(addField(path + "." + entry.getKey(), entry.getValue(), ordinals));
+    }
+    String analyzerName = definition.path("analyzer").asString(Analyzers.STANDARD);
+    JsonNode format = definition.get("format");
+    JsonNode nullValue = definition.get("null_value");
+    var field =
+        new MappedField(
+            path,
+            ordinal,
+            Objects.requireNonNull(FieldType.findByJsonName(definition.path("type").asString())),
+            definition.path("index").asBoolean(true),
+            definition.path("doc_values").asBoolean(true),
+            definition.path("ignore_above").asInt(Integer.MAX_VALUE),
+            format == null ? DateFormat.DEFAULT : DateFormat.of(format.asString()),
+            analyzerName,
+            definition.path("search_analyzer").asString(analyzerName),
+            definition.path("coerce").asBoolean(true),
+            definition.path("ignore_malformed").asBoolean(false),
+            nullValue == null ? null : MappingNormalizer.formatValue(nullValue),
+            List.copyOf(multiFields));
+    fieldsByName.put(path, field);
+    return field;
+  }
+}

@@ -1,0 +1,224 @@
+package dev.convoy.index.mapping;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import java.util.List;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.IntNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
+
+/**
+ * Validates a mapping and returns its canonical tree: dotted names expanded, properties sorted,
+ * parameters in one spelling, and {@code "type": "object"} only on objects without properties.
+ */
+final class MappingNormalizer {
+  private static final int MAX_PATH_DEPTH = 64;
+
+  private MappingNormalizer() {}
+
+  static ObjectNode normalizeRoot(JsonNode input) {
+    JsonNode root = input.size() == 1 && input.has("_doc") ? input.get("_doc") : input;
+    return normalizeObject("", requireObject("mappings", root));
+  }
+
+  static ObjectNode normalizeField(String path, JsonNode definition) {
+    requireObject(path, definition);
+    return isObjectField(definition)
+        ? normalizeObject(path, definition)
+        : normalizeLeaf(path, definition, true);
+  }
+
+  static boolean isObjectField(JsonNode definition) {
+    return getTypeName(definition).equals("object");
+  }
+
+  static String getTypeName(JsonNode definition) {
+    return definition.has("type") ? formatValue(definition.get("type")) : "object";
+  }
+
+  /** Returns a string's content, or the JSON of any other value. */
+  static String formatValue(JsonNode value) {
+    return value.isString() ? value.stringValue() : value.toString();
+  }
+
+  static ConvoyException createError(String reason) {
+    return new ConvoyException(400, "mapper_parsing_exception", reason);
+  }
+
+  static JsonNode requireObject(String name, JsonNode value) {
+    if (!value.isObject()) {
+      throw createError("Expected map for [" + name + "] but got [" + value + "]");
+    }
+    return value;
+  }
+
+  private static ObjectNode normalizeObject(String path, JsonNode definition) {
+    ObjectNode result = Json.MAPPER.createObjectNode();
+    for (var entry : definition.properties()) {
+      JsonNode value = normalizeObjectParameter(path, entry.getKey(), entry.getValue());
+      if (!entry.getKey().equals("properties") || !value.isEmpty()) {
+        result.set(entry.getKey(), value);
+      }
+    }
+    if (path.isEmpty() || result.has("properties")) {
+      result.remove("type");
+    } else {
+      result.put("type", "object");
+    }
+    return result;
+  }
+
+  private static JsonNode normalizeObjectParameter(String path, String name, JsonNode value) {
+    if (name.equals("properties")) {
+      return normalizeProperties(path, requireObject("properties", value));
+    }
+    if (name.equals("dynamic") && Set.of("true", "false", "strict").contains(formatValue(value))) {
+      return StringNode.valueOf(formatValue(value));
+    }
+    if (path.isEmpty()) {
+      return normalizeRootParameter(name, value);
+    }
+    return switch (name) {
+      case "type" -> value;
+      case "enabled" -> normalizeBoolean(name, value);
+      default -> throw createUnsupportedError(path, "object", name, value);
+    };
+  }
+
+  private static JsonNode normalizeRootParameter(String name, JsonNode value) {
+    boolean supported =
+        switch (name) {
+          case "date_detection", "numeric_detection" -> true;
+          case "_meta" -> value.isObject();
+          case "_source", "_data_stream_timestamp" -> value.toString().equals("{\"enabled\":true}");
+          case "dynamic_templates" -> {
+            DynamicRules.validateTemplates(value);
+            yield true;
+          }
+          default -> false;
+        };
+    if (!supported) {
+      throw createError(
+          "Root mapping definition has unsupported parameters:  [" + name + " : " + value + "]");
+    }
+    return name.endsWith("_detection") ? normalizeBoolean(name, value) : value;
+  }
+
+  private static ObjectNode normalizeProperties(String parentPath, JsonNode properties) {
+    ObjectNode result = Json.MAPPER.createObjectNode();
+    String prefix = parentPath.isEmpty() ? "" : parentPath + ".";
+    for (var entry : properties.properties()) {
+      String path = prefix + entry.getKey();
+      if (Mapping.splitPath(path).size() > MAX_PATH_DEPTH) {
+        throw createError("field [" + path + "] is more than " + MAX_PATH_DEPTH + " levels deep");
+      }
+      List<String> names = Mapping.splitPath(entry.getKey());
+      if (Mapping.isMetadataField(prefix + names.getFirst())) {
+        throw createError("Field [" + names.getFirst() + "] is a metadata field");
+      }
+      ObjectNode definition = normalizeField(path, entry.getValue());
+      for (String name : names.subList(1, names.size()).reversed()) {
+        ObjectNode parent = Json.MAPPER.createObjectNode();
+        parent.putObject("properties").set(name, definition);
+        definition = parent;
+      }
+      MappingMerger.EXPLICIT.mergeProperty(prefix, result, names.getFirst(), definition);
+    }
+    return MappingMerger.sortProperties(result);
+  }
+
+  private static ObjectNode normalizeLeaf(
+      String path, JsonNode definition, boolean allowMultiFields) {
+    String typeName = getTypeName(definition);
+    FieldType type = FieldType.findByJsonName(typeName);
+    if (type == null) {
+      throw createError("No handler for type [" + typeName + "] declared on field [" + path + "]");
+    }
+    ObjectNode result = Json.MAPPER.createObjectNode().put("type", typeName);
+    for (var entry : definition.properties()) {
+      String name = entry.getKey();
+      JsonNode value = entry.getValue();
+      if (!isSupported(type, name, value) || (name.equals("fields") && !allowMultiFields)) {
+        throw createUnsupportedError(path, typeName, name, value);
+      }
+      if (!value.isNull()) {
+        result.set(name, normalizeLeafParameter(path, name, value));
+      }
+    }
+    return result;
+  }
+
+  private static boolean isSupported(FieldType type, String parameter, JsonNode value) {
+    boolean isNumber = type.isIntegral() || type.isFloatingPoint();
+    return switch (parameter) {
+      case "type", "index", "store", "meta" -> true;
+      case "fields" -> type != FieldType.GEO_POINT;
+      case "doc_values" -> type != FieldType.TEXT;
+      case "null_value" ->
+          value.isValueNode() && (type == FieldType.KEYWORD || type.isStoredAsLong());
+      case "ignore_above", "eager_global_ordinals" -> type == FieldType.KEYWORD;
+      case "analyzer", "search_analyzer" -> type == FieldType.TEXT;
+      case "norms" -> formatValue(value).equals(String.valueOf(type == FieldType.TEXT));
+      case "format" -> type == FieldType.DATE;
+      case "coerce" -> isNumber;
+      case "ignore_malformed" -> isNumber || type == FieldType.DATE || type == FieldType.GEO_POINT;
+      default -> false;
+    };
+  }
+
+  private static JsonNode normalizeLeafParameter(String path, String name, JsonNode value) {
+    String text = formatValue(value);
+    return switch (name) {
+      case "type", "null_value" -> value;
+      case "meta" -> requireObject(name, value);
+      case "fields" -> normalizeMultiFields(path, requireObject(name, value));
+      case "format" -> StringNode.valueOf(DateFormat.of(text).getPattern());
+      case "analyzer", "search_analyzer" -> {
+        Analyzers.getByName(text);
+        yield value;
+      }
+      case "ignore_above" -> {
+        if (!text.matches("\\d{1,10}") || Long.parseLong(text) > Integer.MAX_VALUE) {
+          throw createError("[ignore_above] must be a non-negative integer, got [" + text + "]");
+        }
+        yield IntNode.valueOf(Integer.parseInt(text));
+      }
+      default -> normalizeBoolean(name, value);
+    };
+  }
+
+  private static ObjectNode normalizeMultiFields(String path, JsonNode fields) {
+    ObjectNode result = Json.MAPPER.createObjectNode();
+    for (var entry : fields.properties()) {
+      String name = entry.getKey();
+      if (Mapping.splitPath(name).size() > 1) {
+        throw createError(
+            "Field name ["
+                + name
+                + "] which is a multi field of ["
+                + path
+                + "] cannot contain '.'");
+      }
+      result.set(name, normalizeLeaf(path + "." + name, entry.getValue(), false));
+    }
+    return MappingMerger.sortProperties(result);
+  }
+
+  private static JsonNode normalizeBoolean(String name, JsonNode value) {
+    return switch (formatValue(value)) {
+      case "true" -> BooleanNode.TRUE;
+      case "false" -> BooleanNode.FALSE;
+      default -> throw createError("[" + name + "] must be true or false, got [" + value + "]");
+    };
+  }
+
+  private static ConvoyException createUnsupportedError(
+      String path, String typeName, String parameter, JsonNode value) {
+    return createError(
+        "unsupported parameter [%s] with value [%s] on mapper [%s] of type [%s]"
+            .formatted(parameter, formatValue(value), path, typeName));
+  }
+}
