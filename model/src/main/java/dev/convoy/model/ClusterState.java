@@ -46,6 +46,12 @@ public record ClusterState(
       IndexInfo removed = indices.get(uuid);
       byName = removed == null ? byName : byName.minus(removed.getName());
     }
+    for (IndexInfo index : delta.getIndicesList()) {
+      IndexInfo previous = indices.get(index.getUuid());
+      if (previous != null && !previous.getName().equals(index.getName())) {
+        byName = byName.minus(previous.getName());
+      }
+    }
     return new ClusterState(
         delta.getVersion(),
         delta.hasCluster() ? delta.getCluster() : cluster,
