@@ -1,0 +1,83 @@
+package dev.convoy.protocol.replication;
+
+/** What readers may know about one copy. The protocol thread writes; any thread reads. */
+public final class CopyStatus {
+  /** The freshness of a copy that nobody has vouched for. */
+  public static final long NEVER = Long.MIN_VALUE;
+
+  private volatile long readableEnd = Long.MAX_VALUE;
+  private volatile long knownCommittedEnd;
+  private volatile boolean stale;
+  private volatile boolean activePrimary;
+
+  // Writes acknowledged before freshAtNanos are applied. Those acknowledged before pendingAtNanos
+  // are below pendingEnd.
+  private long freshAtNanos = NEVER;
+  private long pendingAtNanos = NEVER;
+  private long pendingEnd;
+
+  /** Returns whether a copy that has applied up to {@code appliedEnd} has caught up once. */
+  public boolean isReadable(long appliedEnd) {
+    return appliedEnd >= readableEnd;
+  }
+
+  /** Returns whether the history that this copy, or its source, needs is gone. */
+  public boolean isStale() {
+    return stale;
+  }
+
+  /** Returns whether this copy is the primary and has committed in its term. */
+  public boolean isActivePrimary() {
+    return activePrimary;
+  }
+
+  public long getKnownCommittedEnd() {
+    return knownCommittedEnd;
+  }
+
+  /**
+   * Returns a monotonic time such that every write acknowledged before it is below {@code end}, or
+   * {@link #NEVER}.
+   *
+   * @param end at least the applied end at the time of the call
+   */
+  public synchronized long getFreshAtNanos(long end) {
+    return end >= pendingEnd ? Math.max(freshAtNanos, pendingAtNanos) : freshAtNanos;
+  }
+
+  synchronized void recordFreshness(long atNanos, long end, long appliedEnd) {
+    // Replacing an unreached mark would keep a lagging copy from ever reaching one.
+    if (appliedEnd >= pendingEnd) {
+      freshAtNanos = Math.max(freshAtNanos, pendingAtNanos);
+      pendingAtNanos = atNanos;
+      pendingEnd = end;
+    }
+  }
+
+  /** Forgets an unreached mark: the next source may log other operations at those positions. */
+  synchronized void discardPendingFreshness(long appliedEnd) {
+    freshAtNanos = getFreshAtNanos(appliedEnd);
+    pendingAtNanos = NEVER;
+    pendingEnd = 0;
+  }
+
+  synchronized void allowReadsFrom(long end) {
+    readableEnd = Math.min(readableEnd, end);
+  }
+
+  synchronized void refuseReads() {
+    readableEnd = Long.MAX_VALUE;
+  }
+
+  void setKnownCommittedEnd(long end) {
+    knownCommittedEnd = end;
+  }
+
+  void setStale(boolean stale) {
+    this.stale = stale;
+  }
+
+  void setActivePrimary(boolean activePrimary) {
+    this.activePrimary = activePrimary;
+  }
+}

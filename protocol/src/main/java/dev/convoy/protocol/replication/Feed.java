@@ -1,0 +1,253 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.StoredCommit;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one {@link Subscription}.
+ *
+ * <p>A feed waits, without a timer, until the local copy can serve it; the subscriber withdraws it
+ * when its own placement changes. It is then attached to that copy until either side closes it.
+ */
+final class Feed {
+  final SourceSession session;
+  final Wire.Mode mode;
+  final long term;
+  final LogSummary subscriberLog;
+
+  private final NodeContext node;
+  private final long handle;
+  private final ShardId shardId;
+  private State state = State.WAITING;
+  private @Nullable ShardCopy source;
+  private Wire.Coverage coverage = Wire.Coverage.UNVOUCHED;
+  // In one of the session's queues, or reading history.
+  private boolean scheduled;
+  private boolean readingHistory;
+  private long sentEnd;
+  private long sentCommittedEnd = -1;
+  private long acknowledgedEnd = -1;
+
+  private enum State {
+    WAITING,
+    /** The digest at the first position is being read from disk. */
+    STARTING,
+    STARTED,
+    /** The subscriber is downloading the stored commit. */
+    BOOTSTRAPPING,
+    CLOSED
+  }
+
+  Feed(
+      NodeContext node,
+      SourceSession session,
+      long handle,
+      ShardId shardId,
+      Wire.Mode mode,
+      long term,
+      LogSummary subscriberLog) {
+    this.node = node;
+    this.session = session;
+    this.handle = handle;
+    this.shardId = shardId;
+    this.mode = mode;
+    this.term = term;
+    this.subscriberLog = subscriberLog;
+  }
+
+  /**
+   * Returns what a voter has fsynced in this term, or from where a follower needs history; -1 if
+   * that is not yet known.
+   */
+  long getAcknowledgedEnd() {
+    return acknowledgedEnd;
+  }
+
+  /** Starts or refuses a waiting feed if {@code copy} is in a position to decide. */
+  void attachIfReady(ShardCopy copy) {
+    if (state != State.WAITING || !FeedAdmission.canServe(copy, this)) {
+      return;
+    }
+    source = copy;
+    sentEnd = FeedAdmission.findStart(copy, this);
+    Wire.Refusal refusal = FeedAdmission.findRefusal(copy, this, sentEnd, node.settings);
+    if (refusal != null) {
+      refuse(refusal);
+    } else if (sentEnd < copy.log.getWindow().getStart()) {
+      state = State.STARTING;
+      scheduled = true;
+      session.enqueueHistoryRead(this);
+    } else {
+      start(copy.log.getWindow().findDigest(sentEnd));
+    }
+  }
+
+  /** Asks the subscriber of an attached feed to subscribe again. */
+  void detach() {
+    if (state != State.WAITING) {
+      refuse(Wire.Refusal.RESUBSCRIBE);
+    }
+  }
+
+  void close() {
+    state = State.CLOSED;
+    finishHistoryRead();
+    session.removeFeed(handle);
+    node.getFeeds(shardId).remove(this);
+    node.releaseUnusedFeedList(shardId);
+  }
+
+  /** Queues this feed in its session if it has records to send. */
+  void schedule() {
+    if (state == State.STARTED && !scheduled && sentEnd < findLimit(getSource())) {
+      scheduled = true;
+      session.enqueue(this);
+    }
+  }
+
+  /** Returns the end of what this feed may send from {@code copy}. */
+  long findLimit(ShardCopy copy) {
+    return mode == Wire.Mode.VOTER ? copy.log.getEnd() : copy.log.getCommittedEnd();
+  }
+
+  void sendNext() {
+    if (state == State.CLOSED) {
+      return;
+    }
+    LogWindow window = getSource().log.getWindow();
+    if (sentEnd < window.getStart()) {
+      session.enqueueHistoryRead(this);
+    } else {
+      sendRecords(window.read(sentEnd, findLimit(getSource()), node.settings.chunkBytes()));
+    }
+  }
+
+  /** Returns false if the feed closed while it was queued. */
+  boolean startHistoryRead() {
+    if (state != State.CLOSED) {
+      readingHistory = true;
+      getSource().host.readHistory(sentEnd, node.settings.chunkBytes(), this::onHistoryRead);
+    }
+    return readingHistory;
+  }
+
+  void onAcknowledged(long end) {
+    if (state == State.STARTED) {
+      acknowledgedEnd = end;
+      getSource().updateCommittedEnd();
+    }
+  }
+
+  /** Returns the first position that this feed still needs from memory. */
+  long getRetainedFrom() {
+    return state == State.STARTED ? sentEnd : Long.MAX_VALUE;
+  }
+
+  long getFreshAtNanos() {
+    if (state != State.STARTED || getSource().status.isStale()) {
+      return CopyStatus.NEVER;
+    }
+    return getSource().status.getFreshAtNanos(getSource().log.getCommittedEnd());
+  }
+
+  /** Sends the committed end and the coverage, each only if it changed. */
+  void sendStatus(boolean vouched) {
+    if (state != State.STARTED) {
+      return;
+    }
+    if (sentCommittedEnd != getSource().log.getCommittedEnd()) {
+      Wire.writeTag(session.output, Wire.SourceMessage.COMMIT, handle);
+      writeCommittedEnd();
+    }
+    Wire.Coverage current = vouched ? Wire.Coverage.VOUCHED : Wire.Coverage.UNVOUCHED;
+    if (getSource().status.isStale()) {
+      current = Wire.Coverage.STALE;
+    }
+    if (current != coverage) {
+      coverage = current;
+      Wire.writeTag(session.output, Wire.SourceMessage.COVERAGE, handle);
+      Wire.writeEnum(session.output, coverage);
+    }
+  }
+
+  private void start(@Nullable Long digest) {
+    if (digest == null) {
+      refuse(Wire.Refusal.DIVERGED);
+      return;
+    }
+    state = State.STARTED;
+    ShardCopy copy = getSource();
+    TermHistory history = mode == Wire.Mode.VOTER ? copy.log.getHistory() : TermHistory.EMPTY;
+    Wire.writeTag(session.output, Wire.SourceMessage.START, handle);
+    new FeedStart(sentEnd, digest, findLimit(copy), history, copy.getPlacement().getCommit())
+        .write(session.output);
+    sendStatus(false);
+    if (mode == Wire.Mode.VOTER) {
+      session.expectAcknowledgement(this, sentEnd);
+    } else {
+      acknowledgedEnd = subscriberLog.committedEnd();
+    }
+  }
+
+  private void refuse(Wire.Refusal refusal) {
+    StoredCommit commit = getSource().getPlacement().getCommit();
+    Wire.writeTag(session.output, Wire.SourceMessage.REFUSE, handle);
+    Wire.writeEnum(session.output, refusal);
+    session.output.writeByteArray(commit.toByteArray());
+    if (refusal == Wire.Refusal.HISTORY_GONE) {
+      state = State.BOOTSTRAPPING;
+      acknowledgedEnd = mode == Wire.Mode.FOLLOWER ? commit.getEnd() : -1;
+    } else {
+      close();
+    }
+  }
+
+  private void onHistoryRead(@Nullable HistorySlice slice) {
+    finishHistoryRead();
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (slice == null) {
+      refuse(Wire.Refusal.DIVERGED);
+      return;
+    }
+    if (state == State.STARTING) {
+      start(slice.digestBefore());
+    }
+    sendRecords(slice.batch());
+  }
+
+  private void finishHistoryRead() {
+    if (readingHistory) {
+      readingHistory = false;
+      session.onHistoryReadFinished();
+    }
+  }
+
+  private void sendRecords(RecordBatch batch) {
+    sentEnd = batch.end();
+    Wire.writeTag(session.output, Wire.SourceMessage.APPEND, handle);
+    session.output.writeVarLong(batch.operationCount());
+    session.output.writeByteArray(batch.bytes());
+    writeCommittedEnd();
+    if (mode == Wire.Mode.VOTER) {
+      session.expectAcknowledgement(this, sentEnd);
+    }
+    session.onRecordsWritten(batch.bytes().length);
+    scheduled = false;
+    schedule();
+  }
+
+  private void writeCommittedEnd() {
+    sentCommittedEnd = getSource().log.getCommittedEnd();
+    session.output.writeZigZag(sentCommittedEnd - sentEnd);
+  }
+
+  private ShardCopy getSource() {
+    return Objects.requireNonNull(source);
+  }
+}

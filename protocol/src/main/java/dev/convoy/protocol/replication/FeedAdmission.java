@@ -1,0 +1,50 @@
+package dev.convoy.protocol.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether, and from which position, a copy serves a subscriber. */
+final class FeedAdmission {
+  private FeedAdmission() {}
+
+  static boolean canServe(ShardCopy copy, Feed feed) {
+    boolean sameTerm = feed.term == copy.getPlacement().getTerm();
+    return switch (feed.mode) {
+      case VOTER -> sameTerm && copy.isElected();
+      case FOLLOWER -> copy.status.isActivePrimary();
+      case SEARCH_REPLICA -> sameTerm && copy.status.isReadable(copy.log.getCommittedEnd());
+    };
+  }
+
+  /** Returns the end of the part of the subscriber's log that it keeps. */
+  static long findStart(ShardCopy copy, Feed feed) {
+    LogSummary subscriber = feed.subscriberLog;
+    return switch (feed.mode) {
+      case FOLLOWER -> subscriber.end();
+      case SEARCH_REPLICA -> subscriber.committedEnd();
+      case VOTER -> {
+        long committedEnd = subscriber.committedEnd();
+        long sharedEnd = Math.max(committedEnd, Math.min(subscriber.end(), copy.log.getEnd()));
+        yield copy.log.getHistory().findDivergence(subscriber.history(), committedEnd, sharedEnd);
+      }
+    };
+  }
+
+  static Wire.@Nullable Refusal findRefusal(
+      ShardCopy copy, Feed feed, long start, ReplicationSettings settings) {
+    if (start > feed.findLimit(copy)) {
+      boolean hasWholeHistory =
+          switch (feed.mode) {
+            case VOTER -> true;
+            case SEARCH_REPLICA -> copy.status.isActivePrimary();
+            case FOLLOWER -> !copy.getIndex().hasFollow();
+          };
+      return hasWholeHistory ? Wire.Refusal.DIVERGED : Wire.Refusal.SOURCE_BEHIND;
+    }
+    long missingCount = copy.getPlacement().getCommit().getEnd() - start;
+    boolean retained =
+        feed.mode == Wire.Mode.FOLLOWER
+            ? LeaseKeeper.isRetained(copy.getPlacement(), feed.session.clusterUuid, start)
+            : start > 0 && missingCount <= Math.max(settings.maxReplayOperations(), start / 2);
+    return missingCount <= 0 || retained ? null : Wire.Refusal.HISTORY_GONE;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Rebuilds the copies of a node from their flushed prefixes and the frames of its log. */
+public final class LogReplay {
+  private final Map<Long, RecoveredCopy> copiesById = new TreeMap<>();
+
+  /** Declares a copy that has flushed files. Call it before {@link #replay}. */
+  public void addFlushedCopy(RecoveredCopy copy) {
+    copiesById.put(copy.getCopyId(), copy);
+  }
+
+  /** Replays the next frame that was given to {@link ReplicationHost#writeLog}. */
+  public void replay(byte[] frame) {
+    var input = new ByteReader(frame);
+    int version = input.readByte();
+    if (version != LogWriter.FORMAT_VERSION) {
+      throw new IllegalStateException("unsupported log frame version " + version);
+    }
+    while (input.remaining() > 0) {
+      int type = input.readByte();
+      long copyId = input.readVarLong();
+      switch (type) {
+        case LogWriter.APPEND -> {
+          var batch =
+              new RecordBatch(input.readVarLong(), input.readVarInt(), input.readByteArray());
+          long committedEnd = batch.end() - input.readVarLong();
+          RecoveredCopy copy = copiesById.get(copyId);
+          if (copy != null) {
+            copy.replayAppend(batch, committedEnd);
+          }
+        }
+        case LogWriter.RESET -> {
+          ShardId shardId = input.readShardId();
+          copiesById
+              .computeIfAbsent(copyId, _ -> new RecoveredCopy(shardId, copyId, 0, 0))
+              .replayReset(input.readVarLong(), TermHistory.read(input));
+        }
+        default -> throw new CorruptDataException("unknown log entry type " + type);
+      }
+    }
+  }
+
+  /** Returns the newest copy of each shard. */
+  public List<RecoveredCopy> listCopies() {
+    Map<ShardId, RecoveredCopy> newest = new TreeMap<>();
+    for (RecoveredCopy copy : copiesById.values()) {
+      newest.put(copy.getShardId(), copy);
+    }
+    return List.copyOf(newest.values());
+  }
+}

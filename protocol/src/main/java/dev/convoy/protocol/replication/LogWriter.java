@@ -1,0 +1,71 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Collects the log entries of all copies into frames, which {@link LogReplay} reads. */
+final class LogWriter {
+  static final int FORMAT_VERSION = 1;
+  static final int APPEND = 0;
+  static final int RESET = 1;
+
+  private final ReplicationHost host;
+  private final ByteWriter frame = new ByteWriter(1024);
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private long nextTicket = 1;
+
+  private record Waiter(long ticket, Runnable action) {}
+
+  LogWriter(ReplicationHost host) {
+    this.host = host;
+  }
+
+  void writeAppend(long copyId, RecordBatch batch, long committedEnd) {
+    startEntry(APPEND, copyId);
+    frame.writeVarLong(batch.firstSeqNo());
+    frame.writeVarLong(batch.operationCount());
+    frame.writeByteArray(batch.bytes());
+    frame.writeVarLong(batch.end() - committedEnd);
+  }
+
+  void writeReset(long copyId, ShardId shardId, long end, TermHistory history) {
+    startEntry(RESET, copyId);
+    frame.writeShardId(shardId);
+    frame.writeVarLong(end);
+    history.write(frame);
+  }
+
+  /** Returns the size of the open frame, which grows with every entry. */
+  int getFrameLength() {
+    return frame.length();
+  }
+
+  /** Runs {@code action} once the open frame, which must hold an entry, is durable. */
+  void runWhenDurable(Runnable action) {
+    waiters.add(new Waiter(nextTicket, action));
+  }
+
+  void flush() {
+    if (frame.length() > 0) {
+      host.writeLog(frame.toByteArray(), nextTicket++);
+      frame.truncate(0);
+    }
+  }
+
+  void onDurable(long ticket) {
+    while (!waiters.isEmpty() && waiters.getFirst().ticket <= ticket) {
+      waiters.removeFirst().action.run();
+    }
+  }
+
+  private void startEntry(int type, long copyId) {
+    if (frame.length() == 0) {
+      frame.writeByte(FORMAT_VERSION);
+    }
+    frame.writeByte(type);
+    frame.writeVarLong(copyId);
+  }
+}

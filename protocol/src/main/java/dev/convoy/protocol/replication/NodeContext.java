@@ -1,0 +1,48 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the copies and sessions of one node share. Maps keep insertion order for determinism. */
+final class NodeContext {
+  final String nodeName;
+  final ReplicationSettings settings;
+  final ReplicationHost host;
+  final LogWriter logWriter;
+  final Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
+  final Map<String, ReceiverSession> receiverSessions = new LinkedHashMap<>();
+  final Map<String, SourceSession> sourceSessions = new LinkedHashMap<>();
+  ClusterState state = ClusterState.EMPTY;
+
+  // A subscription can arrive before the placement that creates its copy, and outlive the copy.
+  private final Map<ShardId, List<Feed>> feedsByShard = new HashMap<>();
+  private long lastSessionId;
+
+  NodeContext(String nodeName, long bootId, ReplicationSettings settings, ReplicationHost host) {
+    this.nodeName = nodeName;
+    this.settings = settings;
+    this.host = host;
+    this.logWriter = new LogWriter(host);
+    this.lastSessionId = bootId << Integer.SIZE;
+  }
+
+  long allocateSessionId() {
+    return ++lastSessionId;
+  }
+
+  /** Returns the live list of a shard's feeds. */
+  List<Feed> getFeeds(ShardId shardId) {
+    return feedsByShard.computeIfAbsent(shardId, _ -> new ArrayList<>());
+  }
+
+  void releaseUnusedFeedList(ShardId shardId) {
+    if (!copies.containsKey(shardId) && getFeeds(shardId).isEmpty()) {
+      feedsByShard.remove(shardId);
+    }
+  }
+}

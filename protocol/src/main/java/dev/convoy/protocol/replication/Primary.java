@@ -1,0 +1,212 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.proto.RetentionLease;
+import dev.convoy.model.proto.RetentionLeases;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The primary's part in one term: the election, the global checkpoint and the reports. */
+final class Primary {
+  private final NodeContext node;
+  private final ShardCopy copy;
+  private final long term;
+  private final LeaseKeeper leaseKeeper = new LeaseKeeper();
+  private final ToLongFunction<String> durableEndOfVoter = this::findDurableEnd;
+  private Phase phase = Phase.CANDIDATE;
+  private long termStart;
+  private boolean termDurable;
+  private long previousLogEnd;
+  private @Nullable String nominee;
+  private boolean reportDue;
+
+  private enum Phase {
+    CANDIDATE,
+    /** Has the best log, but inherited records are not committed until a majority joins. */
+    ELECTED,
+    ACTIVE,
+    RESIGNED
+  }
+
+  Primary(NodeContext node, ShardCopy copy) {
+    this.node = node;
+    this.copy = copy;
+    this.term = copy.getPlacement().getTerm();
+  }
+
+  boolean isElected() {
+    return phase == Phase.ELECTED || phase == Phase.ACTIVE;
+  }
+
+  boolean isActive() {
+    return phase == Phase.ACTIVE;
+  }
+
+  void countVotes() {
+    if (phase != Phase.CANDIDATE || copy.isRebuilding()) {
+      return;
+    }
+    ShardPlacement placement = copy.getPlacement();
+    // Nothing precedes the first term, and its primary has not restarted.
+    String winner = term == 1 ? node.nodeName : Election.findWinner(placement, collectVotes());
+    if (!node.nodeName.equals(winner)) {
+      nominate(winner);
+    } else if (copy.log.getEnd() < placement.getCommit().getEnd()) {
+      copy.startRebuild(new RebuildRequest(false, "", null, placement.getCommit()));
+    } else {
+      startTerm(copy.log.getHistory());
+    }
+  }
+
+  void startTerm(TermHistory history) {
+    phase = Phase.ELECTED;
+    nominee = null;
+    termStart = copy.log.getEnd();
+    previousLogEnd = termStart;
+    copy.stopAbstaining();
+    copy.log.reset(
+        termStart,
+        history.startTerm(term, termStart),
+        () -> {
+          termDurable = true;
+          updateCommittedEnd();
+        });
+  }
+
+  /** Gives up the term for good and asks the controller for a new one. */
+  void resign() {
+    phase = Phase.RESIGNED;
+    nominate(node.nodeName);
+  }
+
+  /** Nominates a voter that holds the whole log, if there is one. */
+  void handOver() {
+    List<String> voters = new ArrayList<>(copy.getPlacement().getVotersList());
+    // Spreads this node's primaries over its peers.
+    Collections.rotate(voters, copy.shardId.hashCode());
+    for (String voter : voters) {
+      if (isActive()
+          && nominee == null
+          && !voter.equals(node.nodeName)
+          && findDurableEnd(voter) == copy.log.getEnd()) {
+        nominate(voter);
+      }
+    }
+  }
+
+  void updateCommittedEnd() {
+    if (!isElected()) {
+      return;
+    }
+    long end = Quorum.findMajorityValue(copy.getPlacement(), durableEndOfVoter);
+    // Below termStart a voter's last term is still an old one, and a later election could lose it.
+    if (end >= termStart) {
+      copy.commit(end);
+      if (phase == Phase.ELECTED) {
+        phase = Phase.ACTIVE;
+        reportDue = true;
+        copy.status.allowReadsFrom(termStart);
+        copy.advance();
+      }
+    }
+  }
+
+  /** Returns a time before which no later term can have been won. */
+  long findConfirmedAtNanos(long nowNanos) {
+    return Quorum.findMajorityValue(
+        copy.getPlacement(),
+        voter -> {
+          if (voter.equals(node.nodeName)) {
+            return nowNanos;
+          }
+          Feed feed = findFeed(voter);
+          return feed == null ? CopyStatus.NEVER : feed.session.getConfirmedAtNanos();
+        });
+  }
+
+  /** Adds what the controller has yet to record: when it is new, and again if {@code repeat}. */
+  void collectReports(boolean repeat, List<ShardReport> reports) {
+    if (!repeat && !reportDue) {
+      return;
+    }
+    reportDue = false;
+    if (nominee != null) {
+      reports.add(createReport().setNominatePrimary(nominee).build());
+    }
+    if (!isActive()) {
+      return;
+    }
+    ShardPlacement placement = copy.getPlacement();
+    if (placement.getOutgoingVotersCount() > 0) {
+      reports.add(createReport().setVoterChangeCommitted(true).build());
+    }
+    for (String learner : placement.getLearnersList()) {
+      // Under load a learner is never level, so it only has to reach the end of the last check.
+      if (findDurableEnd(learner) >= previousLogEnd) {
+        reports.add(createReport().setLearnerCaughtUp(learner).build());
+      }
+    }
+    previousLogEnd = copy.log.getEnd();
+    List<RetentionLease> leases = leaseKeeper.computeLeases(copy, node.host);
+    if (!leases.equals(placement.getLeasesList())) {
+      reports.add(
+          createReport().setLeases(RetentionLeases.newBuilder().addAllLeases(leases)).build());
+    }
+  }
+
+  /** Makes the next tick report, so that a follower that just arrived gets its lease promptly. */
+  void requestReport() {
+    reportDue = true;
+  }
+
+  private void nominate(@Nullable String voter) {
+    reportDue |= !Objects.equals(nominee, voter);
+    nominee = voter;
+  }
+
+  private ShardReport.Builder createReport() {
+    return ShardReport.newBuilder().setKey(copy.shardId.toKey()).setTerm(term);
+  }
+
+  private Map<String, LogSummary> collectVotes() {
+    Map<String, LogSummary> votes = new TreeMap<>();
+    for (Feed feed : copy.feeds) {
+      String voter = feed.session.receiver.node();
+      if (isOfThisTerm(feed) && Quorum.isVoter(copy.getPlacement(), voter)) {
+        votes.put(voter, feed.subscriberLog);
+      }
+    }
+    votes.put(node.nodeName, copy.summarizeLog());
+    return votes;
+  }
+
+  private long findDurableEnd(String voter) {
+    if (voter.equals(node.nodeName)) {
+      return termDurable ? copy.log.getDurableEnd() : -1;
+    }
+    Feed feed = findFeed(voter);
+    return feed == null ? -1 : feed.getAcknowledgedEnd();
+  }
+
+  private @Nullable Feed findFeed(String voter) {
+    // The newest feed counts: one from the voter's previous address may not have timed out yet.
+    for (int index = copy.feeds.size() - 1; index >= 0; index--) {
+      Feed feed = copy.feeds.get(index);
+      if (isOfThisTerm(feed) && feed.session.receiver.node().equals(voter)) {
+        return feed;
+      }
+    }
+    return null;
+  }
+
+  private boolean isOfThisTerm(Feed feed) {
+    return feed.mode == Wire.Mode.VOTER && feed.term == term;
+  }
+}

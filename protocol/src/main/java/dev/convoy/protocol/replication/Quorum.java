@@ -1,0 +1,43 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.proto.ShardPlacement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** Majorities of a shard's voters. During a voter change they are needed in both sets. */
+final class Quorum {
+  private Quorum() {}
+
+  static boolean isVoter(ShardPlacement placement, String node) {
+    return placement.getVotersList().contains(node)
+        || placement.getOutgoingVotersList().contains(node);
+  }
+
+  static boolean hasMajority(ShardPlacement placement, Predicate<String> condition) {
+    return findMajorityValue(placement, voter -> condition.test(voter) ? 1 : 0) == 1;
+  }
+
+  static boolean isUnanimous(ShardPlacement placement, Predicate<String> condition) {
+    return placement.getVotersList().stream().allMatch(condition)
+        && placement.getOutgoingVotersList().stream().allMatch(condition);
+  }
+
+  /** Returns the highest value that a majority has reached. */
+  static long findMajorityValue(ShardPlacement placement, ToLongFunction<String> valueOfVoter) {
+    long value = findMedian(placement.getVotersList(), valueOfVoter);
+    return placement.getOutgoingVotersCount() == 0
+        ? value
+        : Math.min(value, findMedian(placement.getOutgoingVotersList(), valueOfVoter));
+  }
+
+  private static long findMedian(List<String> voters, ToLongFunction<String> valueOfVoter) {
+    long[] values = new long[voters.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = valueOfVoter.applyAsLong(voters.get(index));
+    }
+    Arrays.sort(values);
+    return values[(values.length - 1) / 2];
+  }
+}

@@ -1,0 +1,17 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.proto.StoredCommit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a copy cannot continue from its own log.
+ *
+ * @param diverged true if the copy holds committed operations that its source lacks; false if it is
+ *     a valid prefix and the history after it is not served
+ * @param sourceAddress the node that refused the subscription
+ * @param remoteCluster the source's cluster if this copy is a follower primary. It must then make
+ *     {@code commit} this region's stored commit before it replaces itself.
+ * @param commit the source's stored commit, or the default instance if it has none
+ */
+public record RebuildRequest(
+    boolean diverged, String sourceAddress, @Nullable String remoteCluster, StoredCommit commit) {}

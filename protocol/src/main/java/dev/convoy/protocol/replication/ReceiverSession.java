@@ -1,0 +1,159 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.StoredCommit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** This node's subscriptions at one source node. The counterpart is {@link SourceSession}. */
+final class ReceiverSession {
+  private final NodeContext node;
+  private final String address;
+  private final boolean crossCluster;
+  private final long id;
+  private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+  private final ByteWriter output = new ByteWriter(64);
+  private long sourceId;
+  private long lastHandle;
+  private long sentFrameCount;
+  private long receivedFrameCount;
+  private long unreportedBytes;
+  private long lastVouchNanos = CopyStatus.NEVER;
+
+  ReceiverSession(NodeContext node, String address, boolean crossCluster) {
+    this.node = node;
+    this.address = address;
+    this.crossCluster = crossCluster;
+    this.id = node.allocateSessionId();
+    // The first frame starts with the key of this cluster's retention leases.
+    output.writeString(node.state.cluster().getUuid());
+  }
+
+  /** Returns the handle. Handles are not reused, so late messages of a closed one are ignored. */
+  long subscribe(Subscription subscription, ShardId shardId, SourceTarget target, LogSummary log) {
+    subscriptions.put(++lastHandle, subscription);
+    Wire.writeTag(output, Wire.ReceiverMessage.SUBSCRIBE, lastHandle);
+    output.writeShardId(shardId);
+    Wire.writeEnum(output, target.mode());
+    output.writeVarLong(target.term());
+    log.write(output);
+    return lastHandle;
+  }
+
+  /** The message precedes every later DURABLE and PROBE, which is what fences an old primary. */
+  void unsubscribe(long handle) {
+    subscriptions.remove(handle);
+    Wire.writeTag(output, Wire.ReceiverMessage.UNSUBSCRIBE, handle);
+  }
+
+  void reportProgress(long handle, long committedEnd) {
+    Wire.writeTag(output, Wire.ReceiverMessage.PROGRESS, handle);
+    output.writeVarLong(committedEnd);
+  }
+
+  void sendProbe(long nowNanos) {
+    Wire.writeTag(output, Wire.ReceiverMessage.PROBE, 0);
+    output.writeLong(nowNanos);
+    output.writeLong(lastVouchNanos);
+  }
+
+  boolean isUnused() {
+    return subscriptions.isEmpty();
+  }
+
+  void flush() {
+    if (output.length() == 0) {
+      return;
+    }
+    if (unreportedBytes > 0 && !node.host.isCongested()) {
+      Wire.writeTag(output, Wire.ReceiverMessage.CONSUMED, 0);
+      output.writeVarLong(unreportedBytes);
+      unreportedBytes = 0;
+    }
+    var header = new Wire.Header(Wire.FrameType.FROM_RECEIVER, id, sourceId, sentFrameCount++);
+    node.host.send(address, crossCluster, header.buildFrame(output));
+  }
+
+  void onFrame(Wire.Header header, ByteReader input) {
+    if (header.receiverId() != id) {
+      return;
+    }
+    if (header.type() == Wire.FrameType.RESET
+        || header.frameNumber() > receivedFrameCount
+        || (sourceId != 0 && header.sourceId() != sourceId)) {
+      restart();
+    } else if (header.frameNumber() == receivedFrameCount) {
+      sourceId = header.sourceId();
+      int logLength = node.logWriter.getFrameLength();
+      while (input.remaining() > 0) {
+        readMessage(input);
+      }
+      // Counted last: after a malformed frame, the next one restarts the session.
+      receivedFrameCount++;
+      if (!crossCluster && node.logWriter.getFrameLength() > logLength) {
+        node.logWriter.runWhenDurable(() -> acknowledge(header.frameNumber()));
+      }
+    }
+  }
+
+  private void acknowledge(long frameNumber) {
+    Wire.writeTag(output, Wire.ReceiverMessage.DURABLE, 0);
+    output.writeVarLong(frameNumber);
+  }
+
+  private void restart() {
+    node.receiverSessions.remove(address);
+    List.copyOf(subscriptions.values()).forEach(Subscription::restart);
+  }
+
+  private void readMessage(ByteReader input) {
+    long tag = input.readVarLong();
+    Subscription subscription = subscriptions.get(Wire.decodeHandle(tag));
+    switch (Wire.decodeType(tag, Wire.SOURCE_MESSAGES)) {
+      case START -> {
+        FeedStart start = FeedStart.read(input);
+        if (subscription != null) {
+          subscription.onStart(start);
+        }
+      }
+      case APPEND -> {
+        int operationCount = input.readVarInt();
+        byte[] records = input.readByteArray();
+        long committedOffset = input.readZigZag();
+        unreportedBytes += records.length;
+        if (subscription != null) {
+          subscription.onAppend(operationCount, records, committedOffset);
+        }
+      }
+      case COMMIT -> {
+        long committedOffset = input.readZigZag();
+        if (subscription != null) {
+          subscription.onCommit(committedOffset);
+        }
+      }
+      case REFUSE -> {
+        Wire.Refusal refusal = Wire.readEnum(input, Wire.Refusal.values());
+        StoredCommit commit = Wire.readCommit(input);
+        if (subscription != null) {
+          subscription.onRefusal(refusal, commit);
+        }
+      }
+      case COVERAGE -> {
+        Wire.Coverage coverage = Wire.readEnum(input, Wire.Coverage.values());
+        if (subscription != null) {
+          subscription.onCoverage(coverage);
+        }
+      }
+      case VOUCH -> {
+        long freshAtNanos = input.readLong();
+        lastVouchNanos = input.readLong();
+        for (Subscription covered : subscriptions.values()) {
+          covered.onVouch(freshAtNanos);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,4 @@
+package dev.convoy.protocol.replication;
+
+/** The origin of a frame. A {@code crossCluster} sender can subscribe only as a follower. */
+public record Sender(String node, String address, boolean crossCluster) {}

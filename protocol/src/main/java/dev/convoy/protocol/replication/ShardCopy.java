@@ -1,0 +1,333 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One copy of a shard on this node: reconciles its role, source and feeds with its placement. */
+final class ShardCopy {
+  private static final long UNKNOWN_END = Long.MAX_VALUE;
+
+  final ShardId shardId;
+  final CopyHost host;
+  final CopyStatus status;
+  final ShardLog log;
+  final List<Feed> feeds;
+
+  private final NodeContext node;
+  private final Runnable durableListener = this::onDurable;
+  private ShardPlacement placement = ShardPlacement.getDefaultInstance();
+  private IndexInfo index = IndexInfo.getDefaultInstance();
+  private @Nullable Primary primary;
+  private @Nullable Subscription subscription;
+  private @Nullable RebuildRequest rebuild;
+  // The copy may have lost what it acknowledged, until its log is durable up to catchUpEnd.
+  private boolean abstaining;
+  private long catchUpEnd = UNKNOWN_END;
+  private boolean writable;
+  private boolean handingOver;
+  private boolean preferOwnZone = true;
+
+  ShardCopy(NodeContext node, RecoveredCopy recovered, CopyHost host, boolean abstaining) {
+    this.node = node;
+    this.shardId = recovered.getShardId();
+    this.host = host;
+    this.status = host.getStatus();
+    this.log = new ShardLog(recovered, host, node.logWriter);
+    this.feeds = node.getFeeds(shardId);
+    this.abstaining = abstaining;
+    status.setKnownCommittedEnd(log.getCommittedEnd());
+  }
+
+  ShardPlacement getPlacement() {
+    return placement;
+  }
+
+  IndexInfo getIndex() {
+    return index;
+  }
+
+  boolean isElected() {
+    return primary != null && primary.isElected();
+  }
+
+  boolean isWritable() {
+    return writable;
+  }
+
+  boolean isRebuilding() {
+    return rebuild != null;
+  }
+
+  LogSummary summarizeLog() {
+    return log.summarize(abstaining);
+  }
+
+  void stopAbstaining() {
+    abstaining = false;
+  }
+
+  void updatePlacement(ShardPlacement newPlacement, IndexInfo newIndex) {
+    boolean termChanged = newPlacement.getTerm() != placement.getTerm();
+    placement = newPlacement;
+    index = newIndex;
+    if (termChanged) {
+      detachFeeds();
+      setWritable(false);
+      catchUpEnd = UNKNOWN_END;
+      preferOwnZone = true;
+      boolean isPrimary = placement.getPrimary().equals(node.nodeName);
+      // A backup's download stays useful under another primary.
+      if (isPrimary || primary != null || (rebuild != null && rebuild.diverged())) {
+        cancelRebuild();
+      }
+      primary = isPrimary ? new Primary(node, this) : null;
+    } else if (primary != null && isRebuildingFromFormerUpstream()) {
+      // The import may still record a stored commit. A new term fences that report.
+      cancelRebuild();
+      primary.resign();
+      detachFeeds();
+    }
+    advance();
+  }
+
+  /** Continues where {@code previous}, which this copy replaces, stopped. */
+  void succeed(ShardCopy previous, boolean rebuilt) {
+    placement = previous.placement;
+    index = previous.index;
+    handingOver = previous.handingOver;
+    if (rebuilt
+        && previous.status.isReadable(previous.log.getCommittedEnd())
+        && (index.hasFollow() || log.getEnd() >= previous.log.getCommittedEnd())) {
+      status.setStale(true);
+      status.allowReadsFrom(0);
+    }
+    if (previous.primary != null) {
+      primary = new Primary(node, this);
+      if (!rebuilt) {
+        primary.resign();
+      } else if (previous.isElected()) {
+        // An election would prefer the backups' logs, which the upstream has just refused.
+        primary.startTerm(previous.log.getHistory());
+      }
+    }
+    advance();
+  }
+
+  /** Takes every step that the current placement, votes and checkpoints allow. Idempotent. */
+  void advance() {
+    if (primary != null) {
+      primary.countVotes();
+    }
+    boolean active = primary != null && primary.isActive();
+    status.setActivePrimary(active);
+    if (active && !index.hasFollow()) {
+      status.setStale(false);
+    }
+    updateSubscription();
+    setWritable(active && !index.hasFollow() && !handingOver);
+    attachFeeds();
+  }
+
+  void onFeedAdded(Feed feed) {
+    if (primary != null && feed.mode == Wire.Mode.FOLLOWER) {
+      primary.requestReport();
+    }
+    advance();
+  }
+
+  void updateSubscription() {
+    SourceTarget target = findTarget();
+    if (subscription != null && !subscription.getTarget().equals(target)) {
+      closeSubscription();
+    }
+    if (subscription == null && target != null && rebuild == null) {
+      subscription = new Subscription(node, this, target);
+    }
+  }
+
+  /** Unless the caller reopens it, the subscription is retried in the next maintenance tick. */
+  void closeSubscription() {
+    if (subscription != null) {
+      subscription.close();
+      subscription = null;
+    }
+  }
+
+  void onSourceBehind() {
+    // Only the primary can tell a lagging source from a diverged search replica.
+    preferOwnZone = false;
+    closeSubscription();
+  }
+
+  void adoptSourceLog(FeedStart start, boolean votes) {
+    // Where the source knows no terms, truncation cannot tell committed records from others.
+    boolean truncatesBlindly =
+        start.fromSeqNo() < log.getEnd() && start.history().findTerm(start.fromSeqNo()) == 0;
+    abstaining |= !votes || truncatesBlindly;
+    catchUpEnd = votes ? start.catchUpEnd() : UNKNOWN_END;
+    status.allowReadsFrom(start.catchUpEnd());
+    log.reset(start.fromSeqNo(), start.history(), durableListener);
+  }
+
+  void append(RecordBatch batch) {
+    log.append(batch, durableListener);
+    for (Feed feed : feeds) {
+      // Other feeds are pulled by their probes, which batches them.
+      if (feed.mode == Wire.Mode.VOTER) {
+        feed.schedule();
+      }
+    }
+  }
+
+  void updateCommittedEnd() {
+    if (primary != null) {
+      primary.updateCommittedEnd();
+    }
+  }
+
+  void commit(long end) {
+    if (log.commit(end)) {
+      raiseKnownCommittedEnd(end);
+      if (writable) {
+        host.acknowledgeWrites(end);
+      }
+    }
+  }
+
+  void raiseKnownCommittedEnd(long end) {
+    if (end > status.getKnownCommittedEnd()) {
+      status.setKnownCommittedEnd(end);
+    }
+  }
+
+  void startRebuild(RebuildRequest request) {
+    rebuild = request;
+    status.setStale(true);
+    // A follower's extra operations were acknowledged by a former leader, so they stay readable.
+    if (request.diverged() && !index.hasFollow()) {
+      status.refuseReads();
+    }
+    host.startRebuild(request);
+  }
+
+  /** Ends a rebuild that the host has finished or aborted. */
+  void finishRebuild() {
+    rebuild = null;
+    closeSubscription();
+  }
+
+  void startHandover() {
+    handingOver = placement.getVotersCount() > 1;
+    advance();
+  }
+
+  boolean isHandoverPending() {
+    return handingOver && status.isActivePrimary();
+  }
+
+  void tick(long nowNanos, boolean hasWriteLease, boolean maintenance, List<ShardReport> reports) {
+    evictAppliedRecords();
+    if (maintenance) {
+      advance();
+      if (subscription != null) {
+        subscription.reportProgress();
+      }
+    }
+    if (primary == null) {
+      return;
+    }
+    if (primary.isActive() && !index.hasFollow() && hasWriteLease) {
+      status.recordFreshness(
+          primary.findConfirmedAtNanos(nowNanos), log.getCommittedEnd(), host.getAppliedEnd());
+    }
+    if (handingOver) {
+      primary.handOver();
+    }
+    primary.collectReports(maintenance, reports);
+  }
+
+  /** Withdraws this copy from the protocol. */
+  void close() {
+    cancelRebuild();
+    closeSubscription();
+    detachFeeds();
+    setWritable(false);
+    status.setActivePrimary(false);
+    log.close();
+  }
+
+  private @Nullable SourceTarget findTarget() {
+    if (primary == null) {
+      return SourceTarget.findInCluster(node.state, placement, node.nodeName, preferOwnZone);
+    }
+    boolean hasCapacity = log.getWindow().getByteCount() <= node.settings.maxBufferedBytes();
+    return primary.isActive() && !handingOver && hasCapacity
+        ? SourceTarget.findUpstream(index, placement)
+        : null;
+  }
+
+  private boolean isRebuildingFromFormerUpstream() {
+    String remoteCluster = rebuild == null ? null : rebuild.remoteCluster();
+    return remoteCluster != null && !remoteCluster.equals(index.getFollow().getRemoteCluster());
+  }
+
+  private void cancelRebuild() {
+    if (rebuild != null) {
+      finishRebuild();
+      host.cancelRebuild();
+    }
+  }
+
+  private void setWritable(boolean value) {
+    if (value != writable) {
+      writable = value;
+      if (value) {
+        host.startWrites(placement.getTerm(), log.getEnd());
+        host.acknowledgeWrites(log.getCommittedEnd());
+      } else {
+        host.stopWrites();
+      }
+    }
+  }
+
+  private void onDurable() {
+    if (log.getDurableEnd() >= catchUpEnd) {
+      abstaining = false;
+    }
+    updateCommittedEnd();
+  }
+
+  // Both loops run backwards because a refused feed removes itself.
+  private void attachFeeds() {
+    for (int position = feeds.size() - 1; position >= 0; position--) {
+      feeds.get(position).attachIfReady(this);
+    }
+  }
+
+  private void detachFeeds() {
+    for (int position = feeds.size() - 1; position >= 0; position--) {
+      feeds.get(position).detach();
+    }
+  }
+
+  private void evictAppliedRecords() {
+    LogWindow window = log.getWindow();
+    if (window.getByteCount() == 0) {
+      return;
+    }
+    long appliedEnd = host.getAppliedEnd();
+    long retainedFrom = appliedEnd;
+    for (Feed feed : feeds) {
+      retainedFrom = Math.min(retainedFrom, feed.getRetainedFrom());
+    }
+    window.evictBefore(retainedFrom);
+    if (window.getByteCount() > node.settings.retainedBytes()) {
+      window.evictBefore(appliedEnd);
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ShardId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The feeds that this node serves to one receiver. The counterpart is {@link ReceiverSession}. */
+final class SourceSession {
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int MAX_HISTORY_READS = 4;
+
+  /** One VOUCH dates many feeds, so a feed this much older than the freshest is left out. */
+  private static final long MAX_VOUCH_SPREAD_NANOS = Duration.ofMillis(700).toNanos();
+
+  final Sender receiver;
+  final String clusterUuid;
+  final long receiverId;
+  final ByteWriter output = new ByteWriter(64);
+
+  private final NodeContext node;
+  private final long id;
+  private final Map<Long, Feed> feeds = new LinkedHashMap<>();
+  // Feeds whose next records are in memory, and feeds that wait to read them from disk.
+  private final Deque<Feed> memoryQueue = new ArrayDeque<>();
+  private final Deque<Feed> historyQueue = new ArrayDeque<>();
+  private final Deque<SentRange> unacknowledged = new ArrayDeque<>();
+  private long sentFrameCount;
+  private long receivedFrameCount;
+  private long unconsumedBytes;
+  private int historyReadCount;
+  private long lastFrameNanos;
+  private long confirmedAtNanos = CopyStatus.NEVER;
+
+  private record SentRange(long frameNumber, Feed feed, long end) {}
+
+  SourceSession(NodeContext node, Sender receiver, long receiverId, String clusterUuid) {
+    this.node = node;
+    this.receiver = receiver;
+    this.receiverId = receiverId;
+    this.clusterUuid = clusterUuid;
+    this.id = node.allocateSessionId();
+    this.lastFrameNanos = node.host.getNanoTime();
+  }
+
+  /** Returns a time at which the receiver knew no higher term than that of any open feed. */
+  long getConfirmedAtNanos() {
+    return confirmedAtNanos;
+  }
+
+  /** Returns false if the frame proves that the session is broken. */
+  boolean acceptFrame(Wire.Header header, ByteReader input) {
+    if (header.frameNumber() > receivedFrameCount
+        || (header.sourceId() != 0 && header.sourceId() != id)) {
+      return false;
+    }
+    if (header.frameNumber() == receivedFrameCount) {
+      lastFrameNanos = node.host.getNanoTime();
+      while (input.remaining() > 0) {
+        readMessage(input);
+      }
+      receivedFrameCount++;
+    }
+    return true;
+  }
+
+  boolean isTimedOut(long nowNanos) {
+    return nowNanos - lastFrameNanos > TIMEOUT_NANOS;
+  }
+
+  void close() {
+    node.sourceSessions.remove(receiver.address());
+    List.copyOf(feeds.values()).forEach(Feed::close);
+  }
+
+  void removeFeed(long handle) {
+    feeds.remove(handle);
+  }
+
+  void enqueue(Feed feed) {
+    memoryQueue.add(feed);
+  }
+
+  void enqueueHistoryRead(Feed feed) {
+    historyQueue.add(feed);
+  }
+
+  void onHistoryReadFinished() {
+    historyReadCount--;
+  }
+
+  /** Notes that a voter holds its log up to {@code end} once it has fsynced the open frame. */
+  void expectAcknowledgement(Feed feed, long end) {
+    unacknowledged.add(new SentRange(sentFrameCount, feed, end));
+  }
+
+  void onRecordsWritten(int byteCount) {
+    unconsumedBytes += byteCount;
+    if (output.length() >= node.settings.chunkBytes()) {
+      sendFrame();
+    }
+  }
+
+  void flush() {
+    serveQueues();
+    if (output.length() > 0) {
+      sendFrame();
+    }
+  }
+
+  private void serveQueues() {
+    int windowBytes = node.settings.sessionWindowBytes();
+    while (!memoryQueue.isEmpty() && unconsumedBytes < windowBytes) {
+      memoryQueue.removeFirst().sendNext();
+    }
+    // Half of the window stays free, so that a copy that catches up cannot stall live writes.
+    while (!historyQueue.isEmpty()
+        && historyReadCount < MAX_HISTORY_READS
+        && unconsumedBytes < windowBytes / 2) {
+      if (historyQueue.removeFirst().startHistoryRead()) {
+        historyReadCount++;
+      }
+    }
+  }
+
+  private void sendFrame() {
+    var header = new Wire.Header(Wire.FrameType.FROM_SOURCE, receiverId, id, sentFrameCount++);
+    node.host.send(receiver.address(), receiver.crossCluster(), header.buildFrame(output));
+  }
+
+  private void readMessage(ByteReader input) {
+    long tag = input.readVarLong();
+    long handle = Wire.decodeHandle(tag);
+    Feed feed = feeds.get(handle);
+    switch (Wire.decodeType(tag, Wire.RECEIVER_MESSAGES)) {
+      case SUBSCRIBE -> readSubscription(handle, input);
+      case UNSUBSCRIBE -> {
+        if (feed != null) {
+          feed.close();
+        }
+      }
+      case PROGRESS -> {
+        long end = input.readVarLong();
+        if (feed != null && feed.mode == Wire.Mode.FOLLOWER) {
+          feed.onAcknowledged(end);
+        }
+      }
+      case DURABLE -> {
+        long frameNumber = input.readVarLong();
+        while (!unacknowledged.isEmpty() && unacknowledged.getFirst().frameNumber <= frameNumber) {
+          SentRange range = unacknowledged.removeFirst();
+          range.feed.onAcknowledged(range.end);
+        }
+      }
+      case CONSUMED -> unconsumedBytes -= input.readVarLong();
+      case PROBE -> {
+        long probeNanos = input.readLong();
+        confirmedAtNanos = input.readLong();
+        answerProbe(probeNanos);
+      }
+    }
+  }
+
+  private void readSubscription(long handle, ByteReader input) {
+    ShardId shardId = input.readShardId();
+    Wire.Mode mode = Wire.readEnum(input, Wire.Mode.values());
+    if (receiver.crossCluster() != (mode == Wire.Mode.FOLLOWER) || feeds.containsKey(handle)) {
+      throw new CorruptDataException(
+          "%s cannot subscribe as %s with handle %d".formatted(receiver, mode, handle));
+    }
+    var feed =
+        new Feed(node, this, handle, shardId, mode, input.readVarLong(), LogSummary.read(input));
+    feeds.put(handle, feed);
+    node.getFeeds(shardId).add(feed);
+    ShardCopy copy = node.copies.get(shardId);
+    if (copy != null) {
+      copy.onFeedAdded(feed);
+    }
+  }
+
+  private void answerProbe(long probeNanos) {
+    long newestNanos = CopyStatus.NEVER;
+    for (Feed feed : feeds.values()) {
+      feed.schedule();
+      newestNanos = Math.max(newestNanos, feed.getFreshAtNanos());
+    }
+    serveQueues();
+    long oldestNanos = lastFrameNanos;
+    for (Feed feed : feeds.values()) {
+      long freshAtNanos = feed.getFreshAtNanos();
+      boolean vouched =
+          freshAtNanos != CopyStatus.NEVER && newestNanos - freshAtNanos <= MAX_VOUCH_SPREAD_NANOS;
+      feed.sendStatus(vouched);
+      if (vouched) {
+        oldestNanos = Math.min(oldestNanos, freshAtNanos);
+      }
+    }
+    // The age is subtracted from the probe's send time, so the clocks need not be synchronized.
+    Wire.writeTag(output, Wire.SourceMessage.VOUCH, 0);
+    output.writeLong(probeNanos - (lastFrameNanos - oldestNanos));
+    output.writeLong(lastFrameNanos);
+  }
+}

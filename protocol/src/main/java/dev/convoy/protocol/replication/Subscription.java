@@ -1,0 +1,118 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.proto.StoredCommit;
+
+/** One copy's intake of history from its source. The counterpart is {@link Feed}. */
+final class Subscription {
+  private final NodeContext node;
+  private final ShardCopy copy;
+  private final SourceTarget target;
+  private final ReceiverSession session;
+  private final long handle;
+  private boolean started;
+  private boolean vouched;
+  private long sourceCommittedEnd;
+  private long reportedEnd;
+
+  Subscription(NodeContext node, ShardCopy copy, SourceTarget target) {
+    this.node = node;
+    this.copy = copy;
+    this.target = target;
+    this.reportedEnd = copy.log.getCommittedEnd();
+    this.session =
+        node.receiverSessions.computeIfAbsent(
+            target.address(),
+            address -> new ReceiverSession(node, address, target.mode() == Wire.Mode.FOLLOWER));
+    this.handle = session.subscribe(this, copy.shardId, target, copy.summarizeLog());
+  }
+
+  SourceTarget getTarget() {
+    return target;
+  }
+
+  void close() {
+    session.unsubscribe(handle);
+    copy.status.discardPendingFreshness(copy.host.getAppliedEnd());
+    copy.status.setKnownCommittedEnd(copy.log.getCommittedEnd());
+  }
+
+  void restart() {
+    copy.closeSubscription();
+    copy.updateSubscription();
+  }
+
+  void onStart(FeedStart start) {
+    Long digest = copy.log.getWindow().findDigest(start.fromSeqNo());
+    if (digest == null || digest != start.digest()) {
+      onRefusal(Wire.Refusal.DIVERGED, start.commit());
+      return;
+    }
+    started = true;
+    copy.status.setStale(false);
+    if (isFollower()) {
+      copy.host.onUpstreamMatched();
+    } else {
+      copy.adoptSourceLog(start, target.mode() == Wire.Mode.VOTER);
+    }
+  }
+
+  void onAppend(int operationCount, byte[] records, long committedOffset) {
+    if (!started) {
+      throw new CorruptDataException("shard " + copy.shardId + ": APPEND precedes START");
+    }
+    copy.append(new RecordBatch(copy.log.getEnd(), operationCount, records));
+    onCommit(committedOffset);
+    if (isFollower() && copy.log.getWindow().getByteCount() > node.settings.maxBufferedBytes()) {
+      copy.closeSubscription();
+    }
+  }
+
+  /** Takes the source's committed end, which is given relative to the end of this log. */
+  void onCommit(long committedOffset) {
+    sourceCommittedEnd = copy.log.getEnd() + committedOffset;
+    copy.raiseKnownCommittedEnd(sourceCommittedEnd);
+    // A follower primary commits on its own majority.
+    if (!isFollower()) {
+      copy.commit(Math.min(sourceCommittedEnd, copy.log.getEnd()));
+    }
+  }
+
+  void onCoverage(Wire.Coverage coverage) {
+    vouched = coverage == Wire.Coverage.VOUCHED;
+    copy.status.setStale(coverage == Wire.Coverage.STALE);
+  }
+
+  void onVouch(long freshAtNanos) {
+    if (vouched) {
+      copy.status.recordFreshness(freshAtNanos, sourceCommittedEnd, copy.host.getAppliedEnd());
+    }
+  }
+
+  void onRefusal(Wire.Refusal refusal, StoredCommit commit) {
+    String remoteCluster = isFollower() ? copy.getPlacement().getUpstream().getCluster() : null;
+    switch (refusal) {
+      case RESUBSCRIBE -> restart();
+      case SOURCE_BEHIND -> copy.onSourceBehind();
+      // The subscription stays open, which renews the retention lease during the download.
+      case HISTORY_GONE ->
+          copy.startRebuild(new RebuildRequest(false, target.address(), remoteCluster, commit));
+      case DIVERGED -> {
+        copy.closeSubscription();
+        copy.startRebuild(new RebuildRequest(true, target.address(), remoteCluster, commit));
+      }
+    }
+  }
+
+  void reportProgress() {
+    if (started && isFollower() && copy.log.getCommittedEnd() > reportedEnd) {
+      reportedEnd = copy.log.getCommittedEnd();
+      session.reportProgress(handle, reportedEnd);
+    }
+  }
+
+  private boolean isFollower() {
+    return target.mode() == Wire.Mode.FOLLOWER;
+  }
+}
