@@ -1,0 +1,239 @@
+package dev.convoy.transport;
+
+import dev.convoy.transport.Action.Purpose;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * What both ends of a TCP connection share: the handshake, the send queue and the liveness timer.
+ *
+ * <p>Any thread may call {@link #enqueue}, {@link #execute} and {@link #getQueuedBytes}. Everything
+ * else runs on {@link #eventLoop}.
+ */
+abstract class Connection extends ChannelInboundHandlerAdapter {
+  /** Timeouts count ticks, not elapsed time, so a pause of this process closes no connection. */
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+
+  private static final int TARGET_WRITE_BYTES = 256 << 10;
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  final NettyTransport transport;
+  final EventLoop eventLoop;
+  private final SocketMonitor monitor = new SocketMonitor();
+  private final FrameCodec codec = new FrameCodec();
+  private final Queue<Frame> sendQueue = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private @Nullable Channel channel;
+  private @Nullable Future<?> timer;
+  private @Nullable Peer peer;
+  private boolean compressionEnabled;
+  private boolean closed;
+
+  Connection(NettyTransport transport, EventLoop eventLoop) {
+    this.transport = transport;
+    this.eventLoop = eventLoop;
+  }
+
+  abstract void onHandshake(Handshake handshake);
+
+  abstract void onFrame(Peer sender, Frame frame);
+
+  /** {@code received} is whether any byte arrived since the previous tick. */
+  abstract void onTick(boolean received);
+
+  abstract void onClosed(String reason);
+
+  /** Called just before a queued frame is written. Returning false discards the frame. */
+  abstract boolean prepareWrite(Frame frame);
+
+  final void initializeChannel(Channel newChannel, @Nullable SslHandler tlsHandler) {
+    channel = newChannel;
+    newChannel.pipeline().addLast(monitor);
+    if (tlsHandler != null) {
+      newChannel.pipeline().addLast(tlsHandler);
+    }
+    newChannel.pipeline().addLast(codec, this);
+    long interval = TICK_INTERVAL.toMillis();
+    timer =
+        eventLoop.scheduleWithFixedDelay(
+            () -> onTick(monitor.pollReceived()), interval, interval, TimeUnit.MILLISECONDS);
+  }
+
+  /** Queues a frame. Frames queued before the event loop next runs share one system call. */
+  final void enqueue(Frame frame) {
+    queuedBytes.addAndGet(computeMaxEncodedBytes(frame));
+    sendQueue.add(frame);
+    if (flushScheduled.compareAndSet(false, true)) {
+      execute(this::flushQueue);
+    }
+  }
+
+  /** Runs {@code task} on the event loop. Returns false if the transport has shut down. */
+  final boolean execute(Runnable task) {
+    try {
+      eventLoop.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  /** Returns the size of the frames that the kernel has not yet accepted. */
+  final long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
+  /** Returns null until the handshake has completed. */
+  final @Nullable Peer getPeer() {
+    return peer;
+  }
+
+  final void sendHandshake(Purpose purpose) {
+    Frame frame = new Handshake(transport.getLocalPeer(), purpose).encode();
+    int size = computeMaxEncodedBytes(frame);
+    queuedBytes.addAndGet(size);
+    writeFrames(List.of(frame), size);
+  }
+
+  final void close(String reason) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    sendQueue.clear();
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    if (channel != null) {
+      var _ = channel.close();
+    }
+    onClosed(reason);
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    Frame frame = (Frame) message;
+    if (closed) {
+      return;
+    }
+    if (peer == null) {
+      Handshake handshake = Handshake.decode(frame);
+      SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
+      if (tlsHandler != null) {
+        TransportTls.verifyCluster(tlsHandler.engine().getSession(), handshake.sender().cluster());
+      }
+      completeHandshake(handshake);
+    } else if (frame.type() != Frame.Type.PING) {
+      onFrame(peer, frame);
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    close("the connection closed");
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    // Resets are routine. TLS and format errors arrive wrapped, and need an operator's attention.
+    boolean warn = !closed && !(cause instanceof IOException) && transport.tryAcquireWarning();
+    LOG.atLevel(warn ? Level.WARN : Level.DEBUG)
+        .log("Closing transport connection {}: {}", context.channel(), cause.toString());
+    close(cause.toString());
+  }
+
+  static long convertToTicks(Duration duration) {
+    return duration.dividedBy(TICK_INTERVAL);
+  }
+
+  private void completeHandshake(Handshake handshake) {
+    Peer local = transport.getLocalPeer();
+    Peer remote = handshake.sender();
+    Purpose purpose = handshake.purpose();
+    peer = remote;
+    monitor.assignCounter(transport.getTraffic().getCounter(remote, purpose));
+    onHandshake(handshake);
+    // Bytes within a zone are free, and log records are already compact.
+    boolean sameZone =
+        remote.cluster().equals(local.cluster()) && remote.zone().equals(local.zone());
+    compressionEnabled =
+        !sameZone && purpose != Purpose.REPLICATION && purpose != Purpose.FOLLOWING;
+    flushQueue();
+  }
+
+  private void flushQueue() {
+    flushScheduled.set(false);
+    if (closed) {
+      sendQueue.clear();
+    }
+    if (peer == null) {
+      return;
+    }
+    List<Frame> batch = new ArrayList<>();
+    int batchBytes = 0;
+    for (Frame frame = sendQueue.poll(); frame != null; frame = sendQueue.poll()) {
+      if (!prepareWrite(frame)) {
+        queuedBytes.addAndGet(-computeMaxEncodedBytes(frame));
+        continue;
+      }
+      batch.add(frame);
+      batchBytes += computeMaxEncodedBytes(frame);
+      if (batchBytes >= TARGET_WRITE_BYTES) {
+        // Yields to the other connections of this event loop.
+        execute(this::flushQueue);
+        break;
+      }
+    }
+    writeFrames(batch, batchBytes);
+  }
+
+  private void writeFrames(List<Frame> frames, int maxEncodedBytes) {
+    if (channel == null || frames.isEmpty()) {
+      return;
+    }
+    ByteBuf buffer;
+    try {
+      buffer = channel.alloc().ioBuffer(maxEncodedBytes);
+    } catch (OutOfMemoryError e) {
+      // Continuing would leave a gap in the message order that neither side is told about.
+      close(e.toString());
+      throw e;
+    }
+    for (Frame frame : frames) {
+      codec.encode(frame, compressionEnabled, buffer);
+    }
+    channel
+        .writeAndFlush(buffer)
+        .addListener(
+            write -> {
+              queuedBytes.addAndGet(-maxEncodedBytes);
+              if (!write.isSuccess()) {
+                close(write.cause().toString());
+              }
+            });
+  }
+
+  private static int computeMaxEncodedBytes(Frame frame) {
+    return frame.payload().length + FrameCodec.MAX_OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.convoy.transport;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+
+/** The unit of the wire format. See {@link FrameCodec}. Fields that a type lacks are 0. */
+record Frame(Type type, int actionCode, long requestId, byte[] payload) {
+  static final Frame PING = new Frame(Type.PING, 0, 0, new byte[0]);
+
+  /** The wire format stores the index in this list. */
+  enum Type {
+    HANDSHAKE,
+    PING,
+    MESSAGE,
+    REQUEST,
+    RESPONSE,
+    ERROR;
+
+    boolean hasActionCode() {
+      return this == MESSAGE || this == REQUEST;
+    }
+
+    boolean hasRequestId() {
+      return this == REQUEST || this == RESPONSE || this == ERROR;
+    }
+  }
+
+  static Frame encodeError(long requestId, ConvoyException error) {
+    ByteWriter writer = new ByteWriter(128);
+    writer.writeVarLong(error.getStatus());
+    writer.writeString(error.getType());
+    writer.writeString(error.getReason());
+    writer.writeBoolean(error instanceof TransportException);
+    return new Frame(Type.ERROR, 0, requestId, writer.toByteArray());
+  }
+
+  ConvoyException decodeError() {
+    ByteReader reader = new ByteReader(payload);
+    ConvoyException error =
+        new ConvoyException(reader.readVarInt(), reader.readString(), reader.readString());
+    // Dispatcher produces a TransportException only for a request that reached no handler.
+    return reader.readBoolean() ? new TransportException(error.getReason(), false) : error;
+  }
+}

@@ -1,0 +1,247 @@
+package dev.convoy.transport;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.transport.OutboundConnection.ConnectionKey;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The TCP implementation of {@link Transport}: one connection per peer, purpose and direction.
+ *
+ * <p>Payload arrays are not copied when queued, so a caller must not modify one after passing it.
+ */
+public final class NettyTransport implements Transport, Closeable {
+  public static final int MAX_PAYLOAD_BYTES = 256 << 20;
+
+  static final String CLOSED_REASON = "the transport is closed";
+  private static final long RECONNECT_DELAY_MILLIS = 50;
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final WriteBufferWaterMark RESPONSE_WATER_MARK =
+      new WriteBufferWaterMark(8 << 20, 16 << 20);
+
+  private final TransportSettings settings;
+  private final EventLoopGroup eventLoops;
+  private final EventLoop localEventLoop;
+  private final Bootstrap clientTemplate;
+  private final Dispatcher dispatcher;
+  private final Peer localPeer;
+  private final TrafficCounters traffic = new TrafficCounters();
+  private final Map<ConnectionKey, OutboundConnection> connections = new ConcurrentHashMap<>();
+  private final Set<ConnectionKey> unreachableKeys = ConcurrentHashMap.newKeySet();
+  private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+  private volatile boolean closed;
+
+  /** Starts listening. Requests for an action without a handler yet fail as not delivered. */
+  public static NettyTransport start(TransportSettings settings) throws IOException {
+    return new NettyTransport(settings);
+  }
+
+  private NettyTransport(TransportSettings settings) throws IOException {
+    this.settings = settings;
+    dispatcher = new Dispatcher(settings.cluster());
+    // Fewer threads handle more frames per wake-up.
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 16, 2, 4);
+    eventLoops = Sockets.createEventLoops("transport", threadCount);
+    localEventLoop = eventLoops.next();
+    clientTemplate = new Bootstrap().channel(Sockets.getChannelClass()).disableResolver();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(Sockets.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            // No connection is accepted before localPeer is set.
+            .option(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RESPONSE_WATER_MARK)
+            .childHandler(new InboundInitializer())
+            .bind(settings.host(), settings.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      var _ = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      throw new IOException(
+          "cannot bind the transport to %s:%d: %s"
+              .formatted(settings.host(), settings.port(), binding.cause().getMessage()),
+          binding.cause());
+    }
+    int port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    String address =
+        Objects.requireNonNullElse(settings.advertisedAddress(), settings.host() + ":" + port);
+    localPeer = new Peer(settings.cluster(), settings.node(), settings.zone(), address);
+    binding.channel().config().setAutoRead(true);
+  }
+
+  public Peer getLocalPeer() {
+    return localPeer;
+  }
+
+  public TrafficCounters getTraffic() {
+    return traffic;
+  }
+
+  @Override
+  public void send(String address, Action action, byte[] payload) {
+    if (payload.length > MAX_PAYLOAD_BYTES) {
+      throw createOversizeError(payload);
+    }
+    if (address.equals(localPeer.address())) {
+      Frame message = new Frame(Frame.Type.MESSAGE, action.getCode(), 0, payload);
+      executeLocally(() -> dispatcher.dispatchMessage(localPeer, message));
+    } else if (!closed) {
+      getConnection(address, action).sendMessage(action, payload);
+    }
+  }
+
+  @Override
+  public CompletableFuture<byte[]> request(
+      String address, Action action, byte[] payload, Duration timeout) {
+    if (payload.length > MAX_PAYLOAD_BYTES) {
+      return CompletableFuture.failedFuture(createOversizeError(payload));
+    }
+    if (!closed && !address.equals(localPeer.address())) {
+      return getConnection(address, action).sendRequest(action, payload, timeout);
+    }
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    if (!executeLocally(() -> dispatchLocalRequest(action, payload, timeout, response))) {
+      response.completeExceptionally(new TransportException(CLOSED_REASON, false));
+    }
+    return response;
+  }
+
+  @Override
+  public void registerMessageHandler(Action action, BiConsumer<Peer, byte[]> handler) {
+    dispatcher.registerMessageHandler(action, handler);
+  }
+
+  @Override
+  public void registerRequestHandler(Action action, RequestHandler handler) {
+    dispatcher.registerRequestHandler(action, handler);
+  }
+
+  @Override
+  public void addDisconnectListener(Consumer<String> listener) {
+    dispatcher.addDisconnectListener(listener);
+  }
+
+  /** Fails the pending remote requests and closes every socket. Not for I/O threads. */
+  @Override
+  public void close() {
+    closed = true;
+    for (OutboundConnection connection : connections.values()) {
+      connection.execute(() -> connection.close(CLOSED_REASON));
+    }
+    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  Dispatcher getDispatcher() {
+    return dispatcher;
+  }
+
+  void removeConnection(ConnectionKey key, OutboundConnection connection, boolean wasEstablished) {
+    if (!wasEstablished) {
+      unreachableKeys.add(key);
+    }
+    connections.remove(key, connection);
+  }
+
+  void reportDisconnect(String address) {
+    if (!closed) {
+      dispatcher.reportDisconnect(address);
+    }
+  }
+
+  /** Limits the warning rate, because a misconfigured peer reconnects many times a second. */
+  boolean tryAcquireWarning() {
+    long now = System.nanoTime();
+    long next = nextWarningNanos.get();
+    return now - next >= 0 && nextWarningNanos.compareAndSet(next, now + WARNING_INTERVAL_NANOS);
+  }
+
+  static ConvoyException createOversizeError(byte[] payload) {
+    return new ConvoyException(
+        413,
+        "content_too_long_exception",
+        "transport payload of " + payload.length + " bytes exceeds " + MAX_PAYLOAD_BYTES);
+  }
+
+  private OutboundConnection getConnection(String address, Action action) {
+    ConnectionKey key = new ConnectionKey(address, action.getPurpose());
+    OutboundConnection existing = connections.get(key);
+    return existing != null ? existing : connections.computeIfAbsent(key, this::openConnection);
+  }
+
+  private OutboundConnection openConnection(ConnectionKey key) {
+    OutboundConnection connection = new OutboundConnection(this, eventLoops.next(), key);
+    long delayMillis = unreachableKeys.remove(key) ? RECONNECT_DELAY_MILLIS : 0;
+    CompletableFuture.delayedExecutor(
+            delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(() -> connection.connect(clientTemplate, settings));
+    return connection;
+  }
+
+  private boolean executeLocally(Runnable task) {
+    if (closed) {
+      return false;
+    }
+    try {
+      localEventLoop.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  private void dispatchLocalRequest(
+      Action action, byte[] payload, Duration timeout, CompletableFuture<byte[]> response) {
+    Future<?> timeoutTask =
+        localEventLoop.schedule(
+            () ->
+                response.completeExceptionally(
+                    new TransportException(
+                        "local " + action + " timed out after " + timeout.toMillis() + " ms",
+                        true)),
+            timeout.toNanos(),
+            TimeUnit.NANOSECONDS);
+    dispatcher.dispatchRequest(
+        localPeer,
+        new Frame(Frame.Type.REQUEST, action.getCode(), 0, payload),
+        frame -> {
+          if (frame.type() == Frame.Type.ERROR) {
+            response.completeExceptionally(frame.decodeError());
+          } else {
+            response.complete(frame.payload());
+          }
+          timeoutTask.cancel(false);
+        });
+  }
+
+  private final class InboundInitializer extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel channel) {
+      TransportTls tls = settings.tls();
+      new InboundConnection(NettyTransport.this, channel.eventLoop())
+          .initializeChannel(
+              channel, tls == null ? null : tls.serverContext().newHandler(channel.alloc()));
+    }
+  }
+}

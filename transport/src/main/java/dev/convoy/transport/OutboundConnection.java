@@ -1,0 +1,228 @@
+package dev.convoy.transport;
+
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.transport.Action.Purpose;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.handler.proxy.Socks5ProxyHandler;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connecting end of a connection: sends messages and requests, and receives responses. It
+ * connects at most once; {@link NettyTransport} replaces it after a failure.
+ */
+final class OutboundConnection extends Connection {
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  private static final int MAX_PENDING_REQUESTS = 65_536;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final long READ_TIMEOUT_TICKS = convertToTicks(READ_TIMEOUT);
+  private static final long BUSY_PING_TICKS = convertToTicks(Duration.ofSeconds(1));
+  private static final long IDLE_PING_TICKS = convertToTicks(Duration.ofSeconds(30));
+
+  record ConnectionKey(String address, Purpose purpose) {}
+
+  private static final class PendingRequest {
+    final CompletableFuture<byte[]> response = new CompletableFuture<>();
+    volatile @Nullable Future<?> timeoutTask;
+    volatile boolean written;
+  }
+
+  private final ConnectionKey key;
+  private final AtomicLong lastRequestId = new AtomicLong();
+  private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
+  private volatile @Nullable String closeReason;
+  private boolean awaitingInput = true;
+  private int ticksAwaitingInput;
+  private int idleTicks;
+
+  OutboundConnection(NettyTransport transport, EventLoop eventLoop, ConnectionKey key) {
+    super(transport, eventLoop);
+    this.key = key;
+  }
+
+  /** Blocks on name resolution, so it must not run on an event loop. */
+  void connect(Bootstrap template, TransportSettings settings) {
+    try {
+      String proxy = settings.socksProxy();
+      InetSocketAddress target = parseAddress(key.address());
+      InetSocketAddress proxyAddress = proxy == null ? null : resolveAddress(parseAddress(proxy));
+      boolean resolveAtProxy = proxy != null && !NetUtil.isValidIpV4Address(target.getHostString());
+      template
+          .clone(eventLoop)
+          .handler(createInitializer(target, proxyAddress, settings.tls()))
+          .connect(resolveAtProxy ? target : resolveAddress(target))
+          .addListener(
+              attempt -> {
+                if (attempt.isSuccess()) {
+                  sendHandshake(key.purpose());
+                } else {
+                  execute(() -> close(attempt.cause().toString()));
+                }
+              });
+    } catch (IllegalArgumentException e) {
+      execute(() -> close(e.toString()));
+    }
+  }
+
+  void sendMessage(Action action, byte[] payload) {
+    if (getQueuedBytes() < MAX_QUEUED_BYTES) {
+      enqueue(new Frame(Frame.Type.MESSAGE, action.getCode(), 0, payload));
+    }
+  }
+
+  CompletableFuture<byte[]> sendRequest(Action action, byte[] payload, Duration timeout) {
+    if (getQueuedBytes() >= MAX_QUEUED_BYTES || pendingRequests.size() >= MAX_PENDING_REQUESTS) {
+      return CompletableFuture.failedFuture(createFailure("the send queue is full", false));
+    }
+    long requestId = lastRequestId.incrementAndGet();
+    PendingRequest request = new PendingRequest();
+    pendingRequests.put(requestId, request);
+    try {
+      request.timeoutTask =
+          eventLoop.schedule(
+              () ->
+                  failRequest(requestId, action + " timed out after " + timeout.toMillis() + " ms"),
+              timeout.toNanos(),
+              TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      closeReason = NettyTransport.CLOSED_REASON;
+    }
+    // onClosed sets closeReason before it scans pendingRequests, so one side sees the other.
+    String reason = closeReason;
+    if (reason == null) {
+      enqueue(new Frame(Frame.Type.REQUEST, action.getCode(), requestId, payload));
+    } else {
+      failRequest(requestId, reason);
+    }
+    return request.response;
+  }
+
+  @Override
+  void onHandshake(Handshake handshake) {
+    ticksAwaitingInput = 0;
+  }
+
+  @Override
+  boolean prepareWrite(Frame frame) {
+    if (frame.type() == Frame.Type.REQUEST) {
+      PendingRequest request = pendingRequests.get(frame.requestId());
+      if (request == null) {
+        // It timed out in the queue and was reported as not delivered.
+        return false;
+      }
+      request.written = true;
+    }
+    awaitingInput = true;
+    return true;
+  }
+
+  @Override
+  void onFrame(Peer sender, Frame frame) {
+    RuntimeException error =
+        switch (frame.type()) {
+          case RESPONSE -> null;
+          case ERROR -> frame.decodeError();
+          default ->
+              throw new CorruptDataException("unexpected " + frame.type() + " from " + sender);
+        };
+    PendingRequest request = removeRequest(frame.requestId());
+    if (request != null && error != null) {
+      request.response.completeExceptionally(error);
+    } else if (request != null) {
+      request.response.complete(frame.payload());
+    }
+  }
+
+  /** The accepting end answers any input within a tick, so silence after a write is a failure. */
+  @Override
+  void onTick(boolean received) {
+    if (received) {
+      awaitingInput = getPeer() == null;
+      ticksAwaitingInput = 0;
+      idleTicks = 0;
+    } else if (awaitingInput) {
+      if (++ticksAwaitingInput >= READ_TIMEOUT_TICKS) {
+        close("no data received for " + READ_TIMEOUT.toSeconds() + " s");
+      }
+    } else if (++idleTicks >= (hasWork() ? BUSY_PING_TICKS : IDLE_PING_TICKS)) {
+      enqueue(Frame.PING);
+    }
+  }
+
+  @Override
+  void onClosed(String reason) {
+    closeReason = reason;
+    transport.removeConnection(key, this, getPeer() != null);
+    pendingRequests.keySet().forEach(requestId -> failRequest(requestId, reason));
+    transport.reportDisconnect(key.address());
+  }
+
+  private boolean hasWork() {
+    return !pendingRequests.isEmpty() || getQueuedBytes() > 0;
+  }
+
+  private ChannelInitializer<Channel> createInitializer(
+      InetSocketAddress target, @Nullable InetSocketAddress proxy, @Nullable TransportTls tls) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        if (proxy != null) {
+          channel.pipeline().addLast(new Socks5ProxyHandler(proxy));
+        }
+        initializeChannel(
+            channel,
+            tls == null
+                ? null
+                : tls.clientContext()
+                    .newHandler(channel.alloc(), target.getHostString(), target.getPort()));
+      }
+    };
+  }
+
+  private void failRequest(long requestId, String reason) {
+    PendingRequest request = removeRequest(requestId);
+    if (request != null) {
+      request.response.completeExceptionally(createFailure(reason, request.written));
+    }
+  }
+
+  private @Nullable PendingRequest removeRequest(long requestId) {
+    PendingRequest request = pendingRequests.remove(requestId);
+    Future<?> timeoutTask = request == null ? null : request.timeoutTask;
+    if (timeoutTask != null) {
+      timeoutTask.cancel(false);
+    }
+    return request;
+  }
+
+  private TransportException createFailure(String reason, boolean possiblyDelivered) {
+    return new TransportException(
+        "request to [" + key.address() + "] failed: " + reason, possiblyDelivered);
+  }
+
+  private static InetSocketAddress parseAddress(String address) {
+    int separator = address.lastIndexOf(':');
+    if (separator < 1) {
+      throw new IllegalArgumentException("expected host:port but found [" + address + "]");
+    }
+    return InetSocketAddress.createUnresolved(
+        address.substring(0, separator).replace("[", "").replace("]", ""),
+        Integer.parseInt(address.substring(separator + 1)));
+  }
+
+  private static InetSocketAddress resolveAddress(InetSocketAddress address) {
+    return new InetSocketAddress(address.getHostString(), address.getPort());
+  }
+}

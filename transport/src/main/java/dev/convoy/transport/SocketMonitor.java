@@ -1,0 +1,41 @@
+package dev.convoy.transport;
+
+import dev.convoy.transport.TrafficCounters.Counter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+
+/** Counts one socket's bytes below TLS, and records whether any arrived. */
+final class SocketMonitor extends ChannelDuplexHandler {
+  private Counter counter = new Counter();
+  private boolean received;
+
+  /** Moves the bytes so far, and all later ones, to the counter that the handshake identified. */
+  void assignCounter(Counter linkCounter) {
+    linkCounter.sentBytes().add(counter.sentBytes().sum());
+    linkCounter.receivedBytes().add(counter.receivedBytes().sum());
+    counter = linkCounter;
+  }
+
+  /** Returns whether a byte arrived since the previous call. */
+  boolean pollReceived() {
+    boolean result = received;
+    received = false;
+    return result;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    received = true;
+    counter.receivedBytes().add(((ByteBuf) message).readableBytes());
+    context.fireChannelRead(message);
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
+      throws Exception {
+    counter.sentBytes().add(((ByteBuf) message).readableBytes());
+    super.write(context, message, promise);
+  }
+}

@@ -1,0 +1,203 @@
+package dev.convoy.transport;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import dev.convoy.model.ConvoyException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class NettyTransportTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final byte[] PAYLOAD = {1, 2, 3};
+
+  private final List<NettyTransport> transports = new ArrayList<>();
+  private NettyTransport client;
+  private NettyTransport server;
+  private String address;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    client = startTransport("home", "a", 0, null);
+    startServer(0);
+  }
+
+  @AfterEach
+  void closeNodes() {
+    transports.forEach(NettyTransport::close);
+  }
+
+  @Test
+  void echoesPayloadsOfEverySize() {
+    Random random = new Random(1);
+    for (int size : new int[] {0, 1, 255, 256, 70_000, 20 << 20}) {
+      byte[] payload = new byte[size];
+      assertThat(client.request(address, Action.SEARCH, payload, TIMEOUT).join())
+          .isEqualTo(payload);
+      random.nextBytes(payload);
+      assertThat(client.request(address, Action.SEARCH, payload, TIMEOUT).join())
+          .isEqualTo(payload);
+    }
+  }
+
+  @Test
+  void deliversRemoteAndLocalMessagesInOrder() {
+    Queue<Integer> received = new ConcurrentLinkedQueue<>();
+    server.registerMessageHandler(
+        Action.REPLICATE, (_, payload) -> received.add(ByteBuffer.wrap(payload).getInt()));
+    List<Integer> expected = IntStream.range(0, 50_000).boxed().toList();
+    for (NettyTransport sender : List.of(client, server)) {
+      received.clear();
+      for (int value : expected) {
+        sender.send(address, Action.REPLICATE, ByteBuffer.allocate(4).putInt(value).array());
+      }
+      await().atMost(TIMEOUT).until(() -> received.size() == expected.size());
+      assertThat(List.copyOf(received)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void reportsHandlerFailuresAsDelivered() {
+    server.registerRequestHandler(
+        Action.GET,
+        (_, _) -> CompletableFuture.failedFuture(new TransportException("nested", false)));
+    for (NettyTransport sender : List.of(client, server)) {
+      assertThat(getFailure(sender.request(address, Action.GET, PAYLOAD, TIMEOUT)))
+          .isExactlyInstanceOf(ConvoyException.class)
+          .hasMessage("nested");
+    }
+  }
+
+  @Test
+  void reportsTimeoutAsPossiblyDeliveredAndMissingHandlerAsNot() {
+    assertTransportFailure(client.request(address, Action.GET, PAYLOAD, TIMEOUT), false);
+    server.registerRequestHandler(Action.GET, (_, _) -> new CompletableFuture<>());
+    for (NettyTransport sender : List.of(client, server)) {
+      assertTransportFailure(
+          sender.request(address, Action.GET, PAYLOAD, Duration.ofSeconds(1)), true);
+    }
+  }
+
+  @Test
+  void reportsDisconnectsAndReconnectsAfterRestart() throws IOException {
+    Queue<String> disconnected = new ConcurrentLinkedQueue<>();
+    client.addDisconnectListener(disconnected::add);
+    server.registerRequestHandler(Action.GET, (_, _) -> new CompletableFuture<>());
+    CompletableFuture<byte[]> pending = client.request(address, Action.GET, PAYLOAD, TIMEOUT);
+    client.request(address, Action.SEARCH, PAYLOAD, TIMEOUT).join();
+    server.close();
+    assertTransportFailure(pending, true);
+    assertTransportFailure(client.request(address, Action.SEARCH, PAYLOAD, TIMEOUT), false);
+    await().atMost(TIMEOUT).until(() -> disconnected.contains(address));
+    startServer(Integer.parseInt(address.substring(address.indexOf(':') + 1)));
+    assertThat(client.request(address, Action.SEARCH, PAYLOAD, TIMEOUT).join()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
+  void boundsTheQueueToAnUnresponsivePeer() throws IOException {
+    try (ServerSocket unresponsive = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String target = "127.0.0.1:" + unresponsive.getLocalPort();
+      byte[] payload = new byte[1 << 20];
+      for (int i = 0; i < 100; i++) {
+        client.send(target, Action.SEARCH, payload);
+      }
+      assertThat(getFailure(client.request(target, Action.SEARCH, PAYLOAD, TIMEOUT)))
+          .hasMessageContaining("queue is full");
+    }
+  }
+
+  @Test
+  void countsTheSameBytesAsAProxyAndCompressesAcrossZones() throws IOException {
+    try (TestSocksProxy proxy = new TestSocksProxy()) {
+      NettyTransport proxied = startTransport("home", "c", 0, proxy.getAddress());
+      for (int i = 0; i < 100; i++) {
+        proxied.request(address, Action.SEARCH, new byte[10_000], TIMEOUT).join();
+      }
+      for (NettyTransport node : List.of(proxied, server)) {
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(
+                () -> {
+                  TrafficCounters.Total total = node.getTraffic().listTotals().getFirst();
+                  assertThat(total.sentBytes() + total.receivedBytes())
+                      .isEqualTo(proxy.forwardedBytes.get())
+                      .isLessThan(20_000);
+                });
+      }
+    }
+  }
+
+  @Test
+  void replacesASilentlyDroppedConnection() throws IOException {
+    try (TestSocksProxy proxy = new TestSocksProxy()) {
+      NettyTransport proxied = startTransport("home", "c", 0, proxy.getAddress());
+      CompletableFuture<byte[]> slowResponse = new CompletableFuture<>();
+      server.registerRequestHandler(Action.GET, (_, _) -> slowResponse);
+      CompletableFuture<byte[]> longPoll = client.request(address, Action.GET, PAYLOAD, TIMEOUT);
+      proxied.request(address, Action.SEARCH, PAYLOAD, TIMEOUT).join();
+      proxy.discardExistingConnections();
+      assertThat(getFailure(proxied.request(address, Action.SEARCH, PAYLOAD, TIMEOUT)))
+          .hasMessageContaining("no data received");
+      assertThat(proxied.request(address, Action.SEARCH, PAYLOAD, TIMEOUT).join())
+          .isEqualTo(PAYLOAD);
+      // The healthy connection carried no response for equally long, and stayed open.
+      slowResponse.complete(PAYLOAD);
+      assertThat(longPoll.join()).isEqualTo(PAYLOAD);
+    }
+  }
+
+  @Test
+  void permitsOnlyCrossClusterActionsFromAnotherCluster() throws IOException {
+    NettyTransport east = startTransport("east", "a", 0, null);
+    for (Action action : Action.values()) {
+      east.registerRequestHandler(action, (_, payload) -> completedFuture(payload));
+      CompletableFuture<byte[]> response =
+          client.request(east.getLocalPeer().address(), action, PAYLOAD, TIMEOUT);
+      if (action.isCrossCluster()) {
+        assertThat(response.join()).isEqualTo(PAYLOAD);
+      } else {
+        assertThat(getFailure(response).getStatus()).isEqualTo(403);
+      }
+    }
+  }
+
+  private void startServer(int port) throws IOException {
+    server = startTransport("home", "b", port, null);
+    server.registerRequestHandler(Action.SEARCH, (_, payload) -> completedFuture(payload));
+    address = server.getLocalPeer().address();
+  }
+
+  private NettyTransport startTransport(String cluster, String zone, int port, String proxy)
+      throws IOException {
+    transports.add(
+        NettyTransport.start(
+            new TransportSettings(
+                cluster, "node-" + zone, zone, "127.0.0.1", port, null, proxy, null)));
+    return transports.getLast();
+  }
+
+  private static ConvoyException getFailure(CompletableFuture<byte[]> response) {
+    return (ConvoyException) catchThrowable(response::join).getCause();
+  }
+
+  private static void assertTransportFailure(
+      CompletableFuture<byte[]> response, boolean possiblyDelivered) {
+    assertThat(((TransportException) getFailure(response)).isPossiblyDelivered())
+        .isEqualTo(possiblyDelivered);
+  }
+}

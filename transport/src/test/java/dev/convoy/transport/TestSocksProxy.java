@@ -1,0 +1,74 @@
+package dev.convoy.transport;
+
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A SOCKS5 proxy to IPv4 loopback ports that counts bytes and can discard them. */
+final class TestSocksProxy implements Closeable {
+  final AtomicLong forwardedBytes = new AtomicLong();
+  private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final Set<Socket> discardingSockets = ConcurrentHashMap.newKeySet();
+
+  TestSocksProxy() throws IOException {
+    var _ =
+        executor.submit(
+            () -> {
+              while (true) {
+                openTunnel(server.accept());
+              }
+            });
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + server.getLocalPort();
+  }
+
+  void discardExistingConnections() {
+    discardingSockets.addAll(sockets);
+  }
+
+  private void openTunnel(Socket client) throws IOException {
+    DataInputStream input = new DataInputStream(client.getInputStream());
+    input.skipNBytes(3);
+    client.getOutputStream().write(new byte[] {5, 0});
+    input.skipNBytes(8);
+    Socket target = new Socket(InetAddress.getLoopbackAddress(), input.readUnsignedShort());
+    client.getOutputStream().write(new byte[] {5, 0, 0, 1, 0, 0, 0, 0, 0, 0});
+    sockets.addAll(List.of(client, target));
+    var _ = executor.submit(() -> forwardBytes(client, target));
+    var _ = executor.submit(() -> forwardBytes(target, client));
+  }
+
+  private Void forwardBytes(Socket source, Socket target) throws IOException {
+    try (target) {
+      target.setTcpNoDelay(true);
+      byte[] buffer = new byte[65_536];
+      for (int count; (count = source.getInputStream().read(buffer)) > 0; ) {
+        if (!discardingSockets.contains(source)) {
+          forwardedBytes.addAndGet(count);
+          target.getOutputStream().write(buffer, 0, count);
+        }
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    executor.shutdownNow();
+  }
+}
