@@ -1,0 +1,36 @@
+package dev.convoy.server.store;
+
+import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.StoredCommit;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Shard commits in this region's object store. No method blocks; the work waits in a queue. */
+public interface CommitStore {
+  /**
+   * Uploads the files of the last durable commit of {@code index} that the store lacks, and records
+   * the commit in the placement. Fails, without retrying, if the store is unavailable, the index
+   * has no commit or {@code term} is no longer the shard's term.
+   */
+  CompletableFuture<StoredCommit> upload(ShardId shardId, long term, ShardIndex index);
+
+  /**
+   * Makes {@code directory} hold exactly the files of the placement's current commit, verified and
+   * fsynced, and returns that commit. Keeps matching files from an earlier attempt and deletes all
+   * others. Waits for a first commit, and retries every error, until the future is cancelled.
+   */
+  CompletableFuture<StoredCommit> download(ShardId shardId, Path directory);
+
+  /**
+   * Copies a commit from the store of {@code remoteCluster}, except for the files that this region
+   * already has, and records it in the placement. The result may be a newer commit of that cluster
+   * than {@code commit}. Retries until the future is cancelled or {@code term} is outdated.
+   */
+  CompletableFuture<StoredCommit> importCommit(
+      ShardId shardId, long term, String remoteCluster, StoredCommit commit);
+
+  /** Returns this node's running and recently completed downloads and imports. */
+  List<RecoveryProgress> listRecoveries();
+}

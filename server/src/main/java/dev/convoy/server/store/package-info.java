@@ -1,0 +1,5 @@
+/** Shard commits in the object store: upload, bootstrap and garbage collection. */
+@NullMarked
+package dev.convoy.server.store;
+
+import org.jspecify.annotations.NullMarked;

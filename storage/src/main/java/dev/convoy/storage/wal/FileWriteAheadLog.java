@@ -1,0 +1,253 @@
+package dev.convoy.storage.wal;
+
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.storage.DurableFiles;
+import dev.convoy.storage.wal.SegmentReader.UnsealedSegment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link WriteAheadLog} in one directory. One thread writes whatever was queued during the
+ * previous fdatasync as a single batch. Only {@link #startSegment} and {@link #open} start
+ * segments.
+ */
+public final class FileWriteAheadLog implements WriteAheadLog {
+  /** The log fails beyond this backlog. Callers apply backpressure well before it. */
+  static final long MAX_QUEUED_BYTES = 1L << 30;
+
+  private static final int TARGET_BATCH_BYTES = 8 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(FileWriteAheadLog.class);
+
+  private sealed interface Operation {}
+
+  private record Append(byte[] frame, long ticket) implements Operation {}
+
+  private record StartSegment(long segment) implements Operation {}
+
+  private record DeleteSegments(long endSegment) implements Operation {}
+
+  private record Close() implements Operation {}
+
+  private final Path directory;
+  private final Listener listener;
+  private final BlockingQueue<Operation> queue = new LinkedBlockingQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final ExecutorService writeExecutor = createExecutor("wal-write");
+  private final ExecutorService deleteExecutor = createExecutor("wal-delete");
+  private volatile long currentSegment;
+  private volatile @Nullable IOException failure;
+
+  /** Confined to {@link #writeExecutor}. */
+  private SegmentWriter writer;
+
+  /** Confined to {@link #deleteExecutor}. */
+  private long oldestSegment;
+
+  private FileWriteAheadLog(
+      Path directory, Listener listener, long oldestSegment, long currentSegment)
+      throws IOException {
+    this.directory = directory;
+    this.listener = listener;
+    this.oldestSegment = oldestSegment;
+    this.currentSegment = currentSegment;
+    this.writer = SegmentWriter.create(directory, currentSegment);
+  }
+
+  /**
+   * Replays the log, makes what was replayed durable and starts a new segment; the first is 1.
+   *
+   * @throws CorruptDataException if synced data is damaged or missing. The frames replayed up to
+   *     then may be incomplete, and the files are unchanged.
+   */
+  public static FileWriteAheadLog open(Path directory, Replayer replayer, Listener listener)
+      throws IOException {
+    DurableFiles.createDirectories(directory);
+    long[] segments = listSegments(directory);
+    long firstSegment = segments.length == 0 ? 1 : segments[0];
+    List<UnsealedSegment> unsealed = replaySegments(directory, segments, replayer);
+    FileWriteAheadLog log =
+        new FileWriteAheadLog(directory, listener, firstSegment, firstSegment + segments.length);
+    try {
+      for (UnsealedSegment segment : unsealed) {
+        segment.seal();
+      }
+    } catch (IOException e) {
+      log.writer.close();
+      throw e;
+    }
+    log.writeExecutor.execute(log::runWriter);
+    return log;
+  }
+
+  /** {@code frame} is not copied and must not be modified afterwards. */
+  @Override
+  public void append(byte[] frame, long ticket) {
+    if (queuedBytes.addAndGet(computeQueuedSize(frame)) > MAX_QUEUED_BYTES && failure == null) {
+      failure = new IOException("the log backlog exceeds " + MAX_QUEUED_BYTES + " bytes");
+      queue.add(new Close());
+    }
+    enqueue(new Append(frame, ticket));
+  }
+
+  @Override
+  public long startSegment() {
+    long segment = currentSegment + 1;
+    currentSegment = segment;
+    enqueue(new StartSegment(segment));
+    return segment;
+  }
+
+  @Override
+  public long getCurrentSegment() {
+    return currentSegment;
+  }
+
+  /** The deletion starts only after every frame appended before this call is durable. */
+  @Override
+  public void deleteSegmentsBefore(long segment) {
+    enqueue(new DeleteSegments(Math.min(segment, currentSegment)));
+  }
+
+  /** Returns the size of the frames that are not yet durable. */
+  public long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
+  @Override
+  public void close() throws IOException {
+    queue.add(new Close());
+    writeExecutor.close();
+    deleteExecutor.close();
+    if (failure != null) {
+      throw new IOException("the write-ahead log in " + directory + " failed", failure);
+    }
+  }
+
+  private void enqueue(Operation operation) {
+    if (failure == null) {
+      queue.add(operation);
+    }
+  }
+
+  private void runWriter() {
+    try {
+      try {
+        processOperations();
+      } finally {
+        writer.close();
+      }
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      // A failed fsync may have discarded dirty pages, so a retry would prove nothing.
+      failure = e instanceof IOException ioFailure ? ioFailure : new IOException(e);
+    }
+    queue.clear();
+    if (failure != null) {
+      listener.onFailure(failure);
+    }
+  }
+
+  private void processOperations() throws IOException, InterruptedException {
+    while (true) {
+      switch (queue.take()) {
+        case Append first -> commitGroup(first);
+        case StartSegment(long segment) -> {
+          try (SegmentWriter previous = writer) {
+            writer = SegmentWriter.create(directory, segment);
+            previous.seal();
+          }
+        }
+        case DeleteSegments(long end) -> deleteExecutor.execute(() -> deleteSegments(end));
+        case Close() -> {
+          return;
+        }
+      }
+    }
+  }
+
+  private void commitGroup(Append first) throws IOException {
+    List<byte[]> frames = new ArrayList<>();
+    frames.add(first.frame());
+    long batchBytes = computeQueuedSize(first.frame());
+    long ticket = first.ticket();
+    while (batchBytes < TARGET_BATCH_BYTES && queue.peek() instanceof Append next) {
+      queue.remove();
+      frames.add(next.frame());
+      batchBytes += computeQueuedSize(next.frame());
+      ticket = Math.max(ticket, next.ticket());
+    }
+    writer.writeBatch(frames);
+    queuedBytes.addAndGet(-batchBytes);
+    writer.writeSyncMarker();
+    listener.onDurable(ticket);
+  }
+
+  private void deleteSegments(long endSegment) {
+    try {
+      for (; oldestSegment < endSegment; oldestSegment++) {
+        Files.deleteIfExists(SegmentFormat.resolvePath(directory, oldestSegment));
+        // One sync per file keeps the surviving segment numbers contiguous.
+        DurableFiles.syncDirectory(directory);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete log segment {}; the next deletion retries it", oldestSegment, e);
+    }
+  }
+
+  private static List<UnsealedSegment> replaySegments(
+      Path directory, long[] segments, Replayer replayer) throws IOException {
+    List<UnsealedSegment> unsealed = new ArrayList<>();
+    Replayer checkedReplayer =
+        (segment, frame) -> {
+          if (!unsealed.isEmpty()) {
+            throw new CorruptDataException(unsealed.getFirst().path() + " has lost its end");
+          }
+          replayer.replay(segment, frame);
+        };
+    for (int index = 0; index < segments.length; index++) {
+      UnsealedSegment result = SegmentReader.replay(directory, segments[index], checkedReplayer);
+      long successor = segments[index] + 1;
+      boolean isLast = index == segments.length - 1;
+      if (isLast ? result == null : segments[index + 1] != successor) {
+        throw new CorruptDataException(
+            SegmentFormat.resolvePath(directory, successor) + " is missing");
+      }
+      if (result != null) {
+        unsealed.add(result);
+      }
+    }
+    return unsealed;
+  }
+
+  private static long[] listSegments(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches("\\d+\\" + SegmentFormat.SUFFIX))
+          .mapToLong(name -> Long.parseLong(name.replace(SegmentFormat.SUFFIX, "")))
+          .sorted()
+          .toArray();
+    }
+  }
+
+  /** Includes the most that a frame can add to a batch, so the backlog also bounds a batch. */
+  private static long computeQueuedSize(byte[] frame) {
+    return (long) frame.length + Integer.BYTES + SegmentFormat.BATCH_HEADER_BYTES;
+  }
+
+  private static ExecutorService createExecutor(String threadName) {
+    return Executors.newSingleThreadExecutor(
+        Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+}

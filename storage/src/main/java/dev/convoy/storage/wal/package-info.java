@@ -1,0 +1,5 @@
+/** The per-node write-ahead log. */
+@NullMarked
+package dev.convoy.storage.wal;
+
+import org.jspecify.annotations.NullMarked;
