@@ -10,9 +10,27 @@
   <artifactId>convoy-cli</artifactId>
   <description>Launcher, local cluster, link emulator and benchmark</description>
   <dependencies>
+    <!-- Orders the build only: the store runs on its own class path. -->
+    <dependency>
+      <groupId>dev.convoy</groupId>
+      <artifactId>convoy-local-store</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>dev.convoy</groupId>
       <artifactId>convoy-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

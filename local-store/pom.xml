@@ -8,6 +8,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>convoy-local-store</artifactId>
+  <packaging>pom</packaging>
   <description>The class path of S3Proxy, which local clusters run as a separate process</description>
   <dependencies>
     <dependency>
@@ -20,6 +21,13 @@
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>copy-runtime-class-path</id>
+            <!-- Tests of other modules start the store before the package phase. -->
+            <phase>process-resources</phase>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>
