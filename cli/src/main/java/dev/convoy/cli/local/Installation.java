@@ -1,0 +1,38 @@
+package dev.convoy.cli.local;
+
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Locates the JVM and the class paths that child processes need. */
+final class Installation {
+  private static final String JVM_OPTIONS_FILE = "bin/jvm.options";
+
+  private Installation() {}
+
+  /** Returns the {@code java} executable with the options that every process shares. */
+  static List<String> getJavaCommand() {
+    Path executable = Path.of(System.getProperty("java.home"), "bin", "java");
+    return List.of(executable.toString(), "@" + findRoot().resolve(JVM_OPTIONS_FILE));
+  }
+
+  static String getConvoyClassPath() {
+    return System.getProperty("java.class.path");
+  }
+
+  static String getStoreClassPath() {
+    return findRoot().resolve("local-store/target/lib") + "/*";
+  }
+
+  private static Path findRoot() {
+    var location = Installation.class.getProtectionDomain().getCodeSource().getLocation();
+    Path codePath = Path.of(URI.create(location.toString()));
+    for (Path directory = codePath; directory != null; directory = directory.getParent()) {
+      if (Files.exists(directory.resolve(JVM_OPTIONS_FILE))) {
+        return directory;
+      }
+    }
+    throw new IllegalStateException("no parent of " + codePath + " contains " + JVM_OPTIONS_FILE);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.convoy.cli.local;
+
+import static dev.convoy.cli.local.ClusterLayout.HOME_REGION;
+import static dev.convoy.cli.local.ProcessSupervisor.STARTUP_TIMEOUT;
+
+import dev.convoy.cli.local.ClusterManifest.Node;
+import dev.convoy.cli.local.ClusterManifest.Region;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Connects running regions through the same REST calls that an operator would make. */
+record RegionSetup(ClusterManifest manifest, ProcessSupervisor supervisor) {
+
+  void waitUntilNodesJoined() {
+    for (Node node : manifest.listNodes()) {
+      Polling.waitUntil(
+          node.name() + " reports all nodes of its region",
+          STARTUP_TIMEOUT,
+          () -> {
+            manifest.listNodes().forEach(supervisor::requireAlive);
+            JsonNode health = node.createClient().get("/_cluster/health");
+            return health.path("number_of_nodes").asInt(0) >= manifest.layout().nodesPerRegion();
+          });
+    }
+  }
+
+  void configureFollowing() {
+    if (manifest.regions().size() == 1) {
+      return;
+    }
+    for (Region region : manifest.regions()) {
+      region.createClient().put("/_cluster/settings", Map.of("persistent", listSeeds(region)));
+      if (!region.name().equals(HOME_REGION)) {
+        region
+            .createClient()
+            .put(
+                "/_ccr/auto_follow/" + HOME_REGION,
+                Map.of("remote_cluster", HOME_REGION, "leader_index_patterns", List.of("*")));
+      }
+    }
+  }
+
+  private Map<String, List<String>> listSeeds(Region region) {
+    ClusterLayout layout = manifest.layout();
+    Map<String, List<String>> settings = new HashMap<>();
+    for (String remote : layout.listRegions()) {
+      if (!remote.equals(region.name())) {
+        settings.put(
+            "cluster.remote." + remote + ".seeds",
+            layout.listControllers(remote).stream()
+                .map(node -> LoopbackPorts.formatAddress(layout.getTransportPort(node)))
+                .toList());
+      }
+    }
+    return settings;
+  }
+}
