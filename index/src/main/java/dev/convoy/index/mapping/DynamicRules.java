@@ -1,9 +1,10 @@
 package dev.convoy.index.mapping;
 
-import static dev.convoy.index.mapping.MappingNormalizer.createError;
+import static dev.convoy.index.mapping.Mapping.createParsingError;
 import static dev.convoy.index.mapping.MappingNormalizer.requireObject;
 
 import dev.convoy.model.Json;
+import dev.convoy.model.Wildcards;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -62,7 +63,8 @@ public final class DynamicRules {
   static void validateTemplates(JsonNode templates) {
     if (!templates.isArray()
         || !templates.valueStream().allMatch(entry -> entry.isObject() && entry.size() == 1)) {
-      throw createError("[dynamic_templates] must be an array of objects with one named template");
+      throw createParsingError(
+          "[dynamic_templates] must be an array of objects with one named template");
     }
     for (JsonNode namedTemplate : templates) {
       JsonNode template = namedTemplate.iterator().next();
@@ -70,12 +72,12 @@ public final class DynamicRules {
       for (var entry : template.properties()) {
         boolean isCondition = CONDITIONS.contains(entry.getKey()) && entry.getValue().isString();
         if (!isCondition && !entry.getKey().equals("mapping")) {
-          throw createError("unsupported dynamic template parameter [" + entry + "]");
+          throw createParsingError("unsupported dynamic template parameter [" + entry + "]");
         }
       }
       String detectedType = template.path("match_mapping_type").asString("*");
       if (!DETECTED_TYPES.contains(detectedType)) {
-        throw createError(
+        throw createParsingError(
             "[match_mapping_type] is [" + detectedType + "], expected one of " + DETECTED_TYPES);
       }
       MappingNormalizer.normalizeField("dynamic_templates", applyTemplate(template, detectedType));
@@ -113,14 +115,10 @@ public final class DynamicRules {
 
   private static boolean matchesTemplate(JsonNode template, String path, String detectedType) {
     String name = path.substring(path.lastIndexOf('.') + 1);
-    return matchesWildcard(template.path("match_mapping_type").asString("*"), detectedType)
-        && matchesWildcard(template.path("match").asString("*"), name)
-        && matchesWildcard(template.path("path_match").asString("*"), path)
-        && !matchesWildcard(template.path("unmatch").asString(""), name)
-        && !matchesWildcard(template.path("path_unmatch").asString(""), path);
-  }
-
-  private static boolean matchesWildcard(String pattern, String text) {
-    return text.matches(Pattern.quote(pattern).replace("*", "\\E.*\\Q"));
+    return Wildcards.matches(template.path("match_mapping_type").asString("*"), detectedType)
+        && Wildcards.matches(template.path("match").asString("*"), name)
+        && Wildcards.matches(template.path("path_match").asString("*"), path)
+        && !Wildcards.matches(template.path("unmatch").asString(""), name)
+        && !Wildcards.matches(template.path("path_unmatch").asString(""), path);
   }
 }

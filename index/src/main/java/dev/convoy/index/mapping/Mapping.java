@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -69,8 +70,13 @@ public final class Mapping {
     try {
       return json.isBlank() ? EMPTY : CACHE.get(json, key -> fromTree(Json.MAPPER.readTree(key)));
     } catch (JacksonException e) {
-      throw MappingNormalizer.createError("Failed to parse mapping: " + e.getOriginalMessage());
+      throw createParsingError("Failed to parse mapping: " + e.getOriginalMessage());
     }
+  }
+
+  /** Like {@link #parse}, without the cache. */
+  public static Mapping fromTree(JsonNode tree) {
+    return new Mapping(MappingNormalizer.normalizeRoot(tree), List.of());
   }
 
   /** Returns whether documents and mappings must not use this name at the top level. */
@@ -80,19 +86,32 @@ public final class Mapping {
 
   /** Splits a dotted field name, rejecting blank components. */
   public static List<String> splitPath(String path) {
+    // An unpaired surrogate would not survive the mapping's conversion to UTF-8.
+    if (!UnicodeUtil.validUTF16String(path)) {
+      throw createParsingError("field name [" + path + "] is not valid Unicode");
+    }
     List<String> names = List.of(path.split("\\.", -1));
     for (String name : names) {
       if (name.isBlank()) {
-        throw MappingNormalizer.createError(
+        throw createParsingError(
             "field name [" + path + "] is blank or has a blank path component");
       }
     }
     return names;
   }
 
-  /** Returns the limit on fields, multi-fields and objects, given flat index settings. */
-  public static int getFieldLimit(Map<String, String> settings) {
-    return Integer.parseInt(settings.getOrDefault(FIELD_LIMIT_SETTING, "1000"));
+  /** Checks a count of fields, multi-fields and objects against flat index settings. */
+  public static void checkFieldCount(int fieldCount, Map<String, String> settings) {
+    int limit = Integer.parseInt(settings.getOrDefault(FIELD_LIMIT_SETTING, "1000"));
+    if (fieldCount > limit) {
+      throw ConvoyException.illegalArgument(
+          "Limit of total fields [" + limit + "] has been exceeded");
+    }
+  }
+
+  /** Returns the error for an invalid mapping, or for a document that violates its mapping. */
+  public static ConvoyException createParsingError(String reason) {
+    return new ConvoyException(400, "mapper_parsing_exception", reason);
   }
 
   /** Adds the fields of {@code update} and changes mutable parameters. Fails on a conflict. */
@@ -118,11 +137,7 @@ public final class Mapping {
 
   /** Checks the field count and the object depth against flat index settings. */
   public void checkLimits(Map<String, String> settings) {
-    int fieldLimit = getFieldLimit(settings);
-    if (fields.size() + objectsByName.size() - 1 > fieldLimit) {
-      throw ConvoyException.illegalArgument(
-          "Limit of total fields [" + fieldLimit + "] has been exceeded");
-    }
+    checkFieldCount(fields.size() + objectsByName.size() - 1, settings);
     int depthLimit = Integer.parseInt(settings.getOrDefault(DEPTH_LIMIT_SETTING, "20"));
     for (String name : objectsByName.keySet()) {
       if (!name.isEmpty() && splitPath(name).size() >= depthLimit) {
@@ -166,10 +181,6 @@ public final class Mapping {
   /** Returns the canonical JSON, as {@code GET _mapping} shows it under {@code mappings}. */
   public String toJson() {
     return json;
-  }
-
-  private static Mapping fromTree(JsonNode tree) {
-    return new Mapping(MappingNormalizer.normalizeRoot(tree), List.of());
   }
 
   /** Returns this instance if nothing changes. Existing fields keep their ordinals. */

@@ -1,5 +1,7 @@
 package dev.convoy.index.mapping;
 
+import static dev.convoy.index.mapping.Mapping.createParsingError;
+
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import java.util.List;
@@ -44,13 +46,9 @@ final class MappingNormalizer {
     return value.isString() ? value.stringValue() : value.toString();
   }
 
-  static ConvoyException createError(String reason) {
-    return new ConvoyException(400, "mapper_parsing_exception", reason);
-  }
-
   static JsonNode requireObject(String name, JsonNode value) {
     if (!value.isObject()) {
-      throw createError("Expected map for [" + name + "] but got [" + value + "]");
+      throw createParsingError("Expected map for [" + name + "] but got [" + value + "]");
     }
     return value;
   }
@@ -101,7 +99,7 @@ final class MappingNormalizer {
           default -> false;
         };
     if (!supported) {
-      throw createError(
+      throw createParsingError(
           "Root mapping definition has unsupported parameters:  [" + name + " : " + value + "]");
     }
     return name.endsWith("_detection") ? normalizeBoolean(name, value) : value;
@@ -113,11 +111,12 @@ final class MappingNormalizer {
     for (var entry : properties.properties()) {
       String path = prefix + entry.getKey();
       if (Mapping.splitPath(path).size() > MAX_PATH_DEPTH) {
-        throw createError("field [" + path + "] is more than " + MAX_PATH_DEPTH + " levels deep");
+        throw createParsingError(
+            "field [" + path + "] is more than " + MAX_PATH_DEPTH + " levels deep");
       }
       List<String> names = Mapping.splitPath(entry.getKey());
       if (Mapping.isMetadataField(prefix + names.getFirst())) {
-        throw createError("Field [" + names.getFirst() + "] is a metadata field");
+        throw createParsingError("Field [" + names.getFirst() + "] is a metadata field");
       }
       ObjectNode definition = normalizeField(path, entry.getValue());
       for (String name : names.subList(1, names.size()).reversed()) {
@@ -135,7 +134,8 @@ final class MappingNormalizer {
     String typeName = getTypeName(definition);
     FieldType type = FieldType.findByJsonName(typeName);
     if (type == null) {
-      throw createError("No handler for type [" + typeName + "] declared on field [" + path + "]");
+      throw createParsingError(
+          "No handler for type [" + typeName + "] declared on field [" + path + "]");
     }
     ObjectNode result = Json.MAPPER.createObjectNode().put("type", typeName);
     for (var entry : definition.properties()) {
@@ -182,7 +182,8 @@ final class MappingNormalizer {
       }
       case "ignore_above" -> {
         if (!text.matches("\\d{1,10}") || Long.parseLong(text) > Integer.MAX_VALUE) {
-          throw createError("[ignore_above] must be a non-negative integer, got [" + text + "]");
+          throw createParsingError(
+              "[ignore_above] must be a non-negative integer, got [" + text + "]");
         }
         yield IntNode.valueOf(Integer.parseInt(text));
       }
@@ -195,7 +196,7 @@ final class MappingNormalizer {
     for (var entry : fields.properties()) {
       String name = entry.getKey();
       if (Mapping.splitPath(name).size() > 1) {
-        throw createError(
+        throw createParsingError(
             "Field name ["
                 + name
                 + "] which is a multi field of ["
@@ -211,13 +212,14 @@ final class MappingNormalizer {
     return switch (formatValue(value)) {
       case "true" -> BooleanNode.TRUE;
       case "false" -> BooleanNode.FALSE;
-      default -> throw createError("[" + name + "] must be true or false, got [" + value + "]");
+      default ->
+          throw createParsingError("[" + name + "] must be true or false, got [" + value + "]");
     };
   }
 
   private static ConvoyException createUnsupportedError(
       String path, String typeName, String parameter, JsonNode value) {
-    return createError(
+    return createParsingError(
         "unsupported parameter [%s] with value [%s] on mapper [%s] of type [%s]"
             .formatted(parameter, formatValue(value), path, typeName));
   }

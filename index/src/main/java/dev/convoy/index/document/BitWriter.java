@@ -1,0 +1,42 @@
+package dev.convoy.index.document;
+
+import dev.convoy.model.ByteWriter;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
+
+/** A reusable buffer of bit fields, least significant bit first. */
+final class BitWriter {
+  private byte[] bytes = new byte[128];
+  private long bitCount;
+
+  /** Writes a {@code value} below {@code 2^width}; {@code width} is at most 56. */
+  void writeBits(long value, int width) {
+    int offset = (int) (bitCount >>> 3);
+    int usedBits = (int) bitCount & 7;
+    bytes = ArrayUtil.grow(bytes, offset + Long.BYTES);
+    long word = (bytes[offset] & ((1 << usedBits) - 1)) | (value << usedBits);
+    BitUtil.VH_LE_LONG.set(bytes, offset, word);
+    bitCount += width;
+  }
+
+  /** Writes the Elias gamma code of {@code value + 1}: 1 bit for 0, 3 for 1 and 2, and so on. */
+  void writeGamma(int value) {
+    int width = 31 - Integer.numberOfLeadingZeros(value + 1);
+    long remainder = value + 1L - (1L << width);
+    writeBits((remainder << 1 | 1) << width, 2 * width + 1);
+  }
+
+  long getBitCount() {
+    return bitCount;
+  }
+
+  void truncate(long newBitCount) {
+    bitCount = newBitCount;
+  }
+
+  /** Appends the bits, padded with zeros to whole bytes. */
+  void copyTo(ByteWriter output) {
+    writeBits(0, 0);
+    output.writeBytes(bytes, 0, (int) ((bitCount + 7) >>> 3));
+  }
+}

@@ -1,0 +1,42 @@
+package dev.convoy.index.document;
+
+import java.util.Arrays;
+
+/**
+ * An append-only list of dictionary entries, one of which an operation selects. The selector is the
+ * gamma-coded index, or absent while the list had one entry. One thread appends; any thread reads.
+ */
+final class Choices<T> {
+  private volatile Object[] entries = new Object[1];
+  private volatile long selectorFromSeqNo = Long.MAX_VALUE;
+  private int size;
+
+  /** Appends an entry that operation {@code seqNo} defines. */
+  void add(T entry, long seqNo) {
+    Object[] array = size < entries.length ? entries : Arrays.copyOf(entries, size * 2);
+    array[size] = entry;
+    entries = array;
+    if (++size == 2) {
+      selectorFromSeqNo = seqNo;
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  T get(int index) {
+    return (T) entries[index];
+  }
+
+  int size() {
+    return size;
+  }
+
+  T readChoice(BitReader input, long seqNo) {
+    return get(seqNo < selectorFromSeqNo ? 0 : input.readGamma());
+  }
+
+  void writeChoice(BitWriter output, int index) {
+    if (size > 1) {
+      output.writeGamma(index);
+    }
+  }
+}

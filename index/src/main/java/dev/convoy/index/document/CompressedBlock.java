@@ -1,0 +1,47 @@
+package dev.convoy.index.document;
+
+import com.github.luben.zstd.Zstd;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * Bytes that are compressed with zstd where that pays. Format, in varints: the remaining length,
+ * the original length or 0 if the content is not compressed, then the content.
+ */
+final class CompressedBlock {
+  private static final int MIN_COMPRESSIBLE_BYTES = 256;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  private CompressedBlock() {}
+
+  static void writeTo(ByteWriter output, byte[] content, int length) {
+    if (length >= MIN_COMPRESSIBLE_BYTES) {
+      byte[] compressed = Zstd.compress(Arrays.copyOf(content, length), COMPRESSION_LEVEL);
+      // Every copy pays for decompression, so a small saving is not worth it.
+      if (compressed.length < length - length / 8) {
+        var block = new ByteWriter(compressed.length + 10);
+        block.writeVarLong(length);
+        block.writeBytes(compressed, 0, compressed.length);
+        output.writeByteArray(block.toByteArray());
+        return;
+      }
+    }
+    output.writeVarLong(length + 1L);
+    output.writeVarLong(0);
+    output.writeBytes(content, 0, length);
+  }
+
+  static ByteReader readFrom(ByteReader input) {
+    int blockLength = input.readVarInt();
+    var block = new ByteReader(input.array(), input.skip(blockLength), blockLength);
+    int originalLength = block.readVarInt();
+    if (originalLength == 0) {
+      return block;
+    }
+    byte[] content = new byte[originalLength];
+    Zstd.decompressByteArray(
+        content, 0, originalLength, block.array(), block.position(), block.remaining());
+    return new ByteReader(content);
+  }
+}

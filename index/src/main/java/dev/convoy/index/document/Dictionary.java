@@ -1,0 +1,97 @@
+package dev.convoy.index.document;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A shard's append-only compression dictionary, built from the definitions in its log.
+ *
+ * <p>A source alternates between structural text (keys, punctuation, whitespace) and values. The
+ * dictionary is a graph: a {@link Column} stands for the values of one field, and an {@link Edge}
+ * holds the structural text between two columns. A document is a walk that starts and ends at the
+ * root column, so optional fields and arrays add edges instead of multiplying layouts.
+ */
+final class Dictionary {
+  /** Followed by a {@link Binding}. Columns are numbered in order of definition. */
+  static final int DEFINE_COLUMN = 1;
+
+  /** Followed by the source column, the target column and the text. */
+  static final int DEFINE_EDGE = 2;
+
+  /** Followed by the column and the template (see {@link Templates}). */
+  static final int DEFINE_TEMPLATE = 3;
+
+  /** Followed by the epoch second that timestamps are relative to. Occurs at most once. */
+  static final int DEFINE_TIME_BASE = 4;
+
+  /** As an edge's text or a template: the operation's literal section holds the bytes. */
+  static final byte[] INLINE = new byte[0];
+
+  private static final int ENTRY_OVERHEAD_BYTES = 24;
+
+  private final List<Column> columns = new ArrayList<>();
+  private final Column root = addColumn(new Binding(Binding.Role.VALUE, false, -1, List.of()));
+  private volatile long timeBaseSeconds = IsoTimestamps.INVALID;
+  private long heapBytes;
+
+  /** Applies the definitions that operation {@code seqNo} carries. */
+  void applyDefinitions(ByteReader input, long seqNo) {
+    heapBytes += input.remaining();
+    while (input.remaining() > 0) {
+      heapBytes += ENTRY_OVERHEAD_BYTES;
+      int tag = input.readByte();
+      switch (tag) {
+        case DEFINE_COLUMN -> addColumn(Binding.readFrom(input));
+        case DEFINE_EDGE ->
+            readColumn(input).edges.add(new Edge(readColumn(input), input.readByteArray()), seqNo);
+        case DEFINE_TEMPLATE -> readColumn(input).templates.add(input.readByteArray(), seqNo);
+        case DEFINE_TIME_BASE -> timeBaseSeconds = input.readZigZag();
+        default ->
+            throw new CorruptDataException("unknown definition " + tag + " at seqNo " + seqNo);
+      }
+    }
+  }
+
+  Column getRoot() {
+    return root;
+  }
+
+  synchronized Column getColumn(int id) {
+    return columns.get(id);
+  }
+
+  synchronized int getColumnCount() {
+    return columns.size();
+  }
+
+  /** Returns {@link IsoTimestamps#INVALID} until the time base is defined. */
+  long getTimeBaseSeconds() {
+    return timeBaseSeconds;
+  }
+
+  /** Returns an estimate of the entries' size in memory. */
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
+  private Column readColumn(ByteReader input) {
+    return getColumn(input.readVarInt());
+  }
+
+  private synchronized Column addColumn(Binding binding) {
+    var column = new Column(columns.size(), binding, new Choices<>(), new Choices<>());
+    columns.add(column);
+    return column;
+  }
+
+  record Column(int id, Binding binding, Choices<Edge> edges, Choices<byte[]> templates) {
+    boolean isRoot() {
+      return id == 0;
+    }
+  }
+
+  /** An inline edge has no text, and the operation names its target. */
+  record Edge(Column target, byte[] text) {}
+}

@@ -1,0 +1,171 @@
+package dev.convoy.index.document;
+
+import dev.convoy.index.document.Dictionary.Column;
+import dev.convoy.index.document.Dictionary.Edge;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+
+/**
+ * A primary's private dictionary, which runs ahead of the applied one. Finds entries, decides which
+ * new ones to admit, and collects their definitions for the current operation.
+ *
+ * <p>Edges and templates are bounded by count and bytes. Past a bound, the lookup returns the
+ * column's inline entry. Columns are bounded by the mapping.
+ */
+final class DictionaryBuilder {
+  private static final int MAX_HEAP_BYTES = 512 << 10;
+
+  /** Columns with many templates leave the rest of the budget to fields that appear later. */
+  private static final int MAX_HEAP_BYTES_FOR_LARGE_COLUMNS = 384 << 10;
+
+  private static final int MAX_EDGES_PER_COLUMN = 64;
+  private static final int MAX_EDGE_BYTES = 1024;
+  private static final int MAX_TEMPLATES_PER_COLUMN = 4096;
+
+  /** Beyond this count or size, a template is admitted only when it occurs for the second time. */
+  private static final int EAGER_TEMPLATE_COUNT = 32;
+
+  private static final int EAGER_TEMPLATE_BYTES = 256;
+  private static final int CANDIDATE_SLOT_COUNT = 4096;
+
+  private final Dictionary dictionary;
+  private final Map<Binding, Column> columnsByBinding = new HashMap<>();
+  private final List<Map<BytesRef, Integer>> templateIndexesByColumn = new ArrayList<>();
+  private final short[] candidateFingerprints = new short[CANDIDATE_SLOT_COUNT];
+  private final ByteWriter definitions = new ByteWriter(64);
+  private long seqNo;
+  private int addedSelectorCount;
+
+  DictionaryBuilder(Dictionary dictionary) {
+    this.dictionary = dictionary;
+    for (int id = 0; id < dictionary.getColumnCount(); id++) {
+      registerColumn(dictionary.getColumn(id));
+    }
+  }
+
+  void startOperation(long newSeqNo) {
+    seqNo = newSeqNo;
+    definitions.truncate(0);
+  }
+
+  /** Returns the definitions made since {@link #startOperation}. */
+  ByteWriter getDefinitions() {
+    return definitions;
+  }
+
+  /** Returns how many {@link Choices} have received their second entry. */
+  int getAddedSelectorCount() {
+    return addedSelectorCount;
+  }
+
+  Column resolveColumn(Binding binding) {
+    Column column = columnsByBinding.get(binding);
+    if (column == null) {
+      addDefinition(Dictionary.DEFINE_COLUMN, binding::writeTo);
+      column = dictionary.getColumn(dictionary.getColumnCount() - 1);
+      registerColumn(column);
+    }
+    return column;
+  }
+
+  /** Returns the index of the edge with this target and text, or of the inline edge. */
+  int resolveEdge(Column source, Column target, byte[] buffer, int start, int end) {
+    Choices<Edge> edges = source.edges();
+    for (int index = 0; index < edges.size(); index++) {
+      Edge edge = edges.get(index);
+      if (edge.target().id() == target.id()
+          && Arrays.equals(buffer, start, end, edge.text(), 0, edge.text().length)) {
+        return index;
+      }
+    }
+    boolean admitted =
+        edges.size() < MAX_EDGES_PER_COLUMN
+            && end - start <= MAX_EDGE_BYTES
+            && dictionary.getHeapBytes() < MAX_HEAP_BYTES;
+    if (!admitted && start < end) {
+      return resolveEdge(source, dictionary.getRoot(), Dictionary.INLINE, 0, 0);
+    }
+    addDefinition(
+        Dictionary.DEFINE_EDGE,
+        output -> {
+          output.writeVarLong(source.id());
+          output.writeVarLong(target.id());
+          output.writeByteArray(Arrays.copyOfRange(buffer, start, end));
+        });
+    addedSelectorCount += edges.size() == 2 ? 1 : 0;
+    return edges.size() - 1;
+  }
+
+  /** Returns the index of {@code template}, or of the inline template. */
+  int resolveTemplate(Column column, BytesRef template) {
+    Map<BytesRef, Integer> indexes = templateIndexesByColumn.get(column.id());
+    Integer existing = indexes.get(template);
+    if (existing != null) {
+      return existing;
+    }
+    if (template.length > 0 && !admitTemplate(column, template)) {
+      return resolveTemplate(column, new BytesRef(Dictionary.INLINE));
+    }
+    addDefinition(
+        Dictionary.DEFINE_TEMPLATE,
+        output -> {
+          output.writeVarLong(column.id());
+          output.writeByteArray(BytesRef.deepCopyOf(template).bytes);
+        });
+    int index = indexes.size();
+    addedSelectorCount += index == 1 ? 1 : 0;
+    indexes.put(new BytesRef(column.templates().get(index)), index);
+    return index;
+  }
+
+  /** Makes the shard's first timestamp the time base. */
+  void offerTimeBase(long epochSecond) {
+    if (epochSecond != IsoTimestamps.INVALID
+        && dictionary.getTimeBaseSeconds() == IsoTimestamps.INVALID) {
+      addDefinition(Dictionary.DEFINE_TIME_BASE, output -> output.writeZigZag(epochSecond));
+    }
+  }
+
+  private boolean admitTemplate(Column column, BytesRef template) {
+    int templateCount = column.templates().size();
+    if (templateCount < EAGER_TEMPLATE_COUNT && template.length <= EAGER_TEMPLATE_BYTES) {
+      return dictionary.getHeapBytes() < MAX_HEAP_BYTES;
+    }
+    if (templateCount >= MAX_TEMPLATES_PER_COLUMN
+        || dictionary.getHeapBytes() >= MAX_HEAP_BYTES_FOR_LARGE_COLUMNS) {
+      return false;
+    }
+    int hash = StringHelper.murmurhash3_x86_32(template, column.id());
+    int slot = Math.floorMod(hash, CANDIDATE_SLOT_COUNT);
+    short fingerprint = (short) (hash >>> 16);
+    boolean repeated = candidateFingerprints[slot] == fingerprint;
+    candidateFingerprints[slot] = fingerprint;
+    return repeated;
+  }
+
+  /** Applies the serialized form, so this dictionary cannot differ from the readers'. */
+  private void addDefinition(int tag, Consumer<ByteWriter> serializer) {
+    int start = definitions.length();
+    definitions.writeByte(tag);
+    serializer.accept(definitions);
+    dictionary.applyDefinitions(
+        new ByteReader(definitions.array(), start, definitions.length() - start), seqNo);
+  }
+
+  private void registerColumn(Column column) {
+    var indexes = new HashMap<BytesRef, Integer>();
+    for (int index = 0; index < column.templates().size(); index++) {
+      indexes.put(new BytesRef(column.templates().get(index)), index);
+    }
+    templateIndexesByColumn.add(indexes);
+    columnsByBinding.put(column.binding(), column);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.convoy.index.document;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.IndexInfo;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Validates sources. Whatever it accepts, every copy can index. Not thread-safe. */
+final class DocumentParser {
+  /** Also keeps a text field's positions, with their gaps between values, within an int. */
+  static final int MAX_SOURCE_BYTES = 32 << 20;
+
+  private static final FieldVisitor DISCARDING_VISITOR =
+      new FieldVisitor() {
+        @Override
+        public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {}
+
+        @Override
+        public void visitText(MappedField field, byte[] bytes, int offset, int length) {}
+
+        @Override
+        public void visitLong(MappedField field, long value) {}
+
+        @Override
+        public void visitGeoPoint(MappedField field, int latitude, int longitude) {}
+      };
+
+  private final ValueConverter converter = new ValueConverter(true);
+
+  /** {@code matcher}, if present, holds layouts that were accepted under {@code mapping}. */
+  ParsedDocument parseSource(
+      byte[] buffer,
+      int offset,
+      int length,
+      Mapping mapping,
+      IndexInfo index,
+      @Nullable LayoutMatcher matcher) {
+    if (length > MAX_SOURCE_BYTES) {
+      throw ConvoyException.illegalArgument(
+          "the source has " + length + " bytes; the limit is " + MAX_SOURCE_BYTES);
+    }
+    if (!UnsafeByteOperations.unsafeWrap(buffer, offset, length).isValidUtf8()) {
+      throw Mapping.createParsingError("failed to parse: the source is not valid UTF-8");
+    }
+    var document = new ParsedDocument(buffer, offset, offset + length, mapping);
+    if (matcher == null || !matcher.matchInto(document)) {
+      document = parseStructure(buffer, offset, offset + length, mapping, index);
+    }
+    converter.startDocument();
+    for (int value = 0; value < document.getValueCount(); value++) {
+      converter.convertValue(
+          document.getMapping(),
+          document.getBinding(value),
+          buffer,
+          document.getStart(value),
+          document.getEnd(value),
+          DISCARDING_VISITOR);
+    }
+    return document;
+  }
+
+  /** Each pass maps one more level of unmapped objects. */
+  private static ParsedDocument parseStructure(
+      byte[] buffer, int start, int end, Mapping initialMapping, IndexInfo index) {
+    Mapping mapping = initialMapping;
+    while (true) {
+      var document = new ParsedDocument(buffer, start, end, mapping);
+      ObjectNode dynamicFields = StructureParser.parseInto(document, index);
+      if (dynamicFields.isEmpty()) {
+        return document;
+      }
+      ObjectNode update = Json.MAPPER.createObjectNode().set("properties", dynamicFields);
+      mapping = mapping.mergeDynamic(Mapping.fromTree(update));
+      mapping.checkLimits(index.getSettingsMap());
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.convoy.index.document;
+
+import dev.convoy.index.document.Dictionary.Column;
+import dev.convoy.index.document.Dictionary.Edge;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
+
+/** Walks the documents that {@link DocumentEncoder} wrote. One instance serves one thread. */
+final class DocumentReader {
+  private static final ByteReader NO_LITERALS = new ByteReader(new byte[0]);
+  private static final int INITIAL_SOURCE_BYTES = 512;
+  private static final ThreadLocal<DocumentReader> INSTANCES =
+      ThreadLocal.withInitial(DocumentReader::new);
+
+  private final BitReader bits = new BitReader();
+  private final ValueConverter converter = new ValueConverter(false);
+  private final byte[] valueText = new byte[Templates.MAX_VALUE_BYTES];
+  private final BytesRef value = new BytesRef();
+
+  static DocumentReader getForCurrentThread() {
+    return INSTANCES.get();
+  }
+
+  byte[] readSource(Dictionary dictionary, Operation operation) {
+    var source = new ByteWriter(INITIAL_SOURCE_BYTES);
+    ByteReader literals = openDocument(operation);
+    Column column = dictionary.getRoot();
+    while (true) {
+      Edge edge = readEdge(dictionary, column, operation.seqNo(), literals);
+      source.writeBytes(edge.text(), 0, edge.text().length);
+      column = edge.target();
+      if (column.isRoot()) {
+        return source.toByteArray();
+      }
+      readValue(dictionary, column, operation.seqNo(), literals);
+      source.writeBytes(value.bytes, value.offset, value.length);
+    }
+  }
+
+  void visitValues(
+      Dictionary dictionary, Mapping mapping, Operation operation, FieldVisitor visitor) {
+    ByteReader literals = openDocument(operation);
+    converter.startDocument();
+    Column column = dictionary.getRoot();
+    while (true) {
+      column = readEdge(dictionary, column, operation.seqNo(), literals).target();
+      if (column.isRoot()) {
+        return;
+      }
+      readValue(dictionary, column, operation.seqNo(), literals);
+      converter.convertValue(
+          mapping,
+          column.binding(),
+          value.bytes,
+          value.offset,
+          value.offset + value.length,
+          visitor);
+    }
+  }
+
+  private ByteReader openDocument(Operation operation) {
+    if (operation.kind() != Operation.Kind.INDEX) {
+      throw new IllegalArgumentException(
+          operation.kind() + " at seqNo " + operation.seqNo() + " has no document");
+    }
+    operation.openBitStream(bits);
+    return Objects.requireNonNullElse(operation.openLiterals(), NO_LITERALS);
+  }
+
+  private Edge readEdge(Dictionary dictionary, Column column, long seqNo, ByteReader literals) {
+    Edge edge = column.edges().readChoice(bits, seqNo);
+    return edge.text().length > 0
+        ? edge
+        : new Edge(dictionary.getColumn(literals.readVarInt()), literals.readByteArray());
+  }
+
+  /** Points {@link #value} at the next value's text. */
+  private void readValue(Dictionary dictionary, Column column, long seqNo, ByteReader literals) {
+    byte[] template = column.templates().readChoice(bits, seqNo);
+    if (template.length > 0) {
+      value.bytes = valueText;
+      value.offset = 0;
+      value.length =
+          Templates.decodeValue(template, bits, dictionary.getTimeBaseSeconds(), valueText, 0);
+    } else {
+      value.bytes = literals.array();
+      value.length = bits.readGamma();
+      value.offset = value.length == 0 ? 0 : literals.skip(value.length);
+    }
+  }
+}

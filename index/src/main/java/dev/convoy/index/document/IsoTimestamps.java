@@ -1,0 +1,72 @@
+package dev.convoy.index.document;
+
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.Year;
+
+/** Reads and writes {@code uuuu-MM-dd?HH:mm:ss} in byte arrays, where a formatter is too slow. */
+final class IsoTimestamps {
+  static final int LENGTH = 19;
+  static final int SEPARATOR_OFFSET = 10;
+  static final long INVALID = Long.MIN_VALUE;
+
+  private static final int SECONDS_PER_DAY = 86_400;
+
+  private IsoTimestamps() {}
+
+  /** Returns the epoch second of the date and time at {@code start}, or {@link #INVALID}. */
+  static long parseSeconds(byte[] text, int start, int end) {
+    if (end - start < LENGTH
+        || text[start + 4] != '-'
+        || text[start + 7] != '-'
+        || (text[start + SEPARATOR_OFFSET] != 'T' && text[start + SEPARATOR_OFFSET] != ' ')
+        || text[start + 13] != ':'
+        || text[start + 16] != ':') {
+      return INVALID;
+    }
+    int year = (int) Digits.parseDecimal(text, start, 4);
+    int month = (int) Digits.parseDecimal(text, start + 5, 2);
+    int day = (int) Digits.parseDecimal(text, start + 8, 2);
+    long hour = Digits.parseDecimal(text, start + 11, 2);
+    long minute = Digits.parseDecimal(text, start + 14, 2);
+    long second = Digits.parseDecimal(text, start + 17, 2);
+    if (year < 0 || (hour | minute | second) < 0 || hour > 23 || minute > 59 || second > 59) {
+      return INVALID;
+    }
+    if (month < 1 || month > 12 || day < 1 || day > Month.of(month).length(Year.isLeap(year))) {
+      return INVALID;
+    }
+    long epochDay = LocalDate.of(year, month, day).toEpochDay();
+    return epochDay * SECONDS_PER_DAY + hour * 3600 + minute * 60 + second;
+  }
+
+  /** Returns the epoch milliseconds of a timestamp that ends with 'Z', or {@link #INVALID}. */
+  static long parseUtcMillis(byte[] text, int start, int end) {
+    long seconds = parseSeconds(text, start, end - 1);
+    if (seconds == INVALID || text[start + SEPARATOR_OFFSET] != 'T' || text[end - 1] != 'Z') {
+      return INVALID;
+    }
+    int digitCount = end - start - LENGTH - 2;
+    if (digitCount < 0) {
+      return seconds * 1000;
+    }
+    if (digitCount == 0 || digitCount > 9 || text[start + LENGTH] != '.') {
+      return INVALID;
+    }
+    long fraction = Digits.parseDecimal(text, start + LENGTH + 1, digitCount);
+    long nanos = fraction * Digits.getPowerOfTen(9 - digitCount);
+    return fraction < 0 ? INVALID : seconds * 1000 + nanos / 1_000_000;
+  }
+
+  /** The inverse of {@link #parseSeconds}. Returns the offset after the text. */
+  static int formatSeconds(long epochSecond, byte separator, byte[] output, int start) {
+    LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(epochSecond, SECONDS_PER_DAY));
+    int secondOfDay = Math.floorMod(epochSecond, SECONDS_PER_DAY);
+    output[Digits.formatDecimal(date.getYear(), 4, output, start)] = '-';
+    output[Digits.formatDecimal(date.getMonthValue(), 2, output, start + 5)] = '-';
+    output[Digits.formatDecimal(date.getDayOfMonth(), 2, output, start + 8)] = separator;
+    output[Digits.formatDecimal(secondOfDay / 3600, 2, output, start + 11)] = ':';
+    output[Digits.formatDecimal(secondOfDay / 60 % 60, 2, output, start + 14)] = ':';
+    return Digits.formatDecimal(secondOfDay % 60, 2, output, start + 17);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.convoy.index.document;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.GeneratedId;
+import dev.convoy.model.RecordCursor;
+import dev.convoy.model.ShardId;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable view of one encoded operation. A record body is a concatenation of operations.
+ *
+ * <p>Format: a varint of the remaining length times two, plus one if a varint of flags follows.
+ * Then one section per flag, in the order of the constants below, then the document's bit stream.
+ * An appended document with a generated id that the dictionary covers has no flags.
+ */
+public final class Operation {
+  public static final long NO_SEQ_NO = -1;
+
+  static final int IS_DELETE = 1;
+  static final int IS_NOOP = 1 << 1;
+
+  /** The id as a string. */
+  static final int HAS_ID = 1 << 2;
+
+  /** The version, and the distance to the replaced sequence number or 0. */
+  static final int HAS_VERSION = 1 << 3;
+
+  /** The epoch and sequence number of an {@link Origin}. */
+  static final int HAS_ORIGIN = 1 << 4;
+
+  /** A {@link CompressedBlock} of the text that the dictionary does not cover. */
+  static final int HAS_LITERALS = 1 << 5;
+
+  /** A byte array of {@link Dictionary} definitions, which apply to this operation too. */
+  static final int HAS_DEFINITIONS = 1 << 6;
+
+  /** A {@link CompressedBlock} of the format version, the mapping version and the mapping. */
+  static final int HAS_MAPPING = 1 << 7;
+
+  /** A {@link CompressedBlock} that only the writer interprets. */
+  static final int HAS_ATTACHMENT = 1 << 8;
+
+  private static final int ABSENT = -1;
+
+  private byte[] bytes = new byte[0];
+  private long seqNo;
+  private int offset;
+  private int endOffset;
+  private int flags;
+  private long version;
+  private long replacedSeqNo;
+  private @Nullable Origin origin;
+  private int idOffset;
+  private int literalsOffset;
+  private int definitionsOffset;
+  private int mappingOffset;
+  private int attachmentOffset;
+  private int bitStreamOffset;
+
+  /** Passes each operation of the cursor's current record to {@code consumer}, in a reused view. */
+  public static void forEachInRecord(RecordCursor record, Consumer<Operation> consumer) {
+    var operation = new Operation();
+    int offset = record.bodyOffset();
+    for (long seqNo = record.firstSeqNo(); seqNo < record.end(); seqNo++) {
+      offset = operation.readAt(record.array(), offset, seqNo).endOffset();
+      consumer.accept(operation);
+    }
+    if (offset != record.bodyOffset() + record.bodyLength()) {
+      throw new CorruptDataException(
+          "the operations of the record at seqNo " + record.firstSeqNo() + " do not fill its body");
+    }
+  }
+
+  /** Points this view at the operation that starts at {@code newOffset}, and returns it. */
+  public Operation readAt(byte[] newBytes, int newOffset, long newSeqNo) {
+    var input = new ByteReader(newBytes, newOffset, newBytes.length - newOffset);
+    int prefix = input.readVarInt();
+    bytes = newBytes;
+    offset = newOffset;
+    seqNo = newSeqNo;
+    endOffset = input.position() + (prefix >>> 1);
+    flags = (prefix & 1) == 0 ? 0 : input.readVarInt();
+    if (flags >= HAS_ATTACHMENT << 1) {
+      throw new CorruptDataException("unknown flags " + flags + " at seqNo " + seqNo);
+    }
+    idOffset = skipSection(HAS_ID, input);
+    version = hasFlag(HAS_VERSION) ? input.readVarLong() : 1;
+    long distance = hasFlag(HAS_VERSION) ? input.readVarLong() : 0;
+    replacedSeqNo = distance == 0 ? NO_SEQ_NO : seqNo - distance;
+    origin = hasFlag(HAS_ORIGIN) ? new Origin(input.readVarLong(), input.readVarLong()) : null;
+    literalsOffset = skipSection(HAS_LITERALS, input);
+    definitionsOffset = skipSection(HAS_DEFINITIONS, input);
+    mappingOffset = skipSection(HAS_MAPPING, input);
+    attachmentOffset = skipSection(HAS_ATTACHMENT, input);
+    bitStreamOffset = input.position();
+    return this;
+  }
+
+  public Kind kind() {
+    if (hasFlag(IS_NOOP)) {
+      return Kind.NOOP;
+    }
+    return hasFlag(IS_DELETE) ? Kind.DELETE : Kind.INDEX;
+  }
+
+  public long seqNo() {
+    return seqNo;
+  }
+
+  public int offset() {
+    return offset;
+  }
+
+  /** Returns the offset of the record's next operation. */
+  public int endOffset() {
+    return endOffset;
+  }
+
+  /** Returns the explicit id, or null if the id is the operation's {@code GeneratedId}. */
+  public @Nullable String id() {
+    ByteReader input = openSection(idOffset);
+    return input == null ? null : input.readString();
+  }
+
+  /** Returns the explicit or generated id, given the record that holds this operation. */
+  public String resolveId(ShardId shardId, RecordCursor record) {
+    String id = id();
+    return id != null
+        ? id
+        : new GeneratedId(shardId, record.epoch(), record.term(), seqNo).toString();
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** Returns the live document that this operation replaces or deletes, or {@link #NO_SEQ_NO}. */
+  public long replacedSeqNo() {
+    return replacedSeqNo;
+  }
+
+  /** Returns the origin of an operation that was re-applied after a region failover. */
+  public @Nullable Origin origin() {
+    return origin;
+  }
+
+  public @Nullable ByteReader openAttachment() {
+    return openBlock(attachmentOffset);
+  }
+
+  @Nullable ByteReader openLiterals() {
+    return openBlock(literalsOffset);
+  }
+
+  @Nullable ByteReader openMapping() {
+    return openBlock(mappingOffset);
+  }
+
+  byte @Nullable [] readDefinitions() {
+    ByteReader input = openSection(definitionsOffset);
+    return input == null ? null : input.readByteArray();
+  }
+
+  void openBitStream(BitReader reader) {
+    reader.reset(bytes, bitStreamOffset);
+  }
+
+  private boolean hasFlag(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  /** Skips a length-prefixed section and returns its offset. */
+  private int skipSection(int flag, ByteReader input) {
+    if (!hasFlag(flag)) {
+      return ABSENT;
+    }
+    int start = input.position();
+    input.skip(input.readVarInt());
+    return start;
+  }
+
+  private @Nullable ByteReader openBlock(int start) {
+    ByteReader input = openSection(start);
+    return input == null ? null : CompressedBlock.readFrom(input);
+  }
+
+  private @Nullable ByteReader openSection(int start) {
+    return start == ABSENT ? null : new ByteReader(bytes, start, endOffset - start);
+  }
+
+  /** Only {@link #INDEX} has a document. {@link #NOOP} takes a sequence number and nothing else. */
+  public enum Kind {
+    INDEX,
+    DELETE,
+    NOOP
+  }
+}

@@ -1,0 +1,71 @@
+package dev.convoy.index.document;
+
+import dev.convoy.index.mapping.Mapping;
+import java.util.Arrays;
+
+/** A source with the position and binding of each value. Only this package reads the details. */
+public final class ParsedDocument {
+  static final int UNKNOWN_EDGE = -1;
+
+  private static final int INITIAL_CAPACITY = 24;
+
+  /** The start offset, end offset and preceding edge of each value. */
+  private static final int STRIDE = 3;
+
+  final byte[] buffer;
+  final int sourceStart;
+  final int sourceEnd;
+
+  private final Mapping mapping;
+  private Binding[] bindings = new Binding[INITIAL_CAPACITY];
+  private int[] positions = new int[INITIAL_CAPACITY * STRIDE];
+  private int valueCount;
+
+  ParsedDocument(byte[] buffer, int sourceStart, int sourceEnd, Mapping mapping) {
+    this.buffer = buffer;
+    this.sourceStart = sourceStart;
+    this.sourceEnd = sourceEnd;
+    this.mapping = mapping;
+  }
+
+  /** Returns the mapping that the document was parsed with, including its dynamic fields. */
+  public Mapping getMapping() {
+    return mapping;
+  }
+
+  public byte[] copySource() {
+    return Arrays.copyOfRange(buffer, sourceStart, sourceEnd);
+  }
+
+  /** Adds a value. Its range excludes the quotes. */
+  void addValue(Binding binding, int start, int end, int edgeIndex) {
+    if (valueCount == bindings.length) {
+      bindings = Arrays.copyOf(bindings, valueCount * 2);
+      positions = Arrays.copyOf(positions, valueCount * 2 * STRIDE);
+    }
+    positions[valueCount * STRIDE] = start;
+    positions[valueCount * STRIDE + 1] = end;
+    positions[valueCount * STRIDE + 2] = edgeIndex;
+    bindings[valueCount++] = binding;
+  }
+
+  int getValueCount() {
+    return valueCount;
+  }
+
+  Binding getBinding(int index) {
+    return bindings[index];
+  }
+
+  int getStart(int index) {
+    return positions[index * STRIDE];
+  }
+
+  int getEnd(int index) {
+    return positions[index * STRIDE + 1];
+  }
+
+  int getEdgeIndex(int index) {
+    return positions[index * STRIDE + 2];
+  }
+}

@@ -1,0 +1,175 @@
+package dev.convoy.index.document;
+
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.proto.IndexInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates documents and encodes the operations that continue one shard's log. Every encoded
+ * operation must be logged, in order, or else the encoder must be discarded. Not thread-safe.
+ */
+public final class RecordEncoder {
+  /** Buffers that grow with the largest document are kept per thread, not per shard. */
+  private static final ThreadLocal<Workspace> WORKSPACE = ThreadLocal.withInitial(Workspace::new);
+
+  private final Dictionary dictionary;
+  private final DocumentEncoder documentEncoder;
+  private LayoutMatcher matcher;
+  private Mapping mapping;
+  private long mappingVersion;
+  private String catalogMappingJson = "";
+  private boolean isMappingLogged;
+
+  /** Readers derive ordinals from logged mappings only, so the encoder must too. */
+  private List<String> loggedFieldNames;
+
+  /** Continues after the records that {@code decoder} has scanned. */
+  public RecordEncoder(RecordDecoder decoder) {
+    dictionary = decoder.copyDictionary();
+    documentEncoder = new DocumentEncoder(dictionary);
+    matcher = new LayoutMatcher(dictionary.getRoot());
+    mapping = decoder.getMapping();
+    mappingVersion = decoder.getMappingVersion();
+    isMappingLogged = mappingVersion > 0;
+    loggedFieldNames = mapping.listFieldNames();
+  }
+
+  /**
+   * Merges the catalog's mapping into the shard's and returns the result, which the next operation
+   * logs if it changed. Versions are not compared, because after a region failover the log can hold
+   * fields that the catalog lacks, or defines differently. Logged fields keep their type.
+   */
+  public Mapping updateMapping(IndexInfo index) {
+    if (!index.getMappingJson().equals(catalogMappingJson)) {
+      String mergedJson = mapping.mergeLenient(Mapping.parse(index.getMappingJson())).toJson();
+      if (!isMappingLogged || !mergedJson.equals(mapping.toJson())) {
+        mapping = Mapping.parse(mergedJson).withOrdinals(loggedFieldNames);
+        mappingVersion = Math.max(mappingVersion + 1, index.getMappingVersion());
+        matcher = new LayoutMatcher(dictionary.getRoot());
+        isMappingLogged = false;
+      }
+    }
+    // Keeping the newest instance makes the next comparison an identity check.
+    catalogMappingJson = index.getMappingJson();
+    return mapping;
+  }
+
+  /**
+   * Validates a source, or throws a 400. Changes no state.
+   *
+   * @param baseMapping the result of {@link #updateMapping}, or of {@link
+   *     ParsedDocument#getMapping} to accumulate the dynamic fields of several documents
+   */
+  public ParsedDocument parseSource(
+      byte[] buffer, int offset, int length, Mapping baseMapping, IndexInfo index) {
+    LayoutMatcher usableMatcher = baseMapping.equals(mapping) ? matcher : null;
+    return WORKSPACE
+        .get()
+        .parser
+        .parseSource(buffer, offset, length, baseMapping, index, usableMatcher);
+  }
+
+  /**
+   * Appends one operation to a record body.
+   *
+   * @param document for {@link Operation.Kind#INDEX} only; it must have no new dynamic fields
+   * @param attachment returned by {@link Operation#openAttachment}; may be empty
+   */
+  public void encodeOperation(
+      long seqNo,
+      OperationHeader header,
+      @Nullable ParsedDocument document,
+      byte[] attachment,
+      ByteWriter body) {
+    Workspace workspace = WORKSPACE.get();
+    ByteWriter sections = workspace.sections;
+    sections.truncate(0);
+    int flags = writeHeader(seqNo, header, sections);
+    if (document != null) {
+      flags |= writeDocument(seqNo, document, workspace);
+    }
+    if (!isMappingLogged) {
+      flags |= Operation.HAS_MAPPING;
+      var content = new ByteWriter(mapping.toJson().length());
+      RecordDecoder.writeMapping(content, mappingVersion, mapping);
+      CompressedBlock.writeTo(sections, content.array(), content.length());
+      loggedFieldNames = mapping.listFieldNames();
+      isMappingLogged = true;
+    }
+    if (attachment.length > 0) {
+      flags |= Operation.HAS_ATTACHMENT;
+      CompressedBlock.writeTo(sections, attachment, attachment.length);
+    }
+    if (document != null) {
+      workspace.bits.copyTo(sections);
+    }
+    if (flags == 0) {
+      body.writeVarLong(2L * sections.length());
+    } else {
+      int flagsLength = flags < 0x80 ? 1 : 2;
+      body.writeVarLong(2L * (flagsLength + sections.length()) + 1);
+      body.writeVarLong(flags);
+    }
+    body.writeBytes(sections.array(), 0, sections.length());
+  }
+
+  /** Returns the source of an operation that this encoder wrote. */
+  public byte[] readSource(Operation operation) {
+    return DocumentReader.getForCurrentThread().readSource(dictionary, operation);
+  }
+
+  /** Returns the flags of the written sections, like {@link #writeDocument}. */
+  private static int writeHeader(long seqNo, OperationHeader header, ByteWriter sections) {
+    int flags =
+        switch (header.kind()) {
+          case INDEX -> 0;
+          case DELETE -> Operation.IS_DELETE;
+          case NOOP -> Operation.IS_NOOP;
+        };
+    if (header.id() != null) {
+      flags |= Operation.HAS_ID;
+      sections.writeString(header.id());
+    }
+    boolean replaces = header.replacedSeqNo() != Operation.NO_SEQ_NO;
+    if (replaces || header.version() != 1) {
+      flags |= Operation.HAS_VERSION;
+      sections.writeVarLong(header.version());
+      sections.writeVarLong(replaces ? seqNo - header.replacedSeqNo() : 0);
+    }
+    if (header.origin() != null) {
+      flags |= Operation.HAS_ORIGIN;
+      sections.writeVarLong(header.origin().epoch());
+      sections.writeVarLong(header.origin().seqNo());
+    }
+    return flags;
+  }
+
+  private int writeDocument(long seqNo, ParsedDocument document, Workspace workspace) {
+    if (!document.getMapping().equals(mapping)) {
+      throw new IllegalStateException("the document at seqNo " + seqNo + " has another mapping");
+    }
+    ByteWriter definitions =
+        documentEncoder.encodeDocument(
+            document, seqNo, matcher, workspace.bits, workspace.literals);
+    int flags = 0;
+    if (workspace.literals.length() > 0) {
+      flags |= Operation.HAS_LITERALS;
+      CompressedBlock.writeTo(
+          workspace.sections, workspace.literals.array(), workspace.literals.length());
+    }
+    if (definitions.length() > 0) {
+      flags |= Operation.HAS_DEFINITIONS;
+      workspace.sections.writeByteArray(definitions.toByteArray());
+    }
+    return flags;
+  }
+
+  private static final class Workspace {
+    final DocumentParser parser = new DocumentParser();
+    final BitWriter bits = new BitWriter();
+    final ByteWriter literals = new ByteWriter(1024);
+    final ByteWriter sections = new ByteWriter(1024);
+  }
+}

@@ -1,0 +1,214 @@
+package dev.convoy.index.document;
+
+import dev.convoy.index.document.Binding.Role;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.mapping.ObjectField;
+import dev.convoy.index.mapping.ObjectField.Dynamic;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.IndexInfo;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Checks a source's JSON syntax and its structure against a mapping, and binds each value to its
+ * fields. The outcome does not depend on the content of values, except for new dynamic fields;
+ * {@link LayoutMatcher} relies on that.
+ */
+final class StructureParser {
+  private final JsonParser parser;
+  private final ParsedDocument document;
+  private final Mapping mapping;
+  private final IndexInfo index;
+  private final ObjectNode dynamicFields = Json.MAPPER.createObjectNode();
+  private int timestampCount;
+
+  private StructureParser(JsonParser parser, ParsedDocument document, IndexInfo index) {
+    this.index = index;
+    this.parser = parser;
+    this.document = document;
+    this.mapping = document.getMapping();
+  }
+
+  /**
+   * Adds the source's values to the empty {@code document}.
+   *
+   * @return the definitions of unmapped fields by path. If there are any, {@code document} is
+   *     incomplete: the caller extends the mapping and parses again.
+   */
+  static ObjectNode parseInto(ParsedDocument document, IndexInfo index) {
+    int length = document.sourceEnd - document.sourceStart;
+    try (var parser = Json.MAPPER.createParser(document.buffer, document.sourceStart, length)) {
+      return new StructureParser(parser, document, index).parseRoot();
+    } catch (JacksonException e) {
+      throw Mapping.createParsingError("failed to parse: " + e.getOriginalMessage());
+    }
+  }
+
+  private ObjectNode parseRoot() {
+    // Jackson reports no byte offsets for UTF-16 and UTF-32.
+    if (parser.nextToken() != JsonToken.START_OBJECT
+        || parser.currentTokenLocation().getByteOffset() < 0) {
+      throw Mapping.createParsingError("failed to parse: the source must be a UTF-8 JSON object");
+    }
+    parseObject(mapping.getRootObject());
+    if (parser.nextToken() != null) {
+      throw Mapping.createParsingError("failed to parse: found extra data after the JSON object");
+    }
+    if (!index.getStream().isEmpty() && dynamicFields.isEmpty() && timestampCount != 1) {
+      throw Mapping.createParsingError(
+          "failed to parse: documents must contain a single-valued timestamp field '@timestamp' of date type");
+    }
+    return dynamicFields;
+  }
+
+  private void parseObject(ObjectField object) {
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      parser.nextToken();
+      parseProperty(object, Mapping.splitPath(name));
+    }
+  }
+
+  /** Parses the value of a property whose dotted name has the components {@code names}. */
+  private void parseProperty(ObjectField parent, List<String> names) {
+    String path = parent.resolvePath(names.getFirst());
+    MappedField field = mapping.findField(path);
+    ObjectField object = mapping.findObject(path);
+    if (field != null && names.size() == 1) {
+      parseFieldValue(field);
+    } else if (field != null) {
+      throw ValueConverter.createError(field, "it has no property [" + names.get(1) + "]");
+    } else if (object == null) {
+      parseUnmapped(parent, names);
+    } else if (!object.enabled()) {
+      parseUnindexed(path.hashCode() + names.hashCode());
+    } else if (names.size() == 1) {
+      parseObjectValue(object);
+    } else {
+      parseProperty(object, names.subList(1, names.size()));
+    }
+  }
+
+  private void parseObjectValue(ObjectField object) {
+    switch (parser.currentToken()) {
+      case START_OBJECT -> parseObject(object);
+      case START_ARRAY -> {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          parseObjectValue(object);
+        }
+      }
+      case VALUE_NULL -> {}
+      default ->
+          throw Mapping.createParsingError(
+              "object mapping for ["
+                  + object.name()
+                  + "] expected an object, but found a concrete value");
+    }
+  }
+
+  private void parseFieldValue(MappedField field) {
+    try {
+      JsonToken token = parser.currentToken();
+      if (token == JsonToken.START_ARRAY) {
+        parseFieldArray(field);
+      } else if (token == JsonToken.VALUE_NULL && field.nullValue() == null) {
+        return;
+      } else if (field.type() == FieldType.GEO_POINT) {
+        GeoPoint.readObjectOrString(parser, role -> addFieldValue(field, role));
+      } else if (token == JsonToken.START_OBJECT) {
+        throw ValueConverter.createError(field, "expected a value but found an object");
+      } else {
+        addFieldValue(field, Role.VALUE);
+      }
+    } catch (IllegalArgumentException e) {
+      throw ValueConverter.createError(field, e.getMessage());
+    }
+  }
+
+  private void parseFieldArray(MappedField field) {
+    if (parser.nextToken().isNumeric() && field.type() == FieldType.GEO_POINT) {
+      GeoPoint.readCoordinateArray(parser, role -> addFieldValue(field, role));
+    }
+    while (parser.currentToken() != JsonToken.END_ARRAY) {
+      parseFieldValue(field);
+      parser.nextToken();
+    }
+  }
+
+  private void parseUnmapped(ObjectField parent, List<String> names) {
+    String path = parent.resolvePath(names.getFirst());
+    if (Mapping.isMetadataField(path)) {
+      throw Mapping.createParsingError(
+          "Field [" + path + "] is a metadata field and cannot be added inside a document");
+    }
+    if (parent.dynamic() == Dynamic.STRICT) {
+      throw new ConvoyException(
+          400,
+          "strict_dynamic_mapping_exception",
+          "mapping set to strict, dynamic introduction of [%s] within [%s] is not allowed"
+              .formatted(names.getFirst(), parent.name().isEmpty() ? "_doc" : parent.name()));
+    }
+    Mapping.checkFieldCount(dynamicFields.size(), index.getSettingsMap());
+    if (parent.dynamic() == Dynamic.FALSE) {
+      parseUnindexed(path.hashCode() + names.hashCode());
+    } else if (names.size() == 1) {
+      inferFromValue(path);
+    } else {
+      dynamicFields.putIfAbsent(path, Json.MAPPER.createObjectNode());
+      parser.skipChildren();
+    }
+  }
+
+  private void inferFromValue(String path) {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.START_ARRAY) {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        inferFromValue(path);
+      }
+    } else if (token != JsonToken.VALUE_NULL && !dynamicFields.has(path)) {
+      dynamicFields.set(
+          path, mapping.getDynamicRules().inferDefinition(path, token, parser.getString()));
+    }
+    parser.skipChildren();
+  }
+
+  private void parseUnindexed(int pathHash) {
+    switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          parser.nextToken();
+          parseUnindexed(31 * pathHash + name.hashCode());
+        }
+      }
+      case START_ARRAY -> {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          parseUnindexed(pathHash);
+        }
+      }
+      case VALUE_NULL -> {}
+      default -> addValue(Binding.ofUnindexed(pathHash, parser.hasToken(JsonToken.VALUE_STRING)));
+    }
+  }
+
+  private void addFieldValue(MappedField field, Role role) {
+    if (field.type() == FieldType.DATE && field.name().equals(Mapping.TIMESTAMP_FIELD)) {
+      timestampCount++;
+    }
+    addValue(Binding.ofField(field, role, parser.hasToken(JsonToken.VALUE_STRING)));
+  }
+
+  private void addValue(Binding binding) {
+    int start = document.sourceStart + (int) parser.currentTokenLocation().getByteOffset();
+    // The end of a malformed string is -1; the parser then fails at the next token.
+    int end =
+        binding.quoted()
+            ? ValueScanner.findStringEnd(document.buffer, ++start, document.sourceEnd)
+            : start + parser.getStringLength();
+    document.addValue(binding, start, end, ParsedDocument.UNKNOWN_EDGE);
+  }
+}

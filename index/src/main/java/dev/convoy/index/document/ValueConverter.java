@@ -1,0 +1,255 @@
+package dev.convoy.index.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.convoy.index.document.Binding.Role;
+import dev.convoy.index.document.Binding.Target;
+import dev.convoy.index.mapping.Analyzers;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ConvoyException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the JSON text of values to what their fields index. The primary validates with the same
+ * code that every copy indexes with, so an accepted document cannot fail later. Not thread-safe.
+ */
+final class ValueConverter {
+  private static final int MAX_PREVIEW_BYTES = 100;
+
+  private final boolean validating;
+  private final BytesRefBuilder unescaped = new BytesRefBuilder();
+  private double latitude;
+  private double longitude;
+  private boolean hasFirstCoordinate;
+
+  /**
+   * Only a {@code validating} converter throws on a malformed value. In a logged document such a
+   * value was accepted under {@code ignore_malformed}, and is skipped.
+   */
+  ValueConverter(boolean validating) {
+    this.validating = validating;
+  }
+
+  static ConvoyException createError(MappedField field, @Nullable String cause) {
+    return Mapping.createParsingError(
+        "failed to parse field [%s] of type [%s]: %s"
+            .formatted(field.name(), field.type().getJsonName(), cause));
+  }
+
+  void startDocument() {
+    hasFirstCoordinate = false;
+  }
+
+  /** Passes a syntactically valid value, without its quotes, to each target of the binding. */
+  void convertValue(
+      Mapping mapping, Binding binding, byte[] text, int start, int end, FieldVisitor visitor) {
+    List<Target> targets = binding.targets();
+    boolean escaped = binding.quoted() && !targets.isEmpty() && unescape(text, start, end);
+    for (int index = 0; index < targets.size(); index++) {
+      Target target = targets.get(index);
+      MappedField field = mapping.getField(target.ordinal());
+      String nullValue = field.nullValue();
+      try {
+        if (escaped) {
+          convertForField(
+              field, target, binding, unescaped.bytes(), 0, unescaped.length(), visitor);
+        } else if (binding.quoted() || text[start] != 'n') {
+          convertForField(field, target, binding, text, start, end, visitor);
+        } else if (nullValue != null) {
+          byte[] substitute = nullValue.getBytes(UTF_8);
+          convertForField(field, target, binding, substitute, 0, substitute.length, visitor);
+        }
+      } catch (MalformedValueException e) {
+        if (validating && !field.ignoreMalformed()) {
+          String preview = new String(text, start, Math.min(end - start, MAX_PREVIEW_BYTES), UTF_8);
+          throw createError(
+              field, "%.400s. Preview of field's value: '%s'".formatted(e.getMessage(), preview));
+        }
+      }
+    }
+  }
+
+  private void convertForField(
+      MappedField field,
+      Target target,
+      Binding binding,
+      byte[] text,
+      int start,
+      int end,
+      FieldVisitor visitor) {
+    switch (field.type()) {
+      case KEYWORD -> {
+        if (end - start <= target.ignoreAbove()
+            || new String(text, start, end - start, UTF_8).length() <= target.ignoreAbove()) {
+          checkTermLength(field, end - start);
+          visitor.visitKeyword(field, text, start, end - start);
+        }
+      }
+      case TEXT -> {
+        checkTermLength(field, end - start);
+        visitor.visitText(field, text, start, end - start);
+      }
+      case GEO_POINT -> {
+        if (readPointPart(binding.role(), text, start, end)) {
+          visitor.visitGeoPoint(
+              field,
+              GeoEncodingUtils.encodeLatitude(latitude),
+              GeoEncodingUtils.encodeLongitude(longitude));
+        }
+      }
+      default -> {
+        boolean isNumber = field.type() != FieldType.DATE && field.type() != FieldType.BOOLEAN;
+        if (isNumber && binding.quoted() && !target.coerce()) {
+          throw new MalformedValueException("a string is not allowed when [coerce] is false");
+        }
+        // An empty string in a number field means null.
+        if (start < end || !isNumber) {
+          visitor.visitLong(field, parseStoredLong(field, target.coerce(), text, start, end));
+        }
+      }
+    }
+  }
+
+  private static long parseStoredLong(
+      MappedField field, boolean coerce, byte[] text, int start, int end) {
+    FieldType type = field.type();
+    try {
+      if (type == FieldType.DATE) {
+        return parseDate(field, text, start, end);
+      }
+      if (type == FieldType.BOOLEAN) {
+        return parseBoolean(text, start, end);
+      }
+      long value =
+          type.isFloatingPoint()
+              ? type.encodeDouble(NumberParser.parseDouble(text, start, end))
+              : NumberParser.parseLong(text, start, end, coerce);
+      boolean inRange =
+          type.isFloatingPoint()
+              ? Double.isFinite(type.decodeDouble(value))
+              : value <= type.getMaxValue() && value >= -type.getMaxValue() - 1;
+      if (!inRange) {
+        throw new MalformedValueException("value is out of range");
+      }
+      return value;
+    } catch (IllegalArgumentException | ConvoyException e) {
+      throw new MalformedValueException(e.getMessage());
+    }
+  }
+
+  private static long parseDate(MappedField field, byte[] text, int start, int end) {
+    long millis = IsoTimestamps.parseUtcMillis(text, start, end);
+    return millis != IsoTimestamps.INVALID && field.dateFormat().isIsoFirst()
+        ? millis
+        : field.dateFormat().parseMillis(new String(text, start, end - start, UTF_8));
+  }
+
+  private static long parseBoolean(byte[] text, int start, int end) {
+    boolean isTrue = end - start == ValueScanner.TRUE.length;
+    byte[] expected = isTrue ? ValueScanner.TRUE : ValueScanner.FALSE;
+    if (start < end && !Arrays.equals(text, start, end, expected, 0, expected.length)) {
+      throw new MalformedValueException("only [true] or [false] are allowed");
+    }
+    return isTrue ? 1 : 0;
+  }
+
+  /** Stores one part of a point and returns whether the point is now complete. */
+  private boolean readPointPart(Role role, byte[] text, int start, int end) {
+    if (role == Role.VALUE) {
+      try {
+        GeoPoint point = GeoPoint.parseText(new String(text, start, end - start, UTF_8));
+        latitude = point.latitude();
+        longitude = point.longitude();
+        return true;
+      } catch (IllegalArgumentException e) {
+        throw new MalformedValueException(e.getMessage());
+      }
+    }
+    double coordinate = parseCoordinate(text, start, end);
+    if (role == Role.ELEVATION) {
+      if (Double.isNaN(coordinate)) {
+        throw new MalformedValueException("the third coordinate must be a number");
+      }
+      return false;
+    }
+    if (role == Role.LATITUDE) {
+      latitude = coordinate;
+    } else {
+      longitude = coordinate;
+    }
+    hasFirstCoordinate = !hasFirstCoordinate;
+    if (!hasFirstCoordinate && !(Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180)) {
+      throw new MalformedValueException(
+          "latitude [%s] must be a number in [-90, 90] and longitude [%s] in [-180, 180]"
+              .formatted(latitude, longitude));
+    }
+    return !hasFirstCoordinate;
+  }
+
+  private static double parseCoordinate(byte[] text, int start, int end) {
+    try {
+      return NumberParser.parseDouble(text, start, end);
+    } catch (IllegalArgumentException notANumber) {
+      return Double.NaN;
+    }
+  }
+
+  private static void checkTermLength(MappedField field, int byteCount) {
+    if (byteCount > IndexWriter.MAX_TERM_LENGTH
+        && (field.type() == FieldType.KEYWORD || field.analyzerName().equals(Analyzers.KEYWORD))) {
+      throw ConvoyException.illegalArgument(
+          "Document contains at least one immense term in field=\"%s\": %d bytes exceed the limit of %d"
+              .formatted(field.name(), byteCount, IndexWriter.MAX_TERM_LENGTH));
+    }
+  }
+
+  /** If the string has escape sequences, stores its value in {@link #unescaped}. */
+  private boolean unescape(byte[] text, int start, int end) {
+    int offset = start;
+    while (offset < end && text[offset] != '\\') {
+      offset++;
+    }
+    if (offset == end) {
+      return false;
+    }
+    unescaped.copyBytes(text, start, offset - start);
+    while (offset < end) {
+      if (text[offset] != '\\') {
+        unescaped.append(text[offset++]);
+      } else if (text[offset + 1] == 'u') {
+        offset = appendUnicodeEscapes(text, offset, end);
+      } else {
+        int index = "bfnrt".indexOf(text[offset + 1]);
+        unescaped.append(index < 0 ? text[offset + 1] : (byte) "\b\f\n\r\t".charAt(index));
+        offset += 2;
+      }
+    }
+    return true;
+  }
+
+  /** Converts a whole run of escapes, which keeps surrogate pairs together. */
+  private int appendUnicodeEscapes(byte[] text, int start, int end) {
+    var characters = new StringBuilder();
+    int offset = start;
+    for (; offset < end && text[offset] == '\\' && text[offset + 1] == 'u'; offset += 6) {
+      characters.append((char) Integer.parseInt(new String(text, offset + 2, 4, UTF_8), 16));
+    }
+    unescaped.append(new BytesRef(characters));
+    return offset;
+  }
+
+  /** Distinguishes a bad value from an exception that the visitor throws. */
+  private static final class MalformedValueException extends RuntimeException {
+    MalformedValueException(@Nullable String message) {
+      super(message, null, false, false);
+    }
+  }
+}

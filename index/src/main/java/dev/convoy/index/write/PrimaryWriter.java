@@ -1,0 +1,183 @@
+package dev.convoy.index.write;
+
+import dev.convoy.index.ShardSnapshot.StoredDocument;
+import dev.convoy.index.ShardWriter;
+import dev.convoy.index.document.Operation.Kind;
+import dev.convoy.index.document.ParsedDocument;
+import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.document.RecordEncoder;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.GeneratedId;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.WriteResult.Failure;
+import dev.convoy.model.WriteResult.Outcome;
+import dev.convoy.model.WriteResult.Success;
+import dev.convoy.model.proto.IndexInfo;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Implements the semantics of index, create, update and delete on a primary. */
+public final class PrimaryWriter implements ShardWriter {
+  private static final int MAX_ID_BYTES = 512;
+
+  private final ShardId shardId;
+  private final long epoch;
+  private final long term;
+  private final RecordEncoder encoder;
+  private final PreparedDocuments preparedDocuments;
+  private long preparedEnd;
+
+  /** {@code decoder} must have scanned exactly the applied records. */
+  public PrimaryWriter(
+      ShardId shardId, long epoch, long term, RecordDecoder decoder, DocumentLookup lookup) {
+    this.shardId = shardId;
+    this.epoch = epoch;
+    this.term = term;
+    this.encoder = new RecordEncoder(decoder);
+    this.preparedDocuments = new PreparedDocuments(shardId, encoder, lookup);
+    this.preparedEnd = lookup.getAppliedEnd();
+  }
+
+  @Override
+  public Preparation prepare(RequestId requestId, List<WriteItem> items, IndexInfo index)
+      throws IOException {
+    RecordPlan plan = startPlan(index);
+    var results = new ArrayList<WriteResult>(items.size());
+    for (WriteItem item : items) {
+      try {
+        results.add(planItem(plan, item));
+      } catch (ConvoyException e) {
+        results.add(new Failure(e));
+      }
+    }
+    return finishPlan(plan, requestId, results);
+  }
+
+  @Override
+  public List<WriteResult> recoverResults(RecordBatch record, List<WriteItem> items) {
+    List<WriteResult> results = RecordResults.recoverResults(record);
+    if (results.size() != items.size()) {
+      throw new IllegalStateException(
+          "the record at seqNo %d of shard %s has %d results, but the retry has %d items"
+              .formatted(record.firstSeqNo(), shardId, results.size(), items.size()));
+    }
+    return results;
+  }
+
+  @Override
+  public long getPreparedEnd() {
+    return preparedEnd;
+  }
+
+  private RecordPlan startPlan(IndexInfo index) {
+    preparedDocuments.removeApplied();
+    return new RecordPlan(encoder, preparedDocuments, index, epoch, term, preparedEnd);
+  }
+
+  private Preparation finishPlan(RecordPlan plan, RequestId requestId, List<WriteResult> results) {
+    Mapping requiredMapping = plan.getRequiredMapping();
+    if (requiredMapping != null) {
+      return new MappingUpdateRequired(requiredMapping.toJson());
+    }
+    RecordBatch record = plan.encodeRecord(requestId, RecordResults.encodeAttachment(results));
+    if (record != null) {
+      preparedEnd = record.end();
+    }
+    return new Prepared(record, results);
+  }
+
+  private Success planItem(RecordPlan plan, WriteItem item) throws IOException {
+    String id = item.id();
+    StoredDocument current = null;
+    if (id != null) {
+      checkId(id);
+      current = plan.findDocument(id);
+      checkPreconditions(item, id, current);
+    } else if (item.type() == WriteItem.Type.UPDATE
+        || item.type() == WriteItem.Type.DELETE
+        || item.ifSeqNo() != WriteItem.UNCONDITIONAL) {
+      throw createValidationError("id is missing");
+    }
+    return switch (item.type()) {
+      case CREATE, INDEX -> {
+        var document = plan.parseSource(item.buffer(), item.sourceOffset(), item.sourceLength());
+        yield plan.addOperation(Kind.INDEX, id, current, document, null);
+      }
+      case UPDATE -> planUpdate(plan, item, current);
+      case DELETE -> plan.addOperation(Kind.DELETE, id, current, null, null);
+    };
+  }
+
+  private Success planUpdate(RecordPlan plan, WriteItem item, @Nullable StoredDocument current) {
+    UpdateBody body = UpdateBody.parse(item);
+    byte[] source = current == null ? body.getUpsertSource() : body.applyTo(current.source());
+    if (source != null) {
+      ParsedDocument document = plan.parseSource(source, 0, source.length);
+      return plan.addOperation(Kind.INDEX, item.id(), current, document, null);
+    }
+    if (current == null) {
+      throw new ConvoyException(
+          404, "document_missing_exception", "[" + item.id() + "]: document missing");
+    }
+    return new Success(
+        Outcome.NOOP, epoch, current.primaryTerm(), current.seqNo(), current.version());
+  }
+
+  private void checkId(String id) {
+    int byteCount = id.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount == 0 || byteCount > MAX_ID_BYTES || !UnicodeUtil.validUTF16String(id)) {
+      throw createValidationError(
+          "id must be valid Unicode of 1 to " + MAX_ID_BYTES + " bytes but has " + byteCount);
+    }
+    GeneratedId generated = GeneratedId.parse(id, shardId.indexUuid());
+    if (generated != null
+        && (generated.epoch() > epoch
+            || (generated.epoch() == epoch
+                && generated.term() >= term
+                && generated.seqNo() >= preparedEnd))) {
+      throw createValidationError("id [" + id + "] is reserved for a later generated id");
+    }
+  }
+
+  private static void checkPreconditions(
+      WriteItem item, String id, @Nullable StoredDocument current) {
+    if (item.type() == WriteItem.Type.CREATE && current != null) {
+      throw createConflict(
+          id, "document already exists (current version [" + current.version() + "])");
+    }
+    if (item.ifSeqNo() == WriteItem.UNCONDITIONAL
+        || (current != null
+            && current.seqNo() == item.ifSeqNo()
+            && current.primaryTerm() == item.ifPrimaryTerm())) {
+      return;
+    }
+    String actual =
+        current == null
+            ? "but no document was found"
+            : "current document has seqNo [%d] and primary term [%d]"
+                .formatted(current.seqNo(), current.primaryTerm());
+    throw createConflict(
+        id,
+        "required seqNo [%d], primary term [%d]. %s"
+            .formatted(item.ifSeqNo(), item.ifPrimaryTerm(), actual));
+  }
+
+  private static ConvoyException createConflict(String id, String cause) {
+    return new ConvoyException(
+        409, "version_conflict_engine_exception", "[" + id + "]: version conflict, " + cause);
+  }
+
+  static ConvoyException createValidationError(String cause) {
+    return new ConvoyException(
+        400, "action_request_validation_exception", "Validation Failed: 1: " + cause + ";");
+  }
+}
