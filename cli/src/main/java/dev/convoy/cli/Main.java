@@ -1,5 +1,6 @@
 package dev.convoy.cli;
 
+import dev.convoy.cli.bench.BenchCommand;
 import dev.convoy.cli.client.RestException;
 import dev.convoy.cli.demo.DemoCommand;
 import dev.convoy.cli.local.LocalCommand;
@@ -15,7 +16,7 @@ import picocli.CommandLine.ScopeType;
     name = "convoy",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {DemoCommand.class, LocalCommand.class},
+    subcommands = {BenchCommand.class, DemoCommand.class, LocalCommand.class},
     description = "A replicated search index whose clusters follow each other.")
 public final class Main {
   private Main() {}

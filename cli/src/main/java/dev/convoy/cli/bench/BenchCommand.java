@@ -1,0 +1,159 @@
+package dev.convoy.cli.bench;
+
+import dev.convoy.cli.bench.deployment.ConvoyDeployment;
+import dev.convoy.cli.bench.deployment.Deployment;
+import dev.convoy.cli.bench.deployment.LaunchOptions;
+import dev.convoy.cli.bench.deployment.OpenSearchDeployment;
+import dev.convoy.cli.bench.load.LoadClient;
+import dev.convoy.cli.bench.load.Region;
+import dev.convoy.cli.bench.load.Topology;
+import dev.convoy.cli.bench.workload.Schema;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code convoy bench}: prints progress to standard error and one JSON line per run. */
+@Command(
+    name = "bench",
+    showDefaultValues = true,
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    description = "Measures writes at home and searches on the followers, and checks every answer.")
+public final class BenchCommand implements Callable<Integer> {
+  private static final List<String> SYSTEMS =
+      List.of(
+          "convoy",
+          "opensearch-document",
+          "opensearch-document-compressed",
+          "opensearch-segment",
+          "opensearch-segment-compressed");
+
+  @Mixin LoadOptions load = new LoadOptions();
+
+  @Option(
+      names = "--system",
+      split = ",",
+      description =
+          "Systems to start and measure in turn: convoy, opensearch-{document|segment}[-compressed], or all.")
+  List<String> systems = List.of("convoy");
+
+  @Option(
+      names = "--runs",
+      description = "Runs of each system, alternating, with consecutive seeds.")
+  int runCount = 1;
+
+  @Option(names = "--opensearch-home", description = "An OpenSearch installation.")
+  Path openSearchHome = Path.of("/usr/share/opensearch");
+
+  @Option(names = "--nodes", description = "Nodes per region.")
+  int nodesPerRegion = 3;
+
+  @Option(names = "--node-jvm-option", description = "A JVM option of every node.")
+  List<String> nodeJvmOptions = new ArrayList<>();
+
+  @Option(names = "--dir", description = "Parent directory of the clusters' files.")
+  Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--keep-files", description = "Retain the clusters' data and logs.")
+  boolean retainsFiles;
+
+  @Option(
+      names = "--url",
+      description =
+          "Comma-separated node URLs of a running cluster. Repeat per region, home first.")
+  List<String> regionUrls = new ArrayList<>();
+
+  @Option(
+      names = "--independent",
+      description = "The --url regions do not follow; send each every bulk.")
+  boolean areRegionsIndependent;
+
+  @Option(names = "--header", description = "An HTTP header of every request.")
+  Map<String, String> headers = new LinkedHashMap<>();
+
+  @Option(names = "--ca-certificate", description = "The PEM certificate to trust for https URLs.")
+  @Nullable File caCertificate;
+
+  @Override
+  public Integer call() throws IOException {
+    List<String> selectedSystems = systems.equals(List.of("all")) ? SYSTEMS : systems;
+    validateOptions(selectedSystems);
+    long wrongAnswerCount = 0;
+    for (int run = 0; run < runCount; run++, load.seed++) {
+      for (String system : selectedSystems) {
+        ObjectNode report =
+            measureSystem(system).put("system", regionUrls.isEmpty() ? system : "external");
+        System.out.println(report);
+        wrongAnswerCount += report.path("wrong_answers").asLong();
+      }
+    }
+    return wrongAnswerCount == 0 ? 0 : 1;
+  }
+
+  private void validateOptions(List<String> selectedSystems) {
+    load.validate();
+    Schema.forName(load.schemaName);
+    LoadOptions.requireRange("--runs", runCount, 1, 100);
+    if (!SYSTEMS.containsAll(selectedSystems)) {
+      throw new IllegalArgumentException(
+          "--system must be all or some of " + SYSTEMS + ", got " + systems);
+    }
+    if (!regionUrls.isEmpty() && runCount * selectedSystems.size() > 1) {
+      throw new IllegalArgumentException("--url allows only one run of one system");
+    }
+  }
+
+  private ObjectNode measureSystem(String system) throws IOException {
+    var launch = new LaunchOptions(parentDirectory, nodesPerRegion, nodeJvmOptions, retainsFiles);
+    int readThreadCount = Math.clamp(load.getSearchesPerSecond() / 8000, 1, 8);
+    try (Deployment deployment = startDeployment(system, launch);
+        var writeClient = new LoadClient(2, headers, caCertificate);
+        var readClient = new LoadClient(readThreadCount, headers, caCertificate)) {
+      return new BenchmarkRun(
+              load, deployment, launch.getCopiesPerRegion(), writeClient, readClient)
+          .runPhases();
+    } catch (CompletionException exception) {
+      throw new IllegalStateException(
+          "a request to the cluster failed: " + exception.getCause(), exception);
+    }
+  }
+
+  private Deployment startDeployment(String system, LaunchOptions launch) throws IOException {
+    if (!regionUrls.isEmpty()) {
+      var topology =
+          new Topology(
+              regionUrls.stream().map(BenchCommand::parseRegion).toList(),
+              !areRegionsIndependent,
+              false,
+              "");
+      return () -> topology;
+    }
+    return system.equals("convoy")
+        ? new ConvoyDeployment(launch)
+        : new OpenSearchDeployment(
+            launch, openSearchHome, system.contains("segment"), system.contains("compressed"));
+  }
+
+  private static Region parseRegion(String urlList) {
+    List<URI> urls =
+        Arrays.stream(urlList.split(",", -1)).map(String::strip).map(URI::create).toList();
+    if (urls.stream().anyMatch(url -> url.getHost() == null || url.getPath().length() > 1)) {
+      throw new IllegalArgumentException(
+          "--url must list URLs like http://host:9200, got " + urlList);
+    }
+    return new Region(urlList, urls);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.convoy.cli.bench;
+
+import dev.convoy.cli.bench.workload.Schema;
+import dev.convoy.cli.bench.workload.Workload;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that define the load, whichever system receives it. */
+final class LoadOptions {
+  private static final int EVENTS_PER_SEARCH = 12;
+
+  @Option(names = "--streams", description = "Data streams, chosen by Zipf.")
+  int streamCount = 400;
+
+  @Option(names = "--rate", description = "Offered events per second.")
+  int eventsPerSecond = 30_000;
+
+  @Option(names = "--search-rate", description = "Offered searches per second. Default: rate / 12.")
+  @Nullable Integer searchesPerSecond;
+
+  @Option(names = "--seconds", description = "Length of the measured run.")
+  int measuredSeconds = 60;
+
+  @Option(names = "--warmup-seconds", description = "Unmeasured load before the measured run.")
+  int warmupSeconds = 40;
+
+  @Option(names = "--search-seconds", description = "Length of the final search-only phase.")
+  int searchOnlySeconds = 10;
+
+  @Option(names = "--seed", description = "Seed of the events and searches.")
+  long seed = 1;
+
+  @Option(names = "--bulk-size", description = "Events per bulk request.")
+  int bulkSize = 1000;
+
+  @Option(names = "--preload", description = "Events in the older generations, in total.")
+  int preloadCount = 1_000_000;
+
+  @Option(names = "--generations", description = "Preloaded hourly generations of each stream.")
+  int generationCount = 1;
+
+  @Option(names = "--no-rollover", description = "Omit the rollover during the measured run.")
+  boolean omitsRollover;
+
+  @Option(names = "--client-ids", description = "Give each event a random UUID as its _id.")
+  boolean hasClientIds;
+
+  @Option(names = "--event-bytes", description = "Extend events to this size with a text field.")
+  int minEventBytes;
+
+  @Option(names = "--schema", description = "freight or logs.")
+  String schemaName = "freight";
+
+  @Option(names = "--stream-prefix", description = "Streams are PREFIX-NNN. Default: the schema.")
+  @Nullable String streamPrefix;
+
+  @Option(names = "--index-setting", description = "An index setting of the template.")
+  Map<String, String> indexSettings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--start-at",
+      description = "ISO 8601 start of the warm-up, to align several drivers.")
+  @Nullable Instant startTime;
+
+  @Option(names = "--jfr", description = "Directory for each node's profile of the measured run.")
+  @Nullable Path recordingDirectory;
+
+  void validate() {
+    requireRange("--streams", streamCount, 1, 100_000);
+    requireRange("--rate", eventsPerSecond, 1, 10_000_000);
+    requireRange("--search-rate", getSearchesPerSecond(), 0, 1_000_000);
+    requireRange("--seconds", measuredSeconds, 1, 86_400);
+    requireRange("--warmup-seconds", warmupSeconds, 0, 86_400);
+    requireRange("--search-seconds", searchOnlySeconds, 0, 86_400);
+    requireRange("--bulk-size", bulkSize, 1, 20_000);
+    requireRange("--preload", preloadCount, 0, Integer.MAX_VALUE);
+    requireRange("--generations", generationCount, 0, 1000);
+    requireRange("--event-bytes", minEventBytes, 0, 65_536);
+  }
+
+  int getSearchesPerSecond() {
+    return Objects.requireNonNullElse(
+        searchesPerSecond, Math.ceilDiv(eventsPerSecond, EVENTS_PER_SEARCH));
+  }
+
+  int getBulksPerGeneration() {
+    return generationCount == 0 ? 0 : Math.ceilDiv(preloadCount, generationCount * bulkSize);
+  }
+
+  int getMaxBulkCount() {
+    long liveEventCount = (long) eventsPerSecond * (warmupSeconds + measuredSeconds);
+    return Math.toIntExact(
+        liveEventCount / bulkSize + 2 + (long) generationCount * getBulksPerGeneration());
+  }
+
+  Workload createWorkload() {
+    return new Workload(
+        new Workload.Parameters(
+            Schema.forName(schemaName),
+            seed,
+            Objects.requireNonNullElse(streamPrefix, schemaName),
+            streamCount,
+            System.currentTimeMillis(),
+            eventsPerSecond,
+            (long) generationCount * getBulksPerGeneration() * bulkSize,
+            Duration.ofHours(generationCount).toMillis(),
+            hasClientIds,
+            minEventBytes));
+  }
+
+  static void requireRange(String option, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(
+          "%s must be between %d and %d, got %d".formatted(option, min, max, value));
+    }
+  }
+}

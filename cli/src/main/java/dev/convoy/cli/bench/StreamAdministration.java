@@ -1,0 +1,167 @@
+package dev.convoy.cli.bench;
+
+import dev.convoy.cli.bench.load.FailureCounter;
+import dev.convoy.cli.bench.load.LoadClient;
+import dev.convoy.cli.bench.load.Region;
+import dev.convoy.cli.bench.load.RequestScheduler;
+import dev.convoy.cli.bench.load.Topology;
+import dev.convoy.cli.bench.load.WriteLoad;
+import dev.convoy.cli.bench.oracle.CountRange;
+import dev.convoy.cli.bench.oracle.Oracle;
+import dev.convoy.cli.bench.workload.Workload;
+import dev.convoy.model.Json;
+import io.netty.handler.codec.http.HttpMethod;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import tools.jackson.databind.JsonNode;
+
+/** Creates, rolls over, flushes and counts the workload's streams. */
+record StreamAdministration(LoadClient client, Topology topology, Workload workload) {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(20);
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration COUNT_INTERVAL = Duration.ofMillis(500);
+  private static final int CONCURRENT_CREATIONS = 8;
+  private static final int COUNTED_NODES_PER_REGION = 3;
+
+  void createStreams(Map<String, String> indexSettings) {
+    sendToWriteRegions(
+            HttpMethod.PUT,
+            "/_index_template/" + workload.getParameters().streamPrefix(),
+            workload.formatIndexTemplate(indexSettings),
+            0)
+        .join();
+    long failureCount =
+        sendPerStream(HttpMethod.PUT, "/_data_stream/{stream}", CONCURRENT_CREATIONS);
+    if (failureCount > 0) {
+      throw new IllegalStateException(
+          "cannot create "
+              + failureCount
+              + " streams; if they exist, choose another --stream-prefix");
+    }
+    waitUntilGreen();
+  }
+
+  /** Rolls all streams over concurrently and returns the number of failures. */
+  long rollOverStreams() {
+    return sendPerStream(
+        HttpMethod.POST,
+        "/{stream}/_rollover?master_timeout=20m&timeout=20m",
+        workload.getStreamNames().size());
+  }
+
+  void waitUntilGreen() {
+    sendToWriteRegions(HttpMethod.GET, "/_cluster/health?wait_for_status=green&timeout=300s", "", 0)
+        .join();
+  }
+
+  void flushStreams() {
+    combineResponses(
+            topology.regions().stream()
+                .map(
+                    region ->
+                        send(
+                            region.selectUrl(0),
+                            HttpMethod.POST,
+                            getWildcardPath() + "/_flush",
+                            ""))
+                .toList())
+        .join();
+  }
+
+  /** Waits until every region counts the expected events, and returns the streams that never do. */
+  long waitUntilCountsMatch(Oracle oracle, WriteLoad writes) {
+    sendToWriteRegions(HttpMethod.POST, getWildcardPath() + "/_refresh", "", 0).join();
+    var mismatches = new TreeMap<Integer, Optional<String>>();
+    for (int index = 0; index < workload.getStreamNames().size(); index++) {
+      mismatches.put(index, Optional.empty());
+    }
+    long deadlineNanos = System.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
+    while (!mismatches.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      RequestScheduler.sleepUntil(System.nanoTime() + COUNT_INTERVAL.toNanos());
+      mismatches.replaceAll((streamIndex, _) -> findCountMismatch(streamIndex, oracle, writes));
+      mismatches.values().removeIf(Optional::isEmpty);
+    }
+    var failures = new FailureCounter("wrong count");
+    mismatches.values().forEach(mismatch -> failures.recordFailures(1, mismatch.orElseThrow()));
+    return failures.getCount();
+  }
+
+  private Optional<String> findCountMismatch(int streamIndex, Oracle oracle, WriteLoad writes) {
+    String path =
+        "/" + workload.getStreamNames().get(streamIndex) + "/_count" + topology.readQuery();
+    var distinctCounts = new HashSet<Long>();
+    for (Region region : topology.regions()) {
+      CountRange expected = oracle.computeCountRange(streamIndex, writes.getLedger(region));
+      if (!topology.isFollowing()) {
+        distinctCounts.clear();
+      }
+      for (int offset = 0;
+          offset < Math.min(COUNTED_NODES_PER_REGION, region.urls().size());
+          offset++) {
+        URI server = region.selectUrl((long) streamIndex + offset);
+        try {
+          long count = send(server, HttpMethod.GET, path, "").join().path("count").asLong(-1);
+          distinctCounts.add(count);
+          if (!expected.contains(count) || distinctCounts.size() > 1) {
+            return Optional.of(
+                "%s%s is %d, expected %s; copies count %s"
+                    .formatted(server, path, count, expected, distinctCounts));
+          }
+        } catch (CompletionException exception) {
+          return Optional.of(server + path + " failed: " + exception.getCause());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private String getWildcardPath() {
+    return "/" + workload.getParameters().streamPrefix() + "-*";
+  }
+
+  private long sendPerStream(HttpMethod method, String pathTemplate, int maxOutstanding) {
+    var failures = new FailureCounter(method + " " + pathTemplate);
+    List<String> streams = workload.getStreamNames();
+    RequestScheduler.runClosedLoop(
+        index ->
+            _ ->
+                sendToWriteRegions(
+                        method, pathTemplate.replace("{stream}", streams.get(index)), "", index)
+                    .whenComplete(
+                        (_, failure) -> {
+                          if (failure != null) {
+                            failures.recordFailures(1, failure);
+                          }
+                        }),
+        streams.size(),
+        maxOutstanding);
+    return failures.getCount();
+  }
+
+  private CompletableFuture<?> sendToWriteRegions(
+      HttpMethod method, String path, String body, int requestNumber) {
+    return combineResponses(
+        topology.getWriteRegions().stream()
+            .map(region -> send(region.selectUrl(requestNumber), method, path, body))
+            .toList());
+  }
+
+  private CompletableFuture<JsonNode> send(
+      URI server, HttpMethod method, String path, String body) {
+    return client
+        .send(server, LoadClient.Request.ofJson(method, path, body, REQUEST_TIMEOUT))
+        .thenApply(Json.MAPPER::readTree);
+  }
+
+  private static CompletableFuture<?> combineResponses(
+      List<CompletableFuture<JsonNode>> responses) {
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new));
+  }
+}

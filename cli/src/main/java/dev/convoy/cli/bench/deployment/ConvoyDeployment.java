@@ -1,0 +1,88 @@
+package dev.convoy.cli.bench.deployment;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cli.bench.load.Region;
+import dev.convoy.cli.bench.load.Topology;
+import dev.convoy.cli.emulator.Traffic;
+import dev.convoy.cli.local.ClusterManifest;
+import dev.convoy.cli.local.TemporaryCluster;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Three Convoy regions behind the link emulator, which counts their bytes. */
+public final class ConvoyDeployment implements Deployment {
+  private final TemporaryCluster cluster;
+  private final ClusterManifest manifest;
+  private final List<LocalProcess> processes;
+
+  public ConvoyDeployment(LaunchOptions options) {
+    cluster =
+        new TemporaryCluster(
+            options.parentDirectory(),
+            LaunchOptions.REGION_NAMES.size(),
+            options.nodesPerRegion(),
+            options.nodeJvmOptions());
+    System.err.println("Starting Convoy in " + cluster.getCluster().getDirectory());
+    if (options.retainsFiles()) {
+      cluster.retainFiles();
+    }
+    cluster.getCluster().up();
+    manifest = cluster.getCluster().readManifest();
+    processes = manifest.listMembers().stream().map(ConvoyDeployment::findProcess).toList();
+  }
+
+  @Override
+  public Topology getTopology() {
+    List<Region> regions =
+        manifest.regions().stream()
+            .map(
+                region ->
+                    new Region(
+                        region.name(),
+                        region.nodes().stream().map(node -> URI.create(node.url())).toList()))
+            .toList();
+    return new Topology(regions, true, false, "");
+  }
+
+  @Override
+  public List<LocalProcess> listProcesses() {
+    return processes;
+  }
+
+  @Override
+  public List<Path> listDataDirectories(ProcessClass processClass) {
+    return switch (processClass) {
+      case NODE -> manifest.listNodes().stream().map(node -> Path.of(node.dataDir())).toList();
+      case STORE ->
+          manifest.regions().stream().map(region -> Path.of(region.store().dataDir())).toList();
+      case EMULATOR -> List.of();
+    };
+  }
+
+  @Override
+  public NetworkBytes readNetworkBytes() {
+    Traffic traffic = cluster.getCluster().getTraffic();
+    return new NetworkBytes(
+        (double) traffic.crossZoneBytes(),
+        (double) traffic.crossRegionBytes(),
+        (double) traffic.objectStoreBytes());
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+
+  private static LocalProcess findProcess(ClusterManifest.Member member) {
+    ProcessClass processClass =
+        switch (member) {
+          case ClusterManifest.Node _ -> ProcessClass.NODE;
+          case ClusterManifest.Store _ -> ProcessClass.STORE;
+          case ClusterManifest.Emulator _ -> ProcessClass.EMULATOR;
+        };
+    return new LocalProcess(
+        member.name(), processClass, ProcessHandle.of(requireNonNull(member.pid())).orElseThrow());
+  }
+}

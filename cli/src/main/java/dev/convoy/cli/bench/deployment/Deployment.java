@@ -1,0 +1,43 @@
+package dev.convoy.cli.bench.deployment;
+
+import dev.convoy.cli.bench.load.Topology;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** A running system under test. Closing it stops the processes that it started. */
+public interface Deployment extends AutoCloseable {
+  /** The classes of process whose resource use is reported separately. */
+  enum ProcessClass {
+    NODE,
+    STORE,
+    EMULATOR
+  }
+
+  /** A process on this machine. */
+  record LocalProcess(String name, ProcessClass processClass, ProcessHandle handle) {}
+
+  /** Running totals. NaN means that the deployment cannot count them. */
+  record NetworkBytes(double crossZone, double crossRegion, double objectStore) {}
+
+  Topology getTopology();
+
+  default Map<String, String> getIndexSettings() {
+    return Map.of();
+  }
+
+  default List<LocalProcess> listProcesses() {
+    return List.of();
+  }
+
+  default List<Path> listDataDirectories(ProcessClass processClass) {
+    return List.of();
+  }
+
+  default NetworkBytes readNetworkBytes() {
+    return new NetworkBytes(Double.NaN, Double.NaN, Double.NaN);
+  }
+
+  @Override
+  default void close() {}
+}

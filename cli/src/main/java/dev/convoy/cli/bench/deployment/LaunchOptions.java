@@ -1,0 +1,19 @@
+package dev.convoy.cli.bench.deployment;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * How to start three regions on this machine.
+ *
+ * @param parentDirectory the run's files go in a new subdirectory of this
+ * @param retainsFiles whether that subdirectory is kept after the run
+ */
+public record LaunchOptions(
+    Path parentDirectory, int nodesPerRegion, List<String> nodeJvmOptions, boolean retainsFiles) {
+  public static final List<String> REGION_NAMES = List.of("home", "east", "west");
+
+  public int getCopiesPerRegion() {
+    return Math.min(3, nodesPerRegion);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.convoy.cli.bench.deployment;
+
+import dev.convoy.cli.bench.deployment.Deployment.LocalProcess;
+import dev.convoy.cli.bench.deployment.Deployment.ProcessClass;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Reads a deployment's CPU and disk use. A result is NaN if it has no such local processes. */
+public final class ResourceProbes {
+  private final Deployment deployment;
+
+  /** Retains the last reading of a process that has exited. */
+  private final Map<ProcessHandle, Double> cpuMicrosByProcess = new HashMap<>();
+
+  public ResourceProbes(Deployment deployment) {
+    this.deployment = deployment;
+  }
+
+  /** Returns the user plus system time of all processes of a class. */
+  public double readCpuMicros(ProcessClass processClass) {
+    return deployment.listProcesses().isEmpty()
+        ? Double.NaN
+        : deployment.listProcesses().stream()
+            .filter(process -> process.processClass() == processClass)
+            .mapToDouble(process -> readCpuMicros(process.handle()))
+            .sum();
+  }
+
+  public double readCpuMicros(ProcessHandle process) {
+    process
+        .info()
+        .totalCpuDuration()
+        .ifPresent(duration -> cpuMicrosByProcess.put(process, duration.toNanos() / 1e3));
+    return cpuMicrosByProcess.getOrDefault(process, Double.NaN);
+  }
+
+  public double measureDiskBytes(ProcessClass processClass) {
+    return deployment.listDataDirectories(processClass).stream()
+        .mapToDouble(directory -> sumFileBytes(directory.toFile()))
+        .reduce(Double::sum)
+        .orElse(Double.NaN);
+  }
+
+  /** Schedules a Flight Recorder profile of every node, written to {@code NAME.jfr}. */
+  public void scheduleRecordings(Path outputDirectory, int delaySeconds, int durationSeconds)
+      throws IOException {
+    Files.createDirectories(outputDirectory);
+    for (LocalProcess process : deployment.listProcesses()) {
+      if (process.processClass() == ProcessClass.NODE) {
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                Long.toString(process.handle().pid()),
+                "JFR.start",
+                "settings=profile",
+                "delay=" + Math.max(1, delaySeconds) + "s",
+                "duration=" + durationSeconds + "s",
+                "filename=" + outputDirectory.resolve(process.name() + ".jfr").toAbsolutePath())
+            .redirectErrorStream(true)
+            .redirectOutput(outputDirectory.resolve(process.name() + ".log").toFile())
+            .start();
+      }
+    }
+  }
+
+  /** Uses {@link File}, which tolerates files that a merge deletes during the traversal. */
+  private static double sumFileBytes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? (double) file.length()
+        : Arrays.stream(children).mapToDouble(ResourceProbes::sumFileBytes).sum();
+  }
+}

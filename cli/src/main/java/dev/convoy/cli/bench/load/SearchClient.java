@@ -1,0 +1,21 @@
+package dev.convoy.cli.bench.load;
+
+import dev.convoy.cli.bench.oracle.SearchAnswer;
+import dev.convoy.cli.bench.oracle.SearchAnswerParser;
+import dev.convoy.cli.bench.workload.Workload;
+import io.netty.handler.codec.http.HttpMethod;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Searches the workload's streams. */
+public record SearchClient(LoadClient client, Topology topology, Workload workload) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  CompletableFuture<SearchAnswer> searchStream(URI server, int streamIndex, String body) {
+    String path = workload.formatSearchPath(streamIndex) + topology.readQuery();
+    return client
+        .send(server, LoadClient.Request.ofJson(HttpMethod.POST, path, body, TIMEOUT))
+        .thenApply(SearchAnswerParser::parse);
+  }
+}

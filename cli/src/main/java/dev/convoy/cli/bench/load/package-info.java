@@ -1,0 +1,5 @@
+/** Open-loop HTTP load generation. */
+@NullMarked
+package dev.convoy.cli.bench.load;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,114 @@
+package dev.convoy.cli.bench.oracle;
+
+import dev.convoy.cli.bench.workload.Event;
+import dev.convoy.cli.bench.workload.Search;
+import dev.convoy.cli.bench.workload.SearchType;
+import dev.convoy.cli.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Checks responses after the load has ended, so that checking takes no CPU time from the measured
+ * run. It regenerates each stream's events once and joins them with that stream's searches by key.
+ */
+public final class Oracle {
+  private final Workload workload;
+  private final List<long[]> eventNumbersByStream;
+
+  private record Partition(int streamIndex, WriteLedger ledger) {}
+
+  /** The searches that share a type and a key, and the events that match them. */
+  private record KeyGroup(List<Observation> observations, List<Candidate> candidates) {}
+
+  public Oracle(Workload workload, long eventCount) {
+    this.workload = workload;
+    List<LongStream.Builder> builders =
+        Stream.generate(LongStream::builder).limit(workload.getStreamNames().size()).toList();
+    for (long number = 0; number < eventCount; number++) {
+      builders.get(workload.getStreamIndex(number)).add(number);
+    }
+    eventNumbersByStream = builders.stream().map(builder -> builder.build().toArray()).toList();
+  }
+
+  /** Returns the number of events that a stream must hold once replication has caught up. */
+  public CountRange computeCountRange(int streamIndex, WriteLedger ledger) {
+    long[] numbers = eventNumbersByStream.get(streamIndex);
+    return new CountRange(
+        Arrays.stream(numbers)
+            .filter(number -> ledger.getAcknowledgedNanos(number) != WriteLedger.NEVER)
+            .count(),
+        Arrays.stream(numbers)
+            .filter(number -> ledger.getSentNanos(number) != WriteLedger.NEVER)
+            .count());
+  }
+
+  /** Passes a description of each wrong answer to {@code listener}, from several threads. */
+  public void checkObservations(Collection<Observation> observations, Consumer<String> listener) {
+    Map<Partition, List<Observation>> partitions =
+        observations.stream()
+            .collect(
+                Collectors.groupingBy(
+                    observation ->
+                        new Partition(observation.search().streamIndex(), observation.ledger())));
+    partitions.entrySet().parallelStream()
+        .forEach(
+            entry ->
+                joinEvents(entry.getKey(), entry.getValue()).parallelStream()
+                    .forEach(group -> checkGroup(group, listener)));
+  }
+
+  private List<KeyGroup> joinEvents(Partition partition, List<Observation> observations) {
+    var groupsByType = new IdentityHashMap<SearchType, Map<Long, KeyGroup>>();
+    for (Observation observation : observations) {
+      groupsByType
+          .computeIfAbsent(observation.search().type(), _ -> new HashMap<>())
+          .computeIfAbsent(
+              observation.search().key(), _ -> new KeyGroup(new ArrayList<>(), new ArrayList<>()))
+          .observations()
+          .add(observation);
+    }
+    for (long number : eventNumbersByStream.get(partition.streamIndex())) {
+      Event event = workload.createEvent(number);
+      groupsByType.forEach(
+          (type, groups) -> {
+            KeyGroup group = groups.get(type.keyExtractor().applyAsLong(event));
+            if (group != null && type.condition().test(event)) {
+              group.candidates().add(new Candidate(number, event, partition.ledger()));
+            }
+          });
+    }
+    return groupsByType.values().stream().flatMap(groups -> groups.values().stream()).toList();
+  }
+
+  private void checkGroup(KeyGroup group, Consumer<String> listener) {
+    group.candidates().sort(Comparator.comparingLong(candidate -> -candidate.timestampMillis));
+    for (Observation observation : group.observations()) {
+      Search search = observation.search();
+      try {
+        HitChecker.checkHits(workload, observation, group.candidates());
+        if (search.type().size() == 0) {
+          AggregationChecker.checkAggregations(observation, group.candidates());
+        }
+      } catch (WrongAnswerException exception) {
+        listener.accept(
+            exception.getMessage()
+                + " (staleness_ms "
+                + observation.answer().stalenessMillis()
+                + "): "
+                + workload.formatSearchPath(search.streamIndex())
+                + " "
+                + workload.formatSearchBody(search));
+      }
+    }
+  }
+}
