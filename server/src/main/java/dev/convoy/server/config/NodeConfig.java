@@ -24,7 +24,20 @@ public record NodeConfig(
     List<Controller> controllers,
     @Nullable String socksProxy,
     @Nullable ObjectStoreConfig objectStore,
-    Map<String, ObjectStoreConfig> remoteStores) {
+    Map<String, ObjectStoreConfig> remoteStores,
+    Limits limits,
+    Prices prices) {
+
+  /**
+   * Resource limits in bytes.
+   *
+   * @param lowFreeDisk below this much free space, the node receives no new copies
+   * @param minFreeDisk below this much free space, the node's primaries refuse writes
+   */
+  public record Limits(long maxBodySize, long lowFreeDisk, long minFreeDisk) {}
+
+  /** What {@code _traffic} charges per 10^9 bytes, in any one currency. */
+  public record Prices(double crossZonePerGb, double crossRegionPerGb, double objectStorePerGb) {}
 
   /** A listening socket. {@code advertisedAddress} defaults to {@code host:port}. */
   public record Endpoint(String host, int port, String advertisedAddress) {}

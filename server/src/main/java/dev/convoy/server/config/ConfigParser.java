@@ -1,0 +1,132 @@
+package dev.convoy.server.config;
+
+import dev.convoy.server.config.NodeConfig.Controller;
+import dev.convoy.server.config.NodeConfig.Endpoint;
+import dev.convoy.server.config.NodeConfig.Limits;
+import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
+import dev.convoy.server.config.NodeConfig.Prices;
+import io.netty.util.NetUtil;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Reads and validates a node's YAML configuration. Every key has a single-node default. */
+public final class ConfigParser {
+  private static final YAMLMapper YAML =
+      YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::");
+  private static final long MAX_BODY_LIMIT_BYTES = 200L << 20;
+
+  private ConfigParser() {}
+
+  /** Relative paths are resolved against {@code baseDirectory}. */
+  public static NodeConfig parse(String yaml, Path baseDirectory) {
+    return parse(yaml.getBytes(StandardCharsets.UTF_8), baseDirectory);
+  }
+
+  public static NodeConfig parse(byte[] yaml, Path baseDirectory) {
+    return ConfigSection.read("", readTree(yaml), root -> readNode(root, baseDirectory));
+  }
+
+  private static JsonNode readTree(byte[] yaml) {
+    try {
+      return YAML.readTree(yaml);
+    } catch (JacksonException malformed) {
+      // The indented lines of the parser's message quote the file, which may hold a secret.
+      String problem =
+          String.valueOf(malformed.getOriginalMessage())
+              .lines()
+              .filter(line -> !line.isBlank() && !line.startsWith(" "))
+              .collect(Collectors.joining(": "));
+      String position =
+          malformed.getLocation() == null
+              ? ""
+              : " near line " + malformed.getLocation().getLineNr();
+      throw new ConfigException("malformed YAML" + position + ": " + problem);
+    }
+  }
+
+  private static NodeConfig readNode(ConfigSection root, Path baseDirectory) {
+    return new NodeConfig(
+        root.getName("cluster_name", "convoy"),
+        root.getName("node_name", "node-0"),
+        root.getName("zone", "default"),
+        baseDirectory.resolve(root.getString("data_dir", "convoy-data")),
+        root.getBoolean("holds_data", true),
+        root.readSection("http", section -> readEndpoint(section, 9200)),
+        root.readSection("transport", section -> readEndpoint(section, 9300)),
+        readControllers(root),
+        root.hasKey("socks_proxy") ? root.getAddress("socks_proxy", null) : null,
+        root.hasKey("object_store")
+            ? root.readSection("object_store", ConfigParser::readObjectStore)
+            : null,
+        root.readSection(
+            "remote_stores", section -> section.readEntries(ConfigParser::readObjectStore)),
+        root.readSection("limits", ConfigParser::readLimits),
+        root.readSection("prices", ConfigParser::readPrices));
+  }
+
+  private static Endpoint readEndpoint(ConfigSection section, int defaultPort) {
+    String host = section.getString("host", "127.0.0.1");
+    int port = section.getPort("port", defaultPort);
+    if (WILDCARD_HOSTS.contains(host) && !section.hasKey("advertised_address")) {
+      throw section.createError("advertised_address", "is required when host is " + host);
+    }
+    String boundAddress = NetUtil.toSocketAddressString(host, port);
+    return new Endpoint(host, port, section.getAddress("advertised_address", boundAddress));
+  }
+
+  private static List<Controller> readControllers(ConfigSection root) {
+    List<Controller> controllers =
+        root.readList(
+            "controllers",
+            section ->
+                new Controller(section.getName("name", null), section.getAddress("address", null)));
+    if (controllers.stream().map(Controller::name).distinct().count() < controllers.size()
+        || controllers.stream().map(Controller::address).distinct().count() < controllers.size()) {
+      throw root.createError("controllers", "must have distinct names and distinct addresses");
+    }
+    return controllers;
+  }
+
+  private static ObjectStoreConfig readObjectStore(ConfigSection section) {
+    String endpoint = section.getString("endpoint", null);
+    if (!endpoint.matches("https?://[^\\s@]+")) {
+      throw section.createError("endpoint", "must be an http or https URL without credentials");
+    }
+    return new ObjectStoreConfig(
+        endpoint,
+        section.getString("region", null),
+        section.getString("bucket", null),
+        section.getString("access_key", null),
+        section.getString("secret_key", null));
+  }
+
+  private static Limits readLimits(ConfigSection section) {
+    var limits =
+        new Limits(
+            section.getByteSize("max_body_size", "100mb"),
+            section.getByteSize("low_free_disk", "2gb"),
+            section.getByteSize("min_free_disk", "512mb"));
+    if (limits.maxBodySize() == 0 || limits.maxBodySize() > MAX_BODY_LIMIT_BYTES) {
+      throw section.createError("max_body_size", "must be from 1b to 200mb");
+    }
+    if (limits.minFreeDisk() > limits.lowFreeDisk()) {
+      throw section.createError("min_free_disk", "must not exceed low_free_disk");
+    }
+    return limits;
+  }
+
+  private static Prices readPrices(ConfigSection section) {
+    return new Prices(
+        section.getDecimal("cross_zone_per_gb", "0.02"),
+        section.getDecimal("cross_region_per_gb", "0.02"),
+        section.getDecimal("object_store_per_gb", "0"));
+  }
+}
