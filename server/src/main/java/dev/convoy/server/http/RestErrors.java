@@ -2,6 +2,7 @@ package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,14 @@ public final class RestErrors {
         yield new ConvoyException(500, "internal_server_error", failure.toString());
       }
     };
+  }
+
+  public static ConvoyException createAccessError(Privilege privilege, String name) {
+    return new ConvoyException(
+        403,
+        "security_exception",
+        "the credential lacks the [%s] privilege on [%s]"
+            .formatted(privilege.name().toLowerCase(Locale.ROOT), name));
   }
 
   /** Returns {@code {"type", "reason"}}. */

@@ -6,8 +6,8 @@ import dev.convoy.model.Quantities;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -20,13 +20,25 @@ import tools.jackson.databind.node.ObjectNode;
  * @param body the decompressed body, empty if there is none
  * @param permittedNames the indices and streams on which the caller holds the route's privilege
  * @param receivedNanos the {@link System#nanoTime} at which the request's headers arrived
+ * @param executor the connection's I/O thread, where a response is formatted without a further hop
  */
 public record RestRequest(
     Route route,
     Map<String, String> parameters,
     byte[] body,
     Predicate<String> permittedNames,
-    long receivedNanos) {
+    long receivedNanos,
+    Executor executor) {
+
+  /** Creates a request that belongs to no connection. */
+  public RestRequest(
+      Route route,
+      Map<String, String> parameters,
+      byte[] body,
+      Predicate<String> permittedNames,
+      long receivedNanos) {
+    this(route, parameters, body, permittedNames, receivedNanos, Runnable::run);
+  }
 
   public @Nullable String findParameter(String name) {
     return parameters.get(name);
@@ -99,11 +111,7 @@ public record RestRequest(
   /** Throws a 403 unless the caller holds the route's privilege on this index or stream name. */
   public void checkAccess(String name) {
     if (!permittedNames.test(name)) {
-      throw new ConvoyException(
-          403,
-          "security_exception",
-          "the credential lacks the [%s] privilege on [%s]"
-              .formatted(route.privilege().name().toLowerCase(Locale.ROOT), name));
+      throw RestErrors.createAccessError(route.privilege(), name);
     }
   }
 

@@ -2,6 +2,8 @@ package dev.convoy.server.http;
 
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One endpoint.
@@ -11,6 +13,12 @@ import java.util.concurrent.CompletableFuture;
  */
 public record Route(
     String method, String pattern, Privilege privilege, Set<String> parameters, Handler handler) {
+
+  /** Returns {@code parameters} together with {@code names}. */
+  public static Set<String> addParameters(Set<String> parameters, String... names) {
+    return Stream.concat(parameters.stream(), Stream.of(names))
+        .collect(Collectors.toUnmodifiableSet());
+  }
 
   /**
    * Answers a request. Runs on an I/O thread and must not block. A {@code ConvoyException}, thrown

@@ -1,0 +1,132 @@
+package dev.convoy.server.http;
+
+import dev.convoy.transport.Sockets;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a {@link Router} over HTTP/1.1. */
+public final class HttpServer implements Closeable {
+  /** A {@code min_checkpoint} token takes about 18 characters per shard. */
+  private static final int MAX_REQUEST_LINE_BYTES = 128 << 10;
+
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+  private static final int MAX_CONNECTIONS = 16_384;
+  private static final int MAX_IO_THREADS = 8;
+  private static final int BODY_IDLE_TIMEOUT_SECONDS = 30;
+
+  private final Options options;
+  private final EventLoopGroup eventLoops;
+  private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final Channel listener;
+
+  /** Binds {@code address} and starts serving. */
+  public HttpServer(InetSocketAddress address, Options options) throws IOException {
+    this.options = options;
+    eventLoops =
+        Sockets.createEventLoops(
+            "http", Math.min(MAX_IO_THREADS, Runtime.getRuntime().availableProcessors()));
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(Sockets.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(new ConnectionInitializer())
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      var _ = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      throw new IOException(
+          "cannot listen for HTTP on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), binding.cause().getMessage()),
+          binding.cause());
+    }
+    listener = binding.channel();
+  }
+
+  public int getPort() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** Stops accepting requests and waits until those in progress are answered. */
+  public void drain(Duration timeout) {
+    var _ = listener.close().awaitUninterruptibly();
+    for (Channel connection : connections) {
+      connection.pipeline().fireUserEventTriggered(HttpConnection.DRAIN_EVENT);
+    }
+    connections.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+  }
+
+  @Override
+  public void close() {
+    var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /**
+   * What the server serves, and its limits.
+   *
+   * @param sslContext null for plain HTTP
+   * @param writeBudget holds the bodies of {@link Privilege#WRITE} routes
+   * @param readBudget holds all other bodies, so that a write overload refuses no search
+   */
+  public record Options(
+      Router router,
+      Authorizer authorizer,
+      @Nullable SslContext sslContext,
+      long maxBodyBytes,
+      MemoryBudget writeBudget,
+      MemoryBudget readBudget,
+      ResponseObserver observer) {}
+
+  /** Sees the response to every routed request, on an I/O thread. */
+  @FunctionalInterface
+  public interface ResponseObserver {
+    void onResponse(Route route, int status, long elapsedNanos);
+  }
+
+  private final class ConnectionInitializer extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel channel) {
+      if (connections.size() >= MAX_CONNECTIONS) {
+        var _ = channel.close();
+        return;
+      }
+      connections.add(channel);
+      SslContext sslContext = options.sslContext();
+      if (sslContext != null) {
+        channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+      }
+      var decoderConfig =
+          new HttpDecoderConfig()
+              .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+              .setMaxHeaderSize(MAX_HEADER_BYTES)
+              .setMaxChunkSize(MAX_CHUNK_BYTES);
+      channel
+          .pipeline()
+          .addLast(
+              new IdleStateHandler(BODY_IDLE_TIMEOUT_SECONDS, 0, 0),
+              new HttpRequestDecoder(decoderConfig),
+              new HttpResponseEncoder(),
+              new HttpConnection(options));
+    }
+  }
+}
