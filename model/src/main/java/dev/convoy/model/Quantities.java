@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 public final class Quantities {
   private static final Pattern QUANTITY =
       Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?) ?([a-z]{1,6})");
+  private static final Pattern COUNT = Pattern.compile("\\d{1,18}");
   private static final Map<String, Long> NANOS_BY_UNIT =
       Map.of(
           "nanos", 1L,
@@ -34,6 +35,15 @@ public final class Quantities {
   /** Parses text such as {@code 512kb} or {@code 1.5gb}. Errors cite {@code name}. */
   public static long parseByteSize(String name, String text) {
     return parse(name, text, BYTES_BY_UNIT, "a size such as 512kb or 2gb");
+  }
+
+  /** Parses a non-negative integer. Errors cite {@code name}. */
+  public static long parseCount(String name, String text) {
+    if (!COUNT.matcher(text).matches()) {
+      throw ConvoyException.illegalArgument(
+          "[%s] must be a non-negative integer but was [%s]".formatted(name, text));
+    }
+    return Long.parseLong(text);
   }
 
   private static long parse(String name, String text, Map<String, Long> factors, String expected) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Resolves a target expression: comma-separated index names, stream names, {@code *} wildcards,
@@ -51,6 +52,27 @@ public final class TargetResolver {
     return List.copyOf(indices.values());
   }
 
+  public static List<Long> resolveUuids(ClusterState state, RestRequest request) {
+    return resolveIndices(state, request).stream().map(IndexInfo::getUuid).toList();
+  }
+
+  /** Resolves the {@code {target}} path parameter to streams only. It defaults to all. */
+  public static List<StreamInfo> resolveStreams(ClusterState state, RestRequest request) {
+    Map<String, StreamInfo> streams = new TreeMap<>();
+    for (String part : request.getParameter("target", "*").split(",", -1)) {
+      List<StreamInfo> matches = findMatches(state.streams(), part.equals("_all") ? "*" : part);
+      if (!isWildcard(part)) {
+        request.checkAccess(part);
+        if (matches.isEmpty()) {
+          throw ConvoyException.indexNotFound(part);
+        }
+      }
+      matches.forEach(stream -> streams.put(stream.getName(), stream));
+    }
+    streams.keySet().removeIf(request.permittedNames().negate());
+    return List.copyOf(streams.values());
+  }
+
   /** Returns a stream's indices, oldest first. */
   public static List<IndexInfo> listBackingIndices(ClusterState state, StreamInfo stream) {
     List<IndexInfo> indices = new ArrayList<>(stream.getIndexUuidsCount());
@@ -70,12 +92,12 @@ public final class TargetResolver {
     return index.getStream().isEmpty() ? index.getName() : index.getStream();
   }
 
-  static boolean isWildcard(String part) {
+  public static boolean isWildcard(String part) {
     return part.contains("*") || part.equals("_all");
   }
 
   /** Returns the values whose key matches, reading only the range of the pattern's prefix. */
-  static <V> List<V> findMatches(SortedMap<String, V> valuesByName, String pattern) {
+  private static <V> List<V> findMatches(SortedMap<String, V> valuesByName, String pattern) {
     int starIndex = pattern.indexOf('*');
     String prefix = starIndex < 0 ? pattern : pattern.substring(0, starIndex);
     return valuesByName.tailMap(prefix).entrySet().stream()

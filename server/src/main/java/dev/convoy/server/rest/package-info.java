@@ -1,4 +1,4 @@
-/** REST endpoints for the catalog and for administration. */
+/** REST endpoints for the catalog, and target resolution. */
 @NullMarked
 package dev.convoy.server.rest;
 

@@ -1,0 +1,95 @@
+package dev.convoy.server.write;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** One item of a write request, from parsing to its result. One thread at a time changes it. */
+public final class BulkItem {
+  private static final int MAX_ID_BYTES = 512;
+
+  private final String target;
+  private final WriteItem write;
+  private @Nullable ShardBatch batch;
+  private @Nullable WriteResult result;
+
+  /** {@code target} is an index or a stream. An invalid combination of options fails the item. */
+  public BulkItem(String target, WriteItem write) {
+    this.target = target;
+    this.write = write;
+    String violation = findViolation(target, write);
+    if (violation != null) {
+      fail(
+          new ConvoyException(
+              400,
+              "action_request_validation_exception",
+              "Validation Failed: 1: " + violation + ";"));
+    }
+  }
+
+  /** Returns null until the item has failed or committed. */
+  public @Nullable WriteResult getResult() {
+    return result;
+  }
+
+  String getTarget() {
+    return target;
+  }
+
+  WriteItem getWrite() {
+    return write;
+  }
+
+  /** Returns null if the item failed before it was routed. */
+  @Nullable ShardBatch getBatch() {
+    return batch;
+  }
+
+  void setBatch(ShardBatch batch) {
+    this.batch = batch;
+  }
+
+  void complete(WriteResult result) {
+    this.result = result;
+  }
+
+  void fail(ConvoyException error) {
+    result = new WriteResult.Failure(error);
+  }
+
+  private static @Nullable String findViolation(String target, WriteItem write) {
+    String id = write.id();
+    boolean conditional = write.ifSeqNo() != WriteItem.UNCONDITIONAL;
+    if (target.isEmpty()) {
+      return "index is missing";
+    }
+    if (conditional != (write.ifPrimaryTerm() != WriteItem.UNCONDITIONAL)) {
+      return "if_seq_no and if_primary_term must be set together";
+    }
+    if (conditional && (write.ifSeqNo() < 0 || write.ifPrimaryTerm() < 1)) {
+      return "if_seq_no must not be negative and if_primary_term must be positive";
+    }
+    if (conditional && write.type() == WriteItem.Type.CREATE) {
+      return "create operations do not support compare and set. use index instead";
+    }
+    if (id == null) {
+      boolean appends =
+          write.type() == WriteItem.Type.CREATE || write.type() == WriteItem.Type.INDEX;
+      return appends && !conditional ? null : "id is missing";
+    }
+    if (id.isEmpty()) {
+      return "if _id is specified it must not be empty";
+    }
+    byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
+    if (idBytes.length > MAX_ID_BYTES) {
+      return "id is too long, must be no longer than %d bytes but was: %d"
+          .formatted(MAX_ID_BYTES, idBytes.length);
+    }
+    // An unpaired surrogate would be stored as '?' and collide with another id.
+    return id.equals(new String(idBytes, StandardCharsets.UTF_8))
+        ? null
+        : "id is not valid Unicode";
+  }
+}

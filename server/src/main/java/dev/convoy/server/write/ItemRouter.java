@@ -1,0 +1,152 @@
+package dev.convoy.server.write;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.DocumentRouting;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.rest.TargetResolver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Groups items by shard under one cluster state, and fails those that no shard may take. */
+final class ItemRouter {
+  /**
+   * Items without an id go to one shard in runs of this length. A shard request costs as much as
+   * several events, and the random first shard balances the load across requests.
+   */
+  private static final int RUN_LENGTH = 256;
+
+  private final ClusterState state;
+  private final Predicate<String> permittedNames;
+  private final Map<String, Target> targetsByName = new HashMap<>();
+
+  ItemRouter(ClusterState state, Predicate<String> permittedNames) {
+    this.state = state;
+    this.permittedNames = permittedNames;
+  }
+
+  /** Returns the targets that must be created first. A delete creates nothing. */
+  Set<String> findMissingTargets(List<BulkItem> items) {
+    Set<String> names = new HashSet<>();
+    for (BulkItem item : items) {
+      if (item.getResult() == null && item.getWrite().type() != WriteItem.Type.DELETE) {
+        Target target = resolveTarget(item.getTarget());
+        if (target.index == null && target.permitted) {
+          names.add(item.getTarget());
+        }
+      }
+    }
+    return names;
+  }
+
+  /** Returns one batch per shard, each with its items in request order. */
+  List<ShardBatch> groupByShard(List<BulkItem> items) {
+    Map<ShardId, ShardBatch> batches = new HashMap<>();
+    for (BulkItem item : items) {
+      if (item.getResult() != null) {
+        continue;
+      }
+      try {
+        Target target = resolveTarget(item.getTarget());
+        IndexInfo index = checkWritable(target, item);
+        ShardBatch batch =
+            batches.computeIfAbsent(
+                selectShard(target, index, item.getWrite().id()),
+                shardId -> new ShardBatch(shardId, index.getName()));
+        batch.items.add(item);
+        item.setBatch(batch);
+      } catch (ConvoyException refusal) {
+        item.fail(refusal);
+      }
+    }
+    return new ArrayList<>(batches.values());
+  }
+
+  static ConvoyException createFollowerError(IndexInfo index) {
+    return new ConvoyException(
+        403,
+        "cluster_block_exception",
+        "[%s] is a read-only follower; write to the leader cluster [%s]"
+            .formatted(TargetResolver.getAccessName(index), index.getFollow().getRemoteCluster()));
+  }
+
+  private Target resolveTarget(String name) {
+    Target target = targetsByName.get(name);
+    if (target == null) {
+      StreamInfo stream = state.streams().get(name);
+      IndexInfo index =
+          stream == null
+              ? state.indicesByName().get(name)
+              : TargetResolver.getWriteIndex(state, stream);
+      String accessName = index == null ? name : TargetResolver.getAccessName(index);
+      target = new Target(index, stream != null, permittedNames.test(accessName));
+      targetsByName.put(name, target);
+    }
+    return target;
+  }
+
+  private static IndexInfo checkWritable(Target target, BulkItem item) {
+    if (!target.permitted) {
+      throw RestErrors.createAccessError(Privilege.WRITE, item.getTarget());
+    }
+    IndexInfo index = target.index;
+    if (index == null) {
+      throw ConvoyException.indexNotFound(item.getTarget());
+    }
+    if (index.hasFollow()) {
+      throw createFollowerError(index);
+    }
+    WriteItem write = item.getWrite();
+    if (target.isStream) {
+      if (write.type() != WriteItem.Type.CREATE) {
+        throw ConvoyException.illegalArgument(
+            "only write ops with an op_type of create are allowed in data streams");
+      }
+    } else if (!index.getStream().isEmpty() && canAppend(write)) {
+      throw ConvoyException.illegalArgument(
+          ("a backing index takes only updates, deletes and index requests with if_seq_no and"
+                  + " if_primary_term; write to the data stream [%s] instead")
+              .formatted(index.getStream()));
+    }
+    return index;
+  }
+
+  private static boolean canAppend(WriteItem write) {
+    return write.type() == WriteItem.Type.CREATE
+        || (write.type() == WriteItem.Type.INDEX && write.ifSeqNo() == WriteItem.UNCONDITIONAL);
+  }
+
+  private static ShardId selectShard(Target target, IndexInfo index, @Nullable String id) {
+    if (id != null) {
+      return DocumentRouting.selectShard(index, id);
+    }
+    int run = target.firstRun + target.generatedIdCount++ / RUN_LENGTH;
+    return new ShardId(index.getUuid(), Math.floorMod(run, index.getShardCount()));
+  }
+
+  private static final class Target {
+    final @Nullable IndexInfo index;
+    final boolean isStream;
+    final boolean permitted;
+    final int firstRun = ThreadLocalRandom.current().nextInt();
+    int generatedIdCount;
+
+    Target(@Nullable IndexInfo index, boolean isStream, boolean permitted) {
+      this.index = index;
+      this.isStream = isStream;
+      this.permitted = permitted;
+    }
+  }
+}

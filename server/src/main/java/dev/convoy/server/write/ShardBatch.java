@@ -1,0 +1,41 @@
+package dev.convoy.server.write;
+
+import dev.convoy.model.ShardId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The items of one request for one shard. Its {@link WriteOperation} guards the mutable fields. */
+final class ShardBatch {
+  final ShardId shardId;
+  final String indexName;
+  final List<BulkItem> items = new ArrayList<>();
+
+  Phase phase = Phase.WAITING;
+
+  /** The dispatch round and the placement term of the latest attempt; 0 before the first. */
+  int round;
+
+  long term;
+  int voterCount;
+
+  /** A committed end that was known before the first attempt. */
+  long retryFromSeqNo;
+
+  /** Whether an attempt that got no answer may have reached the log. */
+  boolean possiblyLogged;
+
+  /** The primary's committed end after this batch, or 0 if the batch did not commit. */
+  long committedEnd;
+
+  ShardBatch(ShardId shardId, String indexName) {
+    this.shardId = shardId;
+    this.indexName = indexName;
+  }
+
+  /** A batch alternates between the first two phases until it is done. */
+  enum Phase {
+    WAITING,
+    SENT,
+    DONE
+  }
+}

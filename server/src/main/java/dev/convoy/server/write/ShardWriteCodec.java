@@ -1,0 +1,250 @@
+package dev.convoy.server.write;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.WriteResult.Success;
+import dev.convoy.server.shard.ShardWrite;
+import dev.convoy.server.shard.ShardWriteResponse;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The payloads of {@code SHARD_WRITE}. The transport compresses and checksums them.
+ *
+ * <pre>
+ * request  = version, header length, header, sources
+ * header   = count, (shard, term, request id, retry position, count, item*)*
+ * item     = type and flags, [id], [if_seq_no, if_primary_term], source length
+ * response = version, count, (COMMITTED end count result* | RETRY possiblyLogged | FAILED error)*
+ * result   = SUCCESSOR | FAILURE error | outcome epoch term (end - seqNo) version
+ * </pre>
+ *
+ * Sources are contiguous so that binary fields do not interrupt the compressor's matches. A
+ * successor equals the previous success with the next sequence number, which is the usual result.
+ */
+final class ShardWriteCodec {
+  private static final int VERSION = 1;
+
+  private static final int TYPE_MASK = 0b11;
+  private static final int HAS_ID = 0b100;
+  private static final int HAS_CONDITION = 0b1000;
+
+  private static final int COMMITTED = 0;
+  private static final int RETRY = 1;
+  private static final int FAILED = 2;
+
+  private static final int SUCCESSOR = 0;
+  private static final int FAILURE = 1;
+  private static final int FIRST_OUTCOME = 2;
+
+  private static final List<WriteItem.Type> TYPES = List.of(WriteItem.Type.values());
+  private static final List<WriteResult.Outcome> OUTCOMES = List.of(WriteResult.Outcome.values());
+  private static final Success NO_SUCCESS = new Success(WriteResult.Outcome.NOOP, 0, 0, 0, 0);
+  private static final int TYPICAL_WRITE_BYTES = 32;
+
+  private ShardWriteCodec() {}
+
+  static byte[] encodeRequest(List<ShardWrite> writes) {
+    var header = new ByteWriter(writes.size() * TYPICAL_WRITE_BYTES);
+    int sourceBytes = 0;
+    header.writeVarLong(writes.size());
+    for (ShardWrite write : writes) {
+      header.writeShardId(write.shardId());
+      header.writeVarLong(write.term());
+      header.writeVarLong(write.requestId().sessionId());
+      header.writeVarLong(write.requestId().number());
+      header.writeZigZag(write.retryFromSeqNo());
+      header.writeVarLong(write.items().size());
+      for (WriteItem item : write.items()) {
+        writeItemHeader(header, item);
+        sourceBytes += item.sourceLength();
+      }
+    }
+    // The size is exact, so the backing array is the payload and the sources are copied once.
+    var output = new ByteWriter(1 + Long.BYTES + header.length() + sourceBytes);
+    output.writeByte(VERSION);
+    output.writeLong(header.length());
+    output.writeBytes(header.array(), 0, header.length());
+    for (ShardWrite write : writes) {
+      for (WriteItem item : write.items()) {
+        output.writeBytes(item.buffer(), item.sourceOffset(), item.sourceLength());
+      }
+    }
+    return output.array();
+  }
+
+  /** The items' sources are ranges of {@code payload}. */
+  static List<ShardWrite> decodeRequest(byte[] payload) {
+    ByteReader sources = openPayload(payload);
+    int headerLength = (int) sources.readLong();
+    var header = new ByteReader(payload, sources.skip(headerLength), headerLength);
+    int writeCount = header.readCount();
+    List<ShardWrite> writes = new ArrayList<>(writeCount);
+    for (int i = 0; i < writeCount; i++) {
+      ShardId shardId = header.readShardId();
+      long term = header.readVarLong();
+      var requestId = new RequestId(header.readVarLong(), header.readVarLong());
+      long retryFromSeqNo = header.readZigZag();
+      int itemCount = header.readCount();
+      List<WriteItem> items = new ArrayList<>(itemCount);
+      for (int j = 0; j < itemCount; j++) {
+        items.add(readItem(header, sources));
+      }
+      writes.add(new ShardWrite(shardId, term, requestId, retryFromSeqNo, items));
+    }
+    return writes;
+  }
+
+  static byte[] encodeResponses(List<ShardWriteResponse> responses) {
+    var output = new ByteWriter(responses.size() * TYPICAL_WRITE_BYTES);
+    output.writeByte(VERSION);
+    output.writeVarLong(responses.size());
+    for (ShardWriteResponse response : responses) {
+      switch (response) {
+        case ShardWriteResponse.Committed committed -> {
+          output.writeByte(COMMITTED);
+          writeCommitted(output, committed);
+        }
+        case ShardWriteResponse.Retry retry -> {
+          output.writeByte(RETRY);
+          output.writeBoolean(retry.possiblyLogged());
+        }
+        case ShardWriteResponse.Failed failed -> {
+          output.writeByte(FAILED);
+          writeError(output, failed.error());
+        }
+      }
+    }
+    return output.toByteArray();
+  }
+
+  static List<ShardWriteResponse> decodeResponses(byte[] payload) {
+    ByteReader input = openPayload(payload);
+    int count = input.readCount();
+    List<ShardWriteResponse> responses = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      int kind = input.readByte();
+      responses.add(
+          switch (kind) {
+            case COMMITTED -> readCommitted(input);
+            case RETRY -> new ShardWriteResponse.Retry(input.readBoolean());
+            case FAILED -> new ShardWriteResponse.Failed(readError(input));
+            default -> throw new CorruptDataException("unknown shard response kind " + kind);
+          });
+    }
+    return responses;
+  }
+
+  private static ByteReader openPayload(byte[] payload) {
+    var input = new ByteReader(payload);
+    int version = input.readByte();
+    if (version != VERSION) {
+      throw new CorruptDataException("unknown shard write format version " + version);
+    }
+    return input;
+  }
+
+  private static void writeItemHeader(ByteWriter header, WriteItem item) {
+    String id = item.id();
+    boolean conditional = item.ifSeqNo() != WriteItem.UNCONDITIONAL;
+    header.writeByte(
+        TYPES.indexOf(item.type()) | (id == null ? 0 : HAS_ID) | (conditional ? HAS_CONDITION : 0));
+    if (id != null) {
+      header.writeString(id);
+    }
+    if (conditional) {
+      header.writeVarLong(item.ifSeqNo());
+      header.writeVarLong(item.ifPrimaryTerm());
+    }
+    header.writeVarLong(item.sourceLength());
+  }
+
+  private static WriteItem readItem(ByteReader header, ByteReader sources) {
+    int flags = header.readByte();
+    String id = (flags & HAS_ID) == 0 ? null : header.readString();
+    boolean conditional = (flags & HAS_CONDITION) != 0;
+    long ifSeqNo = conditional ? header.readVarLong() : WriteItem.UNCONDITIONAL;
+    long ifPrimaryTerm = conditional ? header.readVarLong() : WriteItem.UNCONDITIONAL;
+    int length = header.readVarInt();
+    WriteItem.Type type = TYPES.get(flags & TYPE_MASK);
+    return new WriteItem(
+        type, id, ifSeqNo, ifPrimaryTerm, sources.array(), sources.skip(length), length);
+  }
+
+  private static void writeCommitted(ByteWriter output, ShardWriteResponse.Committed committed) {
+    output.writeVarLong(committed.committedEnd());
+    output.writeVarLong(committed.results().size());
+    Success previous = NO_SUCCESS;
+    for (WriteResult result : committed.results()) {
+      switch (result) {
+        case WriteResult.Failure failure -> {
+          output.writeByte(FAILURE);
+          writeError(output, failure.error());
+        }
+        case Success success -> {
+          if (success.equals(createSuccessor(previous))) {
+            output.writeByte(SUCCESSOR);
+          } else {
+            output.writeByte(FIRST_OUTCOME + OUTCOMES.indexOf(success.outcome()));
+            output.writeVarLong(success.epoch());
+            output.writeVarLong(success.term());
+            output.writeZigZag(committed.committedEnd() - success.seqNo());
+            output.writeVarLong(success.version());
+          }
+          previous = success;
+        }
+      }
+    }
+  }
+
+  private static ShardWriteResponse readCommitted(ByteReader input) {
+    long committedEnd = input.readVarLong();
+    int count = input.readCount();
+    List<WriteResult> results = new ArrayList<>(count);
+    Success previous = NO_SUCCESS;
+    for (int i = 0; i < count; i++) {
+      int kind = input.readByte();
+      if (kind == FAILURE) {
+        results.add(new WriteResult.Failure(readError(input)));
+      } else {
+        previous =
+            kind == SUCCESSOR ? createSuccessor(previous) : readSuccess(input, kind, committedEnd);
+        results.add(previous);
+      }
+    }
+    return new ShardWriteResponse.Committed(results, committedEnd);
+  }
+
+  private static Success readSuccess(ByteReader input, int kind, long committedEnd) {
+    if (kind - FIRST_OUTCOME >= OUTCOMES.size()) {
+      throw new CorruptDataException("unknown write result kind " + kind);
+    }
+    return new Success(
+        OUTCOMES.get(kind - FIRST_OUTCOME),
+        input.readVarLong(),
+        input.readVarLong(),
+        committedEnd - input.readZigZag(),
+        input.readVarLong());
+  }
+
+  private static Success createSuccessor(Success result) {
+    return new Success(
+        result.outcome(), result.epoch(), result.term(), result.seqNo() + 1, result.version());
+  }
+
+  private static void writeError(ByteWriter output, ConvoyException error) {
+    output.writeVarLong(error.getStatus());
+    output.writeString(error.getType());
+    output.writeString(error.getReason());
+  }
+
+  private static ConvoyException readError(ByteReader input) {
+    return new ConvoyException(input.readVarInt(), input.readString(), input.readString());
+  }
+}

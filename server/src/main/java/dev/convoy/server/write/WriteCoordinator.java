@@ -1,0 +1,169 @@
+package dev.convoy.server.write;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.metadata.MetadataService;
+import java.io.Closeable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a client's writes: creates missing targets, routes the items and collects their results. */
+public final class WriteCoordinator implements Closeable {
+  /** A larger request runs as consecutive slices, which bounds log records and messages. */
+  private static final int MAX_SLICE_BYTES = 4 << 20;
+
+  private static final int MAX_SLICE_ITEMS = 10_000;
+  private static final int MAX_CREATED_TARGETS = 2000;
+  private static final long EXPIRY_INTERVAL_MILLIS = 100;
+
+  private final String nodeName;
+  private final MetadataService metadata;
+  private final PrimarySender sender;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("write-coordinator").daemon().factory());
+  private final AtomicLong lastRequestNumber = new AtomicLong();
+  private final Set<WriteOperation> operations = ConcurrentHashMap.newKeySet();
+  private final Map<String, CompletableFuture<CommandResult>> creations = new ConcurrentHashMap<>();
+  private WriteOperation.@Nullable Context context;
+
+  public WriteCoordinator(String nodeName, MetadataService metadata, PrimarySender sender) {
+    this.nodeName = nodeName;
+    this.metadata = metadata;
+    this.sender = sender;
+    metadata.addListener(this::onStateChanged);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> operations.forEach(WriteOperation::expireIfOverdue),
+            EXPIRY_INTERVAL_MILLIS,
+            EXPIRY_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Gives every item a result, then completes with the committed ends of the written shards. */
+  public CompletableFuture<CheckpointToken> write(List<BulkItem> items, WriteOptions options) {
+    var router = new ItemRouter(metadata.getState(), options.permittedNames());
+    Set<String> missingTargets = router.findMissingTargets(items);
+    if (missingTargets.isEmpty()) {
+      return writeSlices(router, items, options, new HashMap<>());
+    }
+    return createTargets(missingTargets, items)
+        .thenComposeAsync(
+            _ -> {
+              var updatedRouter = new ItemRouter(metadata.getState(), options.permittedNames());
+              return writeSlices(updatedRouter, items, options, new HashMap<>());
+            },
+            timer);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+
+  /** Fails the items of a target that cannot be created. Concurrent requests share a command. */
+  private CompletableFuture<?> createTargets(Set<String> names, List<BulkItem> items) {
+    if (names.size() > MAX_CREATED_TARGETS) {
+      throw ConvoyException.illegalArgument(
+          "one request may create at most %d indices and streams but this one names %d"
+              .formatted(MAX_CREATED_TARGETS, names.size()));
+    }
+    Map<String, CompletableFuture<CommandResult>> results = new HashMap<>();
+    for (String name : names) {
+      CompletableFuture<CommandResult> creation =
+          creations.computeIfAbsent(
+              name, _ -> metadata.submit(Command.newBuilder().setAutoCreate(name).build()));
+      results.put(name, creation.whenComplete((_, _) -> creations.remove(name, creation)));
+    }
+    return CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, _) -> {
+              for (BulkItem item : items) {
+                CompletableFuture<CommandResult> result = results.get(item.getTarget());
+                if (item.getResult() == null
+                    && result != null
+                    && result.isCompletedExceptionally()) {
+                  item.fail(RestErrors.translate(result.exceptionNow()));
+                }
+              }
+              return items;
+            });
+  }
+
+  private CompletableFuture<CheckpointToken> writeSlices(
+      ItemRouter router, List<BulkItem> items, WriteOptions options, Map<ShardId, Long> ends) {
+    if (items.isEmpty()) {
+      return CompletableFuture.completedFuture(new CheckpointToken(ends));
+    }
+    int sliceSize = measureSlice(items);
+    List<ShardBatch> batches = router.groupByShard(items.subList(0, sliceSize));
+    return startOperation(batches, options)
+        .thenCompose(
+            _ -> {
+              for (ShardBatch batch : batches) {
+                if (batch.committedEnd > 0) {
+                  ends.put(batch.shardId, batch.committedEnd);
+                }
+              }
+              return writeSlices(router, items.subList(sliceSize, items.size()), options, ends);
+            });
+  }
+
+  private static int measureSlice(List<BulkItem> items) {
+    int count = 0;
+    long bytes = 0;
+    while (count < Math.min(items.size(), MAX_SLICE_ITEMS) && bytes < MAX_SLICE_BYTES) {
+      bytes += items.get(count++).getWrite().sourceLength();
+    }
+    return count;
+  }
+
+  private CompletableFuture<?> startOperation(List<ShardBatch> batches, WriteOptions options) {
+    ClusterState state = metadata.getState();
+    NodeInfo node = state.nodes().get(nodeName);
+    if (node == null) {
+      throw ConvoyException.shardUnavailable("node [" + nodeName + "] has not joined its cluster");
+    }
+    var requestId = new RequestId(node.getSessionId(), lastRequestNumber.incrementAndGet());
+    var operation = new WriteOperation(getContext(state), requestId, batches, options.timeout());
+    operations.add(operation);
+    operation.sendToNewPrimaries();
+    return operation.getCompletion().thenRun(() -> operations.remove(operation));
+  }
+
+  /** A region failover can roll a log back, so committed ends are remembered per epoch. */
+  private synchronized WriteOperation.Context getContext(ClusterState state) {
+    long epoch = state.cluster().getEpoch();
+    if (context == null || context.epoch() != epoch) {
+      context =
+          new WriteOperation.Context(
+              metadata::getState, sender, timer, epoch, new ConcurrentHashMap<>());
+    }
+    return context;
+  }
+
+  private void onStateChanged(ClusterState state, MetadataDelta delta) {
+    Map<ShardId, Long> committedEnds = getContext(state).committedEnds();
+    delta.getRemovedShardsList().forEach(key -> committedEnds.remove(ShardId.fromKey(key)));
+    if (!operations.isEmpty() && !timer.isShutdown()) {
+      timer.execute(() -> operations.forEach(WriteOperation::sendToNewPrimaries));
+    }
+  }
+}

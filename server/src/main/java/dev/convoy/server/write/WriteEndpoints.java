@@ -1,0 +1,169 @@
+package dev.convoy.server.write;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.server.http.MemoryBudget;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+
+/** {@code _bulk} and the single-document write endpoints. */
+public final class WriteEndpoints {
+  /** The heap that an item's objects and its part of the response take, besides its source. */
+  private static final int ITEM_OVERHEAD_BYTES = 512;
+
+  private static final int MAX_BULK_ITEMS = 1_000_000;
+  private static final Set<String> PARAMETERS =
+      Set.of("refresh", "timeout", "pipeline", "require_alias", "wait_for_active_shards");
+
+  private final WriteCoordinator coordinator;
+  private final Function<CheckpointToken, CompletableFuture<?>> refresher;
+  private final MemoryBudget itemBudget;
+  private final LongAdder acknowledgedCount = new LongAdder();
+  private final LongAdder failedCount = new LongAdder();
+
+  /** {@code refresher} completes once the copies in this cluster have reached a checkpoint. */
+  public WriteEndpoints(
+      WriteCoordinator coordinator,
+      Function<CheckpointToken, CompletableFuture<?>> refresher,
+      MemoryBudget itemBudget) {
+    this.coordinator = coordinator;
+    this.refresher = refresher;
+    this.itemBudget = itemBudget;
+  }
+
+  public void registerRoutes(Router router) {
+    Set<String> conditional = Route.addParameters(PARAMETERS, "if_seq_no", "if_primary_term");
+    Set<String> indexing = Route.addParameters(conditional, "op_type");
+    Route.Handler index = request -> writeDocument(request, readOperationType(request));
+    router.add("POST|PUT", "/_bulk|/{target}/_bulk", Privilege.WRITE, PARAMETERS, this::writeBulk);
+    router.add("POST", "/{target}/_doc", Privilege.WRITE, indexing, index);
+    router.add("POST|PUT", "/{target}/_doc/{id}", Privilege.WRITE, indexing, index);
+    router.add(
+        "POST|PUT",
+        "/{target}/_create/{id}",
+        Privilege.WRITE,
+        PARAMETERS,
+        request -> writeDocument(request, WriteItem.Type.CREATE));
+    router.add(
+        "POST",
+        "/{target}/_update/{id}",
+        Privilege.WRITE,
+        Route.addParameters(conditional, "retry_on_conflict"),
+        request -> writeDocument(request, WriteItem.Type.UPDATE));
+    router.add(
+        "DELETE",
+        "/{target}/_doc/{id}",
+        Privilege.WRITE,
+        conditional,
+        request -> writeDocument(request, WriteItem.Type.DELETE));
+  }
+
+  public long getAcknowledgedItemCount() {
+    return acknowledgedCount.sum();
+  }
+
+  public long getFailedItemCount() {
+    return failedCount.sum();
+  }
+
+  private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
+    int maxItemCount =
+        (int) Math.min(MAX_BULK_ITEMS, itemBudget.getLimitBytes() / ITEM_OVERHEAD_BYTES);
+    List<BulkItem> items =
+        BulkParser.parse(request.body(), request.getParameter("target", ""), maxItemCount);
+    return writeItems(
+        request,
+        items,
+        token -> {
+          throwIfAllRefused(items);
+          long elapsedNanos = System.nanoTime() - request.receivedNanos();
+          return WriteResponses.formatBulk(
+              items, token, TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+        });
+  }
+
+  private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteItem.Type type) {
+    int sourceLength = type == WriteItem.Type.DELETE ? 0 : request.body().length;
+    if (sourceLength == 0 && type != WriteItem.Type.DELETE) {
+      throw new ConvoyException(400, "parse_exception", "request body is required");
+    }
+    int sourceOffset = BulkParser.skipByteOrderMark(request.body(), 0, sourceLength);
+    var write =
+        new WriteItem(
+            type,
+            request.findParameter("id"),
+            BulkAction.parseCondition("if_seq_no", request.findParameter("if_seq_no")),
+            BulkAction.parseCondition("if_primary_term", request.findParameter("if_primary_term")),
+            request.body(),
+            sourceOffset,
+            sourceLength - sourceOffset);
+    var item = new BulkItem(request.getParameter("target"), write);
+    return writeItems(request, List.of(item), token -> WriteResponses.formatDocument(item, token));
+  }
+
+  private CompletableFuture<RestResponse> writeItems(
+      RestRequest request,
+      List<BulkItem> items,
+      Function<CheckpointToken, RestResponse> formatter) {
+    WriteOptions options = WriteOptions.fromRequest(request);
+    long reservedBytes = (long) items.size() * ITEM_OVERHEAD_BYTES;
+    itemBudget.reserve(reservedBytes);
+    CompletableFuture<CheckpointToken> written =
+        CompletableFuture.completedFuture(items)
+            .thenCompose(_ -> coordinator.write(items, options));
+    if (options.refresh()) {
+      // The writes are committed, so a failed refresh must not turn them into an error.
+      written = written.thenCompose(token -> refresher.apply(token).handle((_, _) -> token));
+    }
+    return written
+        .thenApplyAsync(
+            token -> {
+              countResults(items);
+              return formatter.apply(token);
+            },
+            request.executor())
+        .whenComplete((_, _) -> itemBudget.release(reservedBytes));
+  }
+
+  private void countResults(List<BulkItem> items) {
+    long failures =
+        items.stream().filter(item -> item.getResult() instanceof WriteResult.Failure).count();
+    failedCount.add(failures);
+    acknowledgedCount.add(items.size() - failures);
+  }
+
+  /**
+   * Shippers and load balancers act on the HTTP status, so a bulk whose items were all refused by a
+   * follower, for lack of a privilege or by overload fails as a whole.
+   */
+  private static void throwIfAllRefused(List<BulkItem> items) {
+    if (items.getFirst().getResult() instanceof WriteResult.Failure(ConvoyException error)
+        && (error.getStatus() == 403 || error.getStatus() == 429)
+        && items.stream().allMatch(item -> WriteResponses.getStatus(item) == error.getStatus())) {
+      throw error;
+    }
+  }
+
+  private static WriteItem.Type readOperationType(RestRequest request) {
+    String defaultType = request.findParameter("id") == null ? "create" : "index";
+    String type = request.getParameter("op_type", defaultType);
+    return switch (type) {
+      case "create" -> WriteItem.Type.CREATE;
+      case "index" -> WriteItem.Type.INDEX;
+      default ->
+          throw ConvoyException.illegalArgument(
+              "[op_type] must be [create] or [index] but was [" + type + "]");
+    };
+  }
+}

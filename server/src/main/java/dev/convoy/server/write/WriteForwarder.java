@@ -1,0 +1,55 @@
+package dev.convoy.server.write;
+
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.http.MemoryBudget;
+import dev.convoy.server.shard.ShardWrite;
+import dev.convoy.server.shard.ShardWriteResponse;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Both ends of {@link Action#SHARD_WRITE}. Writes for this node skip the codec. */
+public final class WriteForwarder implements PrimarySender {
+  private final String nodeName;
+  private final Transport transport;
+  private final Function<List<ShardWrite>, CompletableFuture<List<ShardWriteResponse>>> localWriter;
+  private final MemoryBudget budget;
+
+  /** Registers the request handler. {@code budget} holds the writes that other nodes forward. */
+  public WriteForwarder(
+      String nodeName,
+      Transport transport,
+      Function<List<ShardWrite>, CompletableFuture<List<ShardWriteResponse>>> localWriter,
+      MemoryBudget budget) {
+    this.nodeName = nodeName;
+    this.transport = transport;
+    this.localWriter = localWriter;
+    this.budget = budget;
+    transport.registerRequestHandler(Action.SHARD_WRITE, (_, payload) -> handleRequest(payload));
+  }
+
+  @Override
+  public CompletableFuture<List<ShardWriteResponse>> send(
+      NodeInfo node, List<ShardWrite> writes, Duration timeout) {
+    if (node.getName().equals(nodeName)) {
+      return CompletableFuture.completedFuture(writes).thenCompose(localWriter);
+    }
+    byte[] payload = ShardWriteCodec.encodeRequest(writes);
+    return transport
+        .request(node.getTransportAddress(), Action.SHARD_WRITE, payload, timeout)
+        .thenApply(ShardWriteCodec::decodeResponses);
+  }
+
+  private CompletableFuture<byte[]> handleRequest(byte[] payload) {
+    int reservedBytes = payload.length;
+    budget.reserve(reservedBytes);
+    return CompletableFuture.completedFuture(payload)
+        .thenApply(ShardWriteCodec::decodeRequest)
+        .thenCompose(localWriter)
+        .thenApply(ShardWriteCodec::encodeResponses)
+        .whenComplete((_, _) -> budget.release(reservedBytes));
+  }
+}

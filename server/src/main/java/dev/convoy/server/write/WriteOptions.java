@@ -1,0 +1,51 @@
+package dev.convoy.server.write;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.server.http.RestRequest;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The options that apply to every item of a write request.
+ *
+ * @param timeout how long to retry on a shard that has no primary or no majority
+ * @param refresh whether the response waits until every copy in this cluster shows the writes
+ * @param permittedNames the indices and streams that the caller may write to
+ */
+public record WriteOptions(Duration timeout, boolean refresh, Predicate<String> permittedNames) {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
+  private static final Set<String> NEUTRAL_QUERY_PARAMETERS =
+      Set.of("pipeline", "require_alias", "wait_for_active_shards");
+
+  static WriteOptions fromRequest(RestRequest request) {
+    for (String name : NEUTRAL_QUERY_PARAMETERS) {
+      String value = request.findParameter(name);
+      if (value != null) {
+        checkNeutral(name, value);
+      }
+    }
+    return new WriteOptions(
+        request.getDuration("timeout", DEFAULT_TIMEOUT),
+        "wait_for".equals(request.findParameter("refresh")) || request.getBoolean("refresh", false),
+        request.permittedNames());
+  }
+
+  /** Accepts an Elasticsearch option only with a value that asks for what Convoy does anyway. */
+  static void checkNeutral(String name, String value) {
+    boolean neutral =
+        switch (name) {
+          case "_type" -> value.equals("_doc");
+          case "pipeline" -> value.equals("_none");
+          case "require_alias" -> value.equals("false");
+          case "wait_for_active_shards" -> value.equals("1");
+          // The primary runs updates one at a time, so they never conflict.
+          case "retry_on_conflict" -> true;
+          default -> false;
+        };
+    if (!neutral) {
+      throw ConvoyException.illegalArgument(
+          "parameter [%s] with value [%s] is not supported".formatted(name, value));
+    }
+  }
+}
