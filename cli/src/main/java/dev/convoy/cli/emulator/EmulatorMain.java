@@ -18,13 +18,6 @@ public final class EmulatorMain {
   private EmulatorMain() {}
 
   public static void main(String[] arguments) throws IOException {
-    // Event loop threads would otherwise keep a half-started process alive.
-    Thread.currentThread()
-        .setUncaughtExceptionHandler(
-            (thread, failure) -> {
-              thread.getThreadGroup().uncaughtException(thread, failure);
-              System.exit(1);
-            });
     EmulatorConfig config = Json.MAPPER.readValue(Path.of(arguments[0]), EmulatorConfig.class);
     LinkEmulator emulator = new LinkEmulator(config);
     config.listeners().forEach(emulator::bindListener);

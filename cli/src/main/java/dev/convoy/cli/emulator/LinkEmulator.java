@@ -2,17 +2,12 @@ package dev.convoy.cli.emulator;
 
 import dev.convoy.cli.emulator.EmulatorConfig.Host;
 import dev.convoy.cli.emulator.EmulatorConfig.Listener;
+import dev.convoy.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Set;
@@ -31,9 +26,7 @@ final class LinkEmulator implements AutoCloseable {
   private final LinkTable linkTable;
   private final Set<ProxyConnection> openConnections = ConcurrentHashMap.newKeySet();
   private final EventLoopGroup eventLoops =
-      new MultiThreadIoEventLoopGroup(
-          Runtime.getRuntime().availableProcessors(),
-          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+      Sockets.createEventLoops("emulator", Runtime.getRuntime().availableProcessors());
   private final Future<?> resetTask;
 
   LinkEmulator(EmulatorConfig config) {
@@ -49,8 +42,7 @@ final class LinkEmulator implements AutoCloseable {
     Channel channel =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(Sockets.getServerChannelClass())
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

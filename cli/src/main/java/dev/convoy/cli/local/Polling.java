@@ -12,7 +12,7 @@ public final class Polling {
   private Polling() {}
 
   /** Returns whether {@code condition} became true within {@code timeout}. */
-  static boolean pollUntil(Duration timeout, BooleanSupplier condition) {
+  public static boolean pollUntil(Duration timeout, BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0) {
