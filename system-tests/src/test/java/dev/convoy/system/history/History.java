@@ -1,0 +1,79 @@
+package dev.convoy.system.history;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** What clients sent and received. Times are {@link System#nanoTime} of the test process. */
+public record History(
+    Queue<Write> writes,
+    Queue<Read> reads,
+    Queue<StreamSample> streamSamples,
+    Queue<Increment> increments) {
+
+  public History() {
+    this(
+        new ConcurrentLinkedQueue<>(),
+        new ConcurrentLinkedQueue<>(),
+        new ConcurrentLinkedQueue<>(),
+        new ConcurrentLinkedQueue<>());
+  }
+
+  /** What a client may conclude from a response. */
+  public enum Outcome {
+    ACKNOWLEDGED,
+    REFUSED,
+    /** A 5xx status or no response: the write may or may not be stored. */
+    UNKNOWN;
+
+    public static Outcome fromStatus(int status) {
+      return switch (status / 100) {
+        case 2 -> ACKNOWLEDGED;
+        case 4 -> REFUSED;
+        default -> UNKNOWN;
+      };
+    }
+  }
+
+  /** Where an event is stored. Every index of the load has one shard. */
+  public record Position(String index, long seqNo, String id) {}
+
+  /**
+   * One attempt to create an event. An acknowledged write has no position if it was a retry that
+   * found its id already stored.
+   */
+  public record Write(
+      Event event,
+      String region,
+      long sentNanos,
+      long answeredNanos,
+      Outcome outcome,
+      @Nullable Position position) {}
+
+  /** The number of events that a read saw in one index, and the sum of their tokens. */
+  public record Fingerprint(int eventCount, long tokenSum) {}
+
+  /**
+   * A successful search of a whole stream.
+   *
+   * @param reportedStaleness null if the response was marked stale or incomplete
+   * @param checkpointEvents the events that the request's {@code min_checkpoint} covered
+   */
+  public record Read(
+      String node,
+      String stream,
+      long sentNanos,
+      @Nullable Duration maxStaleness,
+      @Nullable Duration reportedStaleness,
+      List<Event> checkpointEvents,
+      Map<String, Fingerprint> fingerprintsByIndex) {}
+
+  /** A stream's backing indices as one node listed them. The last one is the write index. */
+  public record StreamSample(String node, String stream, List<String> backingIndices) {}
+
+  /** A conditional write of {@code newValue} over the counter version that held one less. */
+  public record Increment(long newValue, Outcome outcome) {}
+}

@@ -1,0 +1,226 @@
+package dev.convoy.system.history;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.convoy.system.history.FinalState.Copy;
+import dev.convoy.system.history.FinalState.Document;
+import dev.convoy.system.history.History.Fingerprint;
+import dev.convoy.system.history.History.Increment;
+import dev.convoy.system.history.History.Outcome;
+import dev.convoy.system.history.History.Read;
+import dev.convoy.system.history.History.StreamSample;
+import dev.convoy.system.history.History.Write;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks a history against each {@link Promise}. It shares no code with the server. */
+public final class HistoryChecker {
+  private record StoredEvent(Document document, int offset) {}
+
+  private final History history;
+  private final FinalState finalState;
+  private final Violations violations = new Violations();
+  private final List<Write> acknowledgedWrites;
+  private final long writableRegionCount;
+  private final Map<Long, StoredEvent> storedEvents = new HashMap<>();
+  private final Map<String, ShardHistory> shardsByIndex = new HashMap<>();
+
+  private HistoryChecker(History history, FinalState finalState) {
+    this.history = history;
+    this.finalState = finalState;
+    acknowledgedWrites =
+        history.writes().stream().filter(write -> write.outcome() == Outcome.ACKNOWLEDGED).toList();
+    writableRegionCount = acknowledgedWrites.stream().map(Write::region).distinct().count();
+    Map<Long, Long> acknowledgedNanos = new HashMap<>();
+    for (Write write : acknowledgedWrites) {
+      acknowledgedNanos.merge(write.event().number(), write.answeredNanos(), Math::min);
+    }
+    for (Copy copy : finalState.leaderCopies()) {
+      shardsByIndex.put(copy.index(), new ShardHistory(copy.documents(), acknowledgedNanos));
+    }
+  }
+
+  public static Violations findViolations(History history, FinalState finalState) {
+    HistoryChecker checker = new HistoryChecker(history, finalState);
+    checker.indexStoredEvents();
+    checker.checkStoredEventsWereSent();
+    checker.acknowledgedWrites.forEach(checker::checkWriteSurvived);
+    history.reads().forEach(checker::checkRead);
+    history.streamSamples().forEach(checker::checkStreamSample);
+    checker.checkCopiesAreIdentical();
+    checker.checkSingleWritableRegion();
+    checker.checkIncrements();
+    return checker.violations;
+  }
+
+  private void indexStoredEvents() {
+    for (Copy copy : finalState.leaderCopies()) {
+      long previousSeqNo = -1;
+      for (int offset = 0; offset < copy.documents().size(); offset++) {
+        Document document = copy.documents().get(offset);
+        StoredEvent earlier =
+            storedEvents.putIfAbsent(document.eventNumber(), new StoredEvent(document, offset));
+        if (earlier != null) {
+          violations.add(Promise.NO_DUPLICATES, document + " repeats " + earlier.document());
+        }
+        if (document.position().seqNo() == previousSeqNo) {
+          violations.add(Promise.NO_DUPLICATES, document + " repeats a sequence number");
+        }
+        previousSeqNo = document.position().seqNo();
+      }
+    }
+  }
+
+  private void checkStoredEventsWereSent() {
+    Map<Long, Event> possiblyStored = new HashMap<>();
+    history.writes().stream()
+        .filter(write -> write.outcome() != Outcome.REFUSED)
+        .forEach(write -> possiblyStored.put(write.event().number(), write.event()));
+    for (StoredEvent stored : storedEvents.values()) {
+      Document document = stored.document();
+      Event event = possiblyStored.get(document.eventNumber());
+      if (event == null) {
+        violations.add(Promise.NO_PHANTOM_WRITES, document + " was refused or never sent");
+      } else if (!event.formatSource().equals(document.source())
+          || !listBackingIndices(event.stream()).contains(document.position().index())) {
+        violations.add(Promise.NO_PHANTOM_WRITES, document + " differs from " + event);
+      }
+    }
+  }
+
+  private void checkWriteSurvived(Write write) {
+    StoredEvent stored = storedEvents.get(write.event().number());
+    if (stored == null
+        || (write.position() != null && !write.position().equals(stored.document().position()))) {
+      violations.add(Promise.ACKNOWLEDGED_WRITES_SURVIVE, write + " is stored as " + stored);
+    }
+  }
+
+  private void checkRead(Read read) {
+    read.fingerprintsByIndex()
+        .forEach(
+            (index, fingerprint) -> {
+              ShardHistory shard = shardsByIndex.get(index);
+              if (shard == null || !shard.hasPrefix(fingerprint)) {
+                violations.add(Promise.READS_ARE_PREFIXES, "no prefix of " + index + ": " + read);
+              }
+            });
+    checkStalenessBound(read, read.maxStaleness(), Promise.MAX_STALENESS_HOLDS);
+    checkStalenessBound(read, read.reportedStaleness(), Promise.REPORTED_STALENESS_HOLDS);
+    for (Event event : read.checkpointEvents()) {
+      StoredEvent stored = storedEvents.get(event.number());
+      if (stored != null
+          && stored.offset() >= getEventCount(read, stored.document().position().index())) {
+        violations.add(Promise.READ_YOUR_WRITES, stored.document() + " is missing from " + read);
+      }
+    }
+  }
+
+  private void checkStalenessBound(Read read, Duration bound, Promise promise) {
+    if (bound == null) {
+      return;
+    }
+    for (String index : listBackingIndices(read.stream())) {
+      long omittedNanos =
+          shardsByIndex
+              .get(index)
+              .getEarliestOmittedAcknowledgementNanos(getEventCount(read, index));
+      Duration age = Duration.ofNanos(read.sentNanos()).minusNanos(omittedNanos);
+      if (age.compareTo(bound) > 0) {
+        violations.add(
+            promise,
+            "a write to %s acknowledged %d ms earlier is missing from %s"
+                .formatted(index, age.toMillis(), read));
+      }
+    }
+  }
+
+  /**
+   * After a region failover a sample may lack indices that are adopted later, but never reorder.
+   */
+  private void checkStreamSample(StreamSample sample) {
+    List<String> expected = listBackingIndices(sample.stream());
+    List<String> actual = sample.backingIndices();
+    List<String> comparable =
+        writableRegionCount > 1
+            ? expected.stream().filter(actual::contains).toList()
+            : expected.stream().limit(actual.size()).toList();
+    if (actual.isEmpty() || !actual.equals(comparable)) {
+      violations.add(Promise.STREAMS_MATCH_LEADER, sample + " but the leader has " + expected);
+    }
+  }
+
+  private void checkCopiesAreIdentical() {
+    Map<String, List<Document>> documentsByIndex = new HashMap<>();
+    finalState.leaderCopies().forEach(copy -> documentsByIndex.put(copy.index(), copy.documents()));
+    for (Copy copy : finalState.otherCopies()) {
+      List<Document> expected = documentsByIndex.getOrDefault(copy.index(), List.of());
+      if (!copy.documents().equals(expected)) {
+        Set<Document> expectedSet = Set.copyOf(expected);
+        violations.add(
+            Promise.COPIES_ARE_IDENTICAL,
+            "%s on %s has %d documents, the leader %d; first unexpected one: %s"
+                .formatted(
+                    copy.index(),
+                    copy.node(),
+                    copy.documents().size(),
+                    expected.size(),
+                    copy.documents().stream().dropWhile(expectedSet::contains).findFirst()));
+      }
+    }
+  }
+
+  /**
+   * Promotion rolls every stream over, so a region led without interruption from its first to its
+   * last write into one backing index. No other region's write may fall inside that interval.
+   */
+  private void checkSingleWritableRegion() {
+    acknowledgedWrites.stream()
+        .filter(write -> write.position() != null)
+        .collect(groupingBy(write -> List.of(write.region(), write.position().index())))
+        .forEach(
+            (regionAndIndex, writes) -> {
+              long fromNanos = writes.stream().mapToLong(Write::answeredNanos).min().orElseThrow();
+              long toNanos = writes.stream().mapToLong(Write::sentNanos).max().orElseThrow();
+              acknowledgedWrites.stream()
+                  .filter(other -> other.sentNanos() > fromNanos && other.answeredNanos() < toNanos)
+                  .filter(other -> !other.region().equals(regionAndIndex.getFirst()))
+                  .findFirst()
+                  .ifPresent(
+                      other ->
+                          violations.add(
+                              Promise.SINGLE_WRITABLE_REGION,
+                              other + " is between two writes of " + regionAndIndex));
+            });
+  }
+
+  private void checkIncrements() {
+    Set<Long> acknowledgedValues = new HashSet<>();
+    long highestPossibleValue = 0;
+    for (Increment increment : history.increments()) {
+      if (increment.outcome() != Outcome.REFUSED) {
+        highestPossibleValue = Math.max(highestPossibleValue, increment.newValue());
+      }
+      if (increment.outcome() == Outcome.ACKNOWLEDGED
+          && (!acknowledgedValues.add(increment.newValue())
+              || increment.newValue() > finalState.counterValue())) {
+        violations.add(Promise.NO_LOST_UPDATES, increment + " was repeated or lost");
+      }
+    }
+    if (finalState.counterValue() > highestPossibleValue) {
+      violations.add(Promise.NO_LOST_UPDATES, "no client wrote " + finalState.counterValue());
+    }
+  }
+
+  private List<String> listBackingIndices(String stream) {
+    return finalState.backingIndices().getOrDefault(stream, List.of());
+  }
+
+  private static int getEventCount(Read read, String index) {
+    return read.fingerprintsByIndex().getOrDefault(index, new Fingerprint(0, 0)).eventCount();
+  }
+}

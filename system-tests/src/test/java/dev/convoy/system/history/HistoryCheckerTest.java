@@ -1,0 +1,210 @@
+package dev.convoy.system.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.system.history.FinalState.Copy;
+import dev.convoy.system.history.FinalState.Document;
+import dev.convoy.system.history.History.Fingerprint;
+import dev.convoy.system.history.History.Increment;
+import dev.convoy.system.history.History.Outcome;
+import dev.convoy.system.history.History.Position;
+import dev.convoy.system.history.History.Read;
+import dev.convoy.system.history.History.StreamSample;
+import dev.convoy.system.history.History.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Plants one violation at a time in a correct history of events 0 to 4, one per second. */
+class HistoryCheckerTest {
+  private static final String STREAM = "events";
+  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long READ_NANOS = 5 * SECOND_NANOS;
+
+  private final History history = new History();
+  private final List<Document> leaderDocuments = new ArrayList<>();
+  private List<Document> followerDocuments = leaderDocuments;
+  private long counterValue = 1;
+
+  @BeforeEach
+  void recordCorrectHistory() {
+    for (int number = 0; number < 5; number++) {
+      addWrite(number, Outcome.ACKNOWLEDGED);
+      leaderDocuments.add(createDocument(number, number));
+    }
+    addRead(Duration.ofSeconds(2), Duration.ofSeconds(2), List.of(new Event(2, STREAM)), 0, 1, 2);
+    history.streamSamples().add(new StreamSample("east-0", STREAM, List.of("first", "second")));
+    history.increments().add(new Increment(1, Outcome.ACKNOWLEDGED));
+    history.increments().add(new Increment(2, Outcome.UNKNOWN));
+  }
+
+  @Test
+  void acceptsEitherResultOfAnUnknownOutcome() {
+    addWrite(5, Outcome.UNKNOWN);
+    assertBrokenPromises();
+    leaderDocuments.add(createDocument(5, 5));
+    counterValue = 2;
+    assertBrokenPromises();
+  }
+
+  @Test
+  void detectsLostWrite() {
+    leaderDocuments.removeLast();
+    assertBrokenPromises(Promise.ACKNOWLEDGED_WRITES_SURVIVE);
+  }
+
+  @Test
+  void detectsChangedSequenceNumber() {
+    leaderDocuments.set(4, createDocument(4, 5));
+    assertBrokenPromises(Promise.ACKNOWLEDGED_WRITES_SURVIVE);
+  }
+
+  @Test
+  void detectsDuplicate() {
+    leaderDocuments.add(createDocument(3, 5));
+    assertBrokenPromises(Promise.NO_DUPLICATES);
+  }
+
+  @Test
+  void detectsStoredWriteThatWasRefused() {
+    addWrite(5, Outcome.REFUSED);
+    leaderDocuments.add(createDocument(5, 5));
+    assertBrokenPromises(Promise.NO_PHANTOM_WRITES);
+  }
+
+  @Test
+  void detectsCorruptSource() {
+    leaderDocuments.set(4, new Document(4, leaderDocuments.get(4).position(), 1, "{}"));
+    assertBrokenPromises(Promise.NO_PHANTOM_WRITES);
+  }
+
+  static List<long[]> listNonPrefixes() {
+    return List.of(new long[] {0, 2}, new long[] {0, 1, 1}, new long[] {0, 1, 2, 3, 4, 5});
+  }
+
+  @ParameterizedTest
+  @MethodSource("listNonPrefixes")
+  void detectsReadWithGapDuplicateOrUncommittedEvent(long[] eventNumbers) {
+    addRead(null, null, List.of(), eventNumbers);
+    assertBrokenPromises(Promise.READS_ARE_PREFIXES);
+  }
+
+  @Test
+  void detectsReadOlderThanMaxStaleness() {
+    addRead(Duration.ofSeconds(2), null, List.of(), 0, 1);
+    assertBrokenPromises(Promise.MAX_STALENESS_HOLDS);
+  }
+
+  @Test
+  void detectsUnderstatedStalenessWhenAWholeIndexIsMissing() {
+    history
+        .reads()
+        .add(new Read("east-0", STREAM, READ_NANOS, null, Duration.ZERO, List.of(), Map.of()));
+    assertBrokenPromises(Promise.REPORTED_STALENESS_HOLDS);
+  }
+
+  @Test
+  void detectsReadBehindItsCheckpoint() {
+    addRead(null, null, List.of(new Event(2, STREAM)), 0, 1);
+    assertBrokenPromises(Promise.READ_YOUR_WRITES);
+  }
+
+  static List<List<String>> listWrongBackingIndices() {
+    return List.of(List.of(), List.of("second", "first"), List.of("second"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listWrongBackingIndices")
+  void detectsEmptyReorderedOrIncompleteStream(List<String> backingIndices) {
+    history.streamSamples().add(new StreamSample("east-0", STREAM, backingIndices));
+    assertBrokenPromises(Promise.STREAMS_MATCH_LEADER);
+  }
+
+  @Test
+  void detectsCopyWithAnotherTerm() {
+    Document last = leaderDocuments.getLast();
+    followerDocuments = new ArrayList<>(leaderDocuments);
+    followerDocuments.set(4, new Document(4, last.position(), 2, last.source()));
+    assertBrokenPromises(Promise.COPIES_ARE_IDENTICAL);
+  }
+
+  @Test
+  void detectsSecondWritableRegion() {
+    leaderDocuments.add(createDocument(5, 5));
+    long sentNanos = 3 * SECOND_NANOS + 10;
+    history
+        .writes()
+        .add(
+            new Write(
+                new Event(5, STREAM),
+                "east",
+                sentNanos,
+                sentNanos + 1,
+                Outcome.ACKNOWLEDGED,
+                null));
+    assertBrokenPromises(Promise.SINGLE_WRITABLE_REGION);
+  }
+
+  @Test
+  void detectsTwoSuccessfulWritesOverOneVersion() {
+    history.increments().add(new Increment(1, Outcome.ACKNOWLEDGED));
+    assertBrokenPromises(Promise.NO_LOST_UPDATES);
+  }
+
+  @Test
+  void detectsRolledBackUpdate() {
+    counterValue = 0;
+    assertBrokenPromises(Promise.NO_LOST_UPDATES);
+  }
+
+  private static Document createDocument(long number, long seqNo) {
+    var position = new Position("first", seqNo, "id-" + number);
+    return new Document(number, position, 1, new Event(number, STREAM).formatSource());
+  }
+
+  private void addWrite(long number, Outcome outcome) {
+    long sentNanos = number * SECOND_NANOS;
+    Position position = createDocument(number, number).position();
+    history
+        .writes()
+        .add(
+            new Write(
+                new Event(number, STREAM), "home", sentNanos, sentNanos + 1, outcome, position));
+  }
+
+  private void addRead(
+      Duration maxStaleness, Duration reported, List<Event> checkpointEvents, long... numbers) {
+    var fingerprint =
+        new Fingerprint(numbers.length, LongStream.of(numbers).map(Event::computeToken).sum());
+    history
+        .reads()
+        .add(
+            new Read(
+                "east-0",
+                STREAM,
+                READ_NANOS,
+                maxStaleness,
+                reported,
+                checkpointEvents,
+                Map.of("first", fingerprint)));
+  }
+
+  private void assertBrokenPromises(Promise... expected) {
+    var finalState =
+        new FinalState(
+            Map.of(STREAM, List.of("first", "second")),
+            List.of(
+                new Copy("home-0", "first", leaderDocuments),
+                new Copy("home-0", "second", List.of())),
+            List.of(new Copy("east-0", "first", followerDocuments)),
+            counterValue);
+    assertThat(HistoryChecker.findViolations(history, finalState).getBrokenPromises())
+        .containsExactly(expected);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.convoy.system.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.Json;
+import dev.convoy.system.fixture.ShardCopy;
+import dev.convoy.system.fixture.TestCluster;
+import dev.convoy.system.history.FinalState;
+import dev.convoy.system.history.FinalState.Copy;
+import dev.convoy.system.history.FinalState.Document;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads every document of every copy, because equal checkpoints do not prove equal contents. */
+record FinalStateReader(TestCluster cluster, String leaderRegion) {
+  private static final int PAGE_SIZE = 5000;
+
+  FinalState readFinalState() {
+    List<Copy> leaderCopies = new ArrayList<>();
+    List<Copy> otherCopies = new ArrayList<>();
+    cluster.waitUntilConverged("*");
+    List<String> leaderNodes = cluster.listNodes(leaderRegion);
+    for (ShardCopy copy : cluster.waitUntilConverged(RecordedLoad.STREAM_PATTERN)) {
+      boolean isLeader = copy.isPrimary() && leaderNodes.contains(copy.node());
+      (isLeader ? leaderCopies : otherCopies).add(readCopy(copy));
+    }
+    Map<String, List<String>> backingIndices =
+        StreamReader.fetchBackingIndices(cluster.getClient(leaderRegion));
+    for (String region : cluster.listRegions()) {
+      assertThat(StreamReader.fetchBackingIndices(cluster.getClient(region)))
+          .as("streams in %s", region)
+          .isEqualTo(backingIndices);
+    }
+    long counterValue = new CounterClient(cluster.getClient(leaderRegion)).readValue();
+    return new FinalState(backingIndices, leaderCopies, otherCopies, counterValue);
+  }
+
+  private Copy readCopy(ShardCopy copy) {
+    String path = "/" + copy.index() + "/_search?preference=_only_nodes:" + copy.node();
+    ObjectNode request = Json.MAPPER.createObjectNode();
+    request.put("size", PAGE_SIZE).put("seq_no_primary_term", true);
+    request.putArray("sort").add("_seq_no");
+    List<Document> documents = new ArrayList<>();
+    JsonNode hits;
+    do {
+      hits = cluster.getClient(copy.node()).post(path, request).requiredAt("/hits/hits");
+      for (JsonNode hit : hits) {
+        documents.add(
+            new Document(
+                hit.requiredAt("/_source/event").asLong(),
+                EventWriter.parsePosition(hit),
+                hit.required("_primary_term").asLong(),
+                hit.required("_source").toString()));
+        request.set("search_after", hit.required("sort"));
+      }
+    } while (hits.size() == PAGE_SIZE);
+    return new Copy(copy.node(), copy.index(), documents);
+  }
+}

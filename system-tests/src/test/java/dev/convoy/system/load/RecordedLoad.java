@@ -1,0 +1,210 @@
+package dev.convoy.system.load;
+
+import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cli.client.RestClient;
+import dev.convoy.model.Json;
+import dev.convoy.system.fixture.TestCluster;
+import dev.convoy.system.history.History;
+import dev.convoy.system.history.History.Outcome;
+import dev.convoy.system.history.History.Read;
+import dev.convoy.system.history.History.Write;
+import dev.convoy.system.history.HistoryChecker;
+import dev.convoy.system.history.Violations;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Writes and reads through every node of every region while a test injects faults, and records the
+ * history. Each node has its own clients, so an unresponsive node blocks no other node's.
+ */
+public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback {
+  public static final String STREAM_PATTERN = "events-*";
+
+  /** The stream that the load never rolls over, so that a test can target its only shard. */
+  public static final String FIXED_STREAM = "events-0";
+
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final String TEMPLATE =
+      """
+      {"index_patterns": ["events-*"], "data_stream": {},
+       "template": {"settings": %s,
+                    "mappings": {"properties": {"event": {"type": "long"}, "token": {"type": "long"},
+                                                "message": {"type": "text"}}}}}
+      """;
+
+  /** Requests in addition to event writes and searches. */
+  public enum Activity {
+    ROLLOVERS,
+    FLUSHES,
+    CONDITIONAL_UPDATES
+  }
+
+  private final TestCluster cluster;
+  private final List<String> streams;
+  private final History history = new History();
+  private final EventWriter writer;
+  private final ClientThreads clients = new ClientThreads();
+  private String testName;
+
+  public RecordedLoad(TestCluster cluster, int streamCount) {
+    this.cluster = cluster;
+    streams = IntStream.range(0, streamCount).mapToObj(index -> "events-" + index).toList();
+    writer = new EventWriter(history, streams);
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) {
+    testName = context.getRequiredTestMethod().getName();
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    clients.stopClients();
+  }
+
+  public List<String> getStreams() {
+    return streams;
+  }
+
+  /** Creates the streams and returns once writes and fresh reads succeed. */
+  public void start(Activity... activities) {
+    start(Map.of(), activities);
+  }
+
+  public void start(Map<String, ?> indexSettings, Activity... activities) {
+    ObjectNode settings = Json.MAPPER.valueToTree(indexSettings);
+    settings.put("index.number_of_shards", 1);
+    RestClient home = cluster.getClient("home");
+    home.put("/_index_template/events", TEMPLATE.formatted(settings));
+    new CounterClient(home).createCounter();
+    writer.sendBulk("home", home);
+    cluster.waitUntilConverged("*");
+    for (String region : cluster.listRegions()) {
+      cluster.listNodes(region).forEach(node -> startClients(region, node, Set.of(activities)));
+    }
+    waitForWrites("home");
+    waitForFreshReads();
+  }
+
+  /**
+   * Waits until {@code region} has acknowledged, in every stream, a write that was sent after this
+   * call, and returns how long that took.
+   */
+  public Duration waitForWrites(String region) {
+    long startNanos = System.nanoTime();
+    Map<String, Long> firstAnswerByStream = new HashMap<>();
+    waitUntilAsserted(
+        () -> {
+          for (Write write : listAcknowledgedWrites(region, startNanos)) {
+            firstAnswerByStream.merge(write.event().stream(), write.answeredNanos(), Math::min);
+          }
+          assertThat(firstAnswerByStream.keySet())
+              .as("writable in %s", region)
+              .containsAll(streams);
+        });
+    return Duration.ofNanos(Collections.max(firstAnswerByStream.values()) - startNanos);
+  }
+
+  /** Waits until every running node has answered a new read with {@code max_staleness}. */
+  public void waitForFreshReads() {
+    long startNanos = System.nanoTime();
+    waitUntilAsserted(
+        () ->
+            assertThat(
+                    history.reads().stream()
+                        .filter(
+                            read -> read.sentNanos() > startNanos && read.maxStaleness() != null)
+                        .map(Read::node)
+                        .distinct())
+                .as("nodes that serve fresh reads; errors: %s", clients.getErrorCounts())
+                .containsAll(cluster.listRunningNodes()));
+  }
+
+  public List<Write> listAcknowledgedWrites(String region, long sentAfterNanos) {
+    return history.writes().stream()
+        .filter(write -> write.sentNanos() > sentAfterNanos && write.region().equals(region))
+        .filter(write -> write.outcome() == Outcome.ACKNOWLEDGED)
+        .toList();
+  }
+
+  /** Lets the load run, and asserts that {@code region} acknowledges none of the new writes. */
+  public void assertNoAcknowledgements(String region, Duration duration)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    Thread.sleep(duration);
+    // A retry without a position only confirms an earlier write.
+    assertThat(listAcknowledgedWrites(region, startNanos))
+        .noneMatch(write -> write.position() != null);
+  }
+
+  /** Prints a measurement. Tests do not assert on durations, which depend on the machine. */
+  public void reportDuration(String description, Duration duration) {
+    System.out.printf("MEASURED %s: %s after %d ms%n", testName, description, duration.toMillis());
+  }
+
+  /** Waits for recovery from the faults, stops the load and checks every promise. */
+  public void stopAndCheckPromises(String leaderRegion) {
+    waitForWrites(leaderRegion);
+    waitForFreshReads();
+    clients.stopClients();
+    System.out.printf(
+        "MEASURED %s: writes %s, %d reads, %d stream samples, %d increments, errors %s%n",
+        testName,
+        history.writes().stream().collect(groupingBy(Write::outcome, counting())),
+        history.reads().size(),
+        history.streamSamples().size(),
+        history.increments().size(),
+        clients.getErrorCounts());
+    Violations violations =
+        HistoryChecker.findViolations(
+            history, new FinalStateReader(cluster, leaderRegion).readFinalState());
+    assertThat(violations.getBrokenPromises()).as("%s", violations).isEmpty();
+  }
+
+  private void startClients(String region, String node, Set<Activity> activities) {
+    RestClient client = cluster.getClient(node).withTimeout(WRITE_TIMEOUT);
+    var reader = new StreamReader(history, writer, node, client.withTimeout(READ_TIMEOUT));
+    Duration bulkInterval = Duration.ofMillis(Math.max(40, 3L * streams.size()));
+    clients.startClient(bulkInterval, _ -> writer.sendBulk(region, client));
+    // Two, so that sampling continues while one read waits for a checkpoint.
+    for (int i = 0; i < 2; i++) {
+      clients.startClient(
+          Duration.ofMillis(100), random -> reader.readStream(selectStream(random, 0), random));
+    }
+    clients.startClient(Duration.ofMillis(250), _ -> reader.sampleStreams());
+    if (activities.contains(Activity.ROLLOVERS)) {
+      clients.startClient(
+          Duration.ofSeconds(3),
+          random -> client.post("/" + selectStream(random, 1) + "/_rollover", null));
+    }
+    if (activities.contains(Activity.FLUSHES)) {
+      clients.startClient(
+          Duration.ofSeconds(4),
+          random -> client.post("/" + selectStream(random, 0) + "/_flush", null));
+    }
+    if (activities.contains(Activity.CONDITIONAL_UPDATES)) {
+      var counter = new CounterClient(client);
+      clients.startClient(
+          Duration.ofMillis(100), _ -> history.increments().add(counter.incrementCounter()));
+    }
+  }
+
+  private String selectStream(RandomGenerator random, int firstIndex) {
+    return streams.get(random.nextInt(firstIndex, streams.size()));
+  }
+}
