@@ -8,6 +8,7 @@ public enum Action {
   METADATA_FETCH(4, Purpose.METADATA, false),
   CATALOG_FETCH(5, Purpose.METADATA, true),
   FAILOVER(6, Purpose.METADATA, true),
+  STORE_COMMAND(40, Purpose.METADATA, true),
 
   REPLICATE(10, Purpose.REPLICATION, false),
   FOLLOW(11, Purpose.FOLLOWING, true),

@@ -1,0 +1,108 @@
+package dev.convoy.server.store;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.Sha256;
+import dev.convoy.model.proto.CommitManifest;
+import dev.convoy.model.proto.StoredFile;
+import dev.convoy.storage.object.ObjectStore;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Verified access to the chunks and manifests in one object store. Every method blocks. */
+final class CommitRepository {
+  static final int FORMAT_VERSION = 1;
+
+  private static final int MAX_OBJECT_BYTES = 64 << 20;
+  private static final int MANIFEST_CACHE_BYTES = 16 << 20;
+  private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
+
+  private final ObjectStore store;
+  private final Cache<ObjectKey, CommitManifest> manifests =
+      Caffeine.newBuilder()
+          .maximumWeight(MANIFEST_CACHE_BYTES)
+          .<ObjectKey, CommitManifest>weigher((_, manifest) -> manifest.getSerializedSize())
+          .build();
+
+  CommitRepository(ObjectStore store) {
+    this.store = store;
+  }
+
+  ObjectStore getStore() {
+    return store;
+  }
+
+  /** Throws {@link DamagedObjectException} unless the content matches the hash in {@code key}. */
+  byte[] readObject(ObjectKey key) throws IOException {
+    byte[] content = store.getObject(key.toString(), MAX_OBJECT_BYTES);
+    if (content == null) {
+      throw new DamagedObjectException(key, "is missing");
+    }
+    if (!Sha256.computeHex(content).equals(key.contentHash())) {
+      throw new DamagedObjectException(key, "does not match its checksum");
+    }
+    return content;
+  }
+
+  CommitManifest readManifest(ObjectKey key) throws IOException {
+    CommitManifest manifest = manifests.getIfPresent(key);
+    if (manifest == null) {
+      manifest = CommitManifest.parseFrom(readObject(key));
+      validateManifest(key, manifest);
+      manifests.put(key, manifest);
+    }
+    return manifest;
+  }
+
+  ObjectKey writeManifest(String directory, long generation, CommitManifest manifest)
+      throws IOException {
+    byte[] content = manifest.toByteArray();
+    ObjectKey key = new ObjectKey(directory, generation, Sha256.computeHex(content));
+    validateManifest(key, manifest);
+    store.putObject(key.toString(), content);
+    manifests.put(key, manifest);
+    return key;
+  }
+
+  List<ObjectKey> listChunkKeys(ObjectKey manifestKey) throws IOException {
+    return readManifest(manifestKey).getFilesList().stream()
+        .flatMap(file -> file.getChunksList().stream())
+        .map(manifestKey::resolveSibling)
+        .toList();
+  }
+
+  /** Returns the size of each chunk and manifest in a shard's directory. */
+  Map<ObjectKey, Long> listObjects(String directory) throws IOException {
+    Map<ObjectKey, Long> sizes = new HashMap<>();
+    for (Map.Entry<String, Long> object : store.listObjects(directory).entrySet()) {
+      ObjectKey key = ObjectKey.tryParse(object.getKey());
+      if (key != null) {
+        sizes.put(key, object.getValue());
+      }
+    }
+    return sizes;
+  }
+
+  /** A manifest can come from another cluster, and its file names become local paths. */
+  private static void validateManifest(ObjectKey key, CommitManifest manifest) {
+    int chunkBytes = manifest.getChunkBytes();
+    if (manifest.getFormatVersion() != FORMAT_VERSION
+        || chunkBytes < 1
+        || chunkBytes > MAX_OBJECT_BYTES) {
+      throw new CorruptDataException(
+          "manifest [%s] has unsupported format_version %d or chunk_bytes %d"
+              .formatted(key, manifest.getFormatVersion(), chunkBytes));
+    }
+    for (StoredFile file : manifest.getFilesList()) {
+      if (!FILE_NAME.matcher(file.getName()).matches()
+          || file.getChunksCount() != Math.ceilDiv(file.getSizeBytes(), chunkBytes)) {
+        throw new CorruptDataException(
+            "manifest [" + key + "] has an invalid entry for file [" + file.getName() + "]");
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.convoy.server.store;
+
+import dev.convoy.index.CommitFiles;
+import dev.convoy.model.proto.CommitManifest;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.model.proto.StoredFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Stores a local commit, reading only the files that the previous upload did not contain. */
+record CommitUploader(String nodeName, TransferPool pool) {
+  static final int CHUNK_BYTES = 8 << 20;
+
+  StoredCommit upload(CommitFiles commit, CommitWriter writer)
+      throws IOException, InterruptedException {
+    Map<StoredFile, StoredFile> uploadedFiles = new HashMap<>();
+    for (StoredFile file : writer.listBaseFiles()) {
+      uploadedFiles.put(file.toBuilder().clearChunks().build(), file);
+    }
+    CommitManifest.Builder manifest =
+        CommitManifest.newBuilder()
+            .setFormatVersion(CommitRepository.FORMAT_VERSION)
+            .setChunkBytes(CHUNK_BYTES);
+    List<Path> paths = commit.listFiles().stream().sorted().toList();
+    for (Path path : paths) {
+      StoredFile file = describeFile(path);
+      manifest.addFiles(uploadedFiles.getOrDefault(file, file));
+    }
+    return writer.writeCommit(
+        StoredCommit.newBuilder().setEnd(commit.getEnd()).setDigest(commit.getDigest()).build(),
+        manifest.build(),
+        pool,
+        chunk -> chunk.readFromFile(paths.getFirst().resolveSibling(chunk.file().getName())));
+  }
+
+  /** Other copies, and this one after a rebuild, use the same file names for other content. */
+  private StoredFile describeFile(Path path) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    long modifiedNanos = attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+    return StoredFile.newBuilder()
+        .setName(path.getFileName().toString())
+        .setSizeBytes(attributes.size())
+        .setSourceIdentity(nodeName + " " + attributes.fileKey() + " " + modifiedNanos)
+        .build();
+  }
+}

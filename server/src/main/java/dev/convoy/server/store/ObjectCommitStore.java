@@ -1,0 +1,228 @@
+package dev.convoy.server.store;
+
+import dev.convoy.index.CommitFiles;
+import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CommitManifest;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.storage.object.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link CommitStore}. Each operation has a virtual thread, which cancellation interrupts. */
+final class ObjectCommitStore implements CommitStore, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectCommitStore.class);
+  private static final int MAX_CONCURRENT_UPLOADS = 4;
+  private static final int MAX_CONCURRENT_CHUNK_READS = 8;
+  private static final long COMMIT_POLL_MILLIS = 100;
+
+  private final StoreControl control;
+  private final Map<String, CommitRepository> repositories = new HashMap<>();
+  private final CommitRepository localRepository;
+  private final CommitUploader uploader;
+  private final GarbageCollector collector;
+  private final RecoveryQueue recoveries;
+  private final TransferPool recoveryPool =
+      new TransferPool("store-recovery", MAX_CONCURRENT_CHUNK_READS);
+  private final Semaphore uploadPermits = new Semaphore(MAX_CONCURRENT_UPLOADS, true);
+  private final ShardLocks commitLocks = new ShardLocks();
+  private final ShardLocks directoryLocks = new ShardLocks();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** {@code stores} is keyed by cluster name and includes this cluster's store. */
+  ObjectCommitStore(
+      String nodeName, StoreControl control, Map<String, ? extends ObjectStore> stores) {
+    this.control = control;
+    stores.forEach((cluster, store) -> repositories.put(cluster, new CommitRepository(store)));
+    localRepository = getRepository(control.getLocalCluster());
+    uploader =
+        new CommitUploader(nodeName, new TransferPool("store-upload", MAX_CONCURRENT_UPLOADS));
+    collector = new GarbageCollector(control, localRepository);
+    recoveries = new RecoveryQueue(control);
+  }
+
+  @Override
+  public CompletableFuture<StoredCommit> upload(ShardId shardId, long term, ShardIndex index) {
+    return startOperation(
+        () -> {
+          try (var _ = commitLocks.lock(shardId)) {
+            uploadPermits.acquire();
+            try {
+              return uploadCommit(shardId, term, index);
+            } finally {
+              uploadPermits.release();
+            }
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<StoredCommit> download(ShardId shardId, Path directory) {
+    Recovery recovery = new Recovery(shardId, control.getLocalCluster());
+    RecoveryQueue.Attempt attempt =
+        pin -> {
+          // A cancelled download may still be writing its last chunks.
+          try (var _ = directoryLocks.lock(shardId)) {
+            StoredCommit commit = pin.acquire();
+            new CommitDownloader(localRepository, recoveryPool)
+                .download(commit, directory, recovery);
+            return commit;
+          }
+        };
+    return startOperation(
+        () -> recoveries.runRecovery(recovery, () -> waitUntilCommitExists(shardId), attempt));
+  }
+
+  @Override
+  public CompletableFuture<StoredCommit> importCommit(
+      ShardId shardId, long term, String remoteCluster, StoredCommit commit) {
+    Recovery recovery = new Recovery(shardId, remoteCluster);
+    long firstAttemptVersion = control.getState().version();
+    RecoveryQueue.Attempt attempt =
+        pin -> {
+          try (var _ = commitLocks.lock(shardId)) {
+            return copyRemoteCommit(
+                getRepository(remoteCluster),
+                pinRemoteCommit(pin, commit),
+                new CommitWriter(control, localRepository, shardId, term, firstAttemptVersion),
+                recovery);
+          }
+        };
+    return startOperation(
+        () ->
+            recoveries.runRecovery(
+                recovery,
+                () -> CommitWriter.requireTerm(control.getState(), shardId, term),
+                attempt));
+  }
+
+  @Override
+  public List<RecoveryProgress> listRecoveries() {
+    return recoveries.listRecoveries();
+  }
+
+  boolean isRecovering(ShardId shardId) {
+    return recoveries.isRecovering(shardId);
+  }
+
+  GarbageCollector getCollector() {
+    return collector;
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private StoredCommit uploadCommit(ShardId shardId, long term, ShardIndex index)
+      throws IOException, InterruptedException {
+    CommitWriter writer =
+        new CommitWriter(control, localRepository, shardId, term, control.getState().version());
+    try (CommitFiles files = index.acquireCommit()) {
+      if (files == null) {
+        throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no commit to upload");
+      }
+      StoredCommit commit = uploader.upload(files, writer);
+      collectReplacedObjects(shardId, writer);
+      return commit;
+    }
+  }
+
+  private StoredCommit copyRemoteCommit(
+      CommitRepository source, StoredCommit remoteCommit, CommitWriter writer, Recovery recovery)
+      throws IOException, InterruptedException {
+    ObjectKey manifestKey = ObjectKey.parse(remoteCommit.getManifestKey());
+    CommitManifest manifest = source.readManifest(manifestKey);
+    recovery.startAttempt(manifest);
+    StoredCommit commit =
+        writer.writeCommit(
+            remoteCommit,
+            manifest,
+            recoveryPool,
+            chunk -> {
+              byte[] content = source.readObject(chunk.getKey(manifestKey));
+              recovery.recordChunk(chunk);
+              return content;
+            });
+    collectReplacedObjects(recovery.getShardId(), writer);
+    return commit;
+  }
+
+  /** A region's store can outlive its nodes. Reading without a pin risks only a retry. */
+  private static StoredCommit pinRemoteCommit(PinHolder pin, StoredCommit lastKnown)
+      throws IOException, InterruptedException {
+    try {
+      return pin.acquire();
+    } catch (ConvoyException e) {
+      if (lastKnown.getManifestKey().isEmpty()) {
+        throw e;
+      }
+      return lastKnown;
+    }
+  }
+
+  private void collectReplacedObjects(ShardId shardId, CommitWriter writer) {
+    try {
+      collector.collectObjects(shardId, writer.getListedObjects());
+    } catch (IOException e) {
+      LOG.warn(
+          "The garbage of shard {} remains until its next upload: {}", shardId, e.getMessage());
+    }
+  }
+
+  private CommitRepository getRepository(String cluster) {
+    CommitRepository repository = repositories.get(cluster);
+    if (repository == null) {
+      throw ConvoyException.illegalArgument(
+          "remote_stores has no entry for cluster [" + cluster + "]");
+    }
+    return repository;
+  }
+
+  private void waitUntilCommitExists(ShardId shardId) throws InterruptedException {
+    while (StoreControl.getPlacement(control.getState(), shardId)
+        .getCommit()
+        .getManifestKey()
+        .isEmpty()) {
+      Thread.sleep(COMMIT_POLL_MILLIS);
+    }
+  }
+
+  private CompletableFuture<StoredCommit> startOperation(Callable<StoredCommit> operation) {
+    CompletableFuture<StoredCommit> result = new CompletableFuture<>();
+    try {
+      Future<?> task =
+          executor.submit(
+              () -> {
+                try {
+                  result.complete(operation.call());
+                } catch (Exception | Error e) {
+                  result.completeExceptionally(e);
+                }
+              });
+      var _ =
+          result.whenComplete(
+              (_, _) -> {
+                if (result.isCancelled()) {
+                  task.cancel(true);
+                }
+              });
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(e);
+    }
+    return result;
+  }
+}

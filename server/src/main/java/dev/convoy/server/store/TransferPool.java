@@ -1,0 +1,74 @@
+package dev.convoy.server.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Limits the chunks in memory on a node, and shares that limit fairly between operations. */
+final class TransferPool {
+  /** Processes one chunk. */
+  @FunctionalInterface
+  interface ChunkTask {
+    void run(Chunk chunk) throws IOException;
+  }
+
+  private final Semaphore permits;
+  // Platform threads: hashing and file I/O would occupy the carriers of virtual threads.
+  private final ExecutorService executor;
+
+  TransferPool(String threadName, int parallelism) {
+    permits = new Semaphore(parallelism, true);
+    executor =
+        Executors.newCachedThreadPool(Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+
+  /** Stops at the first failure or an interrupt. No task is still running when this returns. */
+  void runForEach(List<Chunk> chunks, ChunkTask task) throws IOException, InterruptedException {
+    List<Future<?>> results = new ArrayList<>();
+    AtomicBoolean failed = new AtomicBoolean();
+    Semaphore completions = new Semaphore(0);
+    try {
+      for (int index = 0; index < chunks.size() && !failed.get(); index++) {
+        Chunk chunk = chunks.get(index);
+        permits.acquire();
+        results.add(
+            executor.submit(
+                () -> {
+                  try {
+                    task.run(chunk);
+                    return chunk;
+                  } catch (IOException | RuntimeException e) {
+                    failed.set(true);
+                    throw e;
+                  } finally {
+                    permits.release();
+                    completions.release();
+                  }
+                }));
+      }
+      for (Future<?> result : results) {
+        waitForResult(result);
+      }
+    } finally {
+      completions.acquireUninterruptibly(results.size());
+    }
+  }
+
+  /** Returns the future's value, or throws its failure unwrapped. */
+  static <T> T waitForResult(Future<T> future) throws IOException, InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException failure) {
+        throw failure;
+      }
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+    }
+  }
+}

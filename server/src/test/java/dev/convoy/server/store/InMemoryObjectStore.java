@@ -1,0 +1,60 @@
+package dev.convoy.server.store;
+
+import dev.convoy.storage.object.ObjectStore;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+
+/** An object store whose operations a test can record, delay and fail. */
+final class InMemoryObjectStore implements ObjectStore {
+  interface Hook {
+    void run() throws IOException;
+  }
+
+  final Map<String, byte[]> objects = new ConcurrentHashMap<>();
+  final Queue<String> writtenKeys = new ConcurrentLinkedQueue<>();
+  final Queue<String> readKeys = new ConcurrentLinkedQueue<>();
+  volatile Hook beforePut = () -> {};
+  volatile Hook beforeGet = () -> {};
+  volatile Hook beforeDelete = () -> {};
+
+  @Override
+  public void putObject(String key, byte[] content) throws IOException {
+    beforePut.run();
+    objects.put(key, content.clone());
+    writtenKeys.add(key);
+  }
+
+  @Override
+  public byte[] getObject(String key, int maxBytes) throws IOException {
+    beforeGet.run();
+    readKeys.add(key);
+    return objects.get(key);
+  }
+
+  @Override
+  public Map<String, Long> listObjects(String prefix) {
+    return objects.entrySet().stream()
+        .filter(object -> object.getKey().startsWith(prefix))
+        .collect(Collectors.toMap(Map.Entry::getKey, object -> (long) object.getValue().length));
+  }
+
+  @Override
+  public List<String> listDirectories(String prefix) {
+    return listObjects(prefix).keySet().stream()
+        .map(key -> key.substring(0, key.indexOf('/', prefix.length()) + 1))
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public void deleteObjects(Collection<String> keys) throws IOException {
+    beforeDelete.run();
+    keys.forEach(objects::remove);
+  }
+}

@@ -1,0 +1,275 @@
+package dev.convoy.server.store;
+
+import static dev.convoy.server.store.CommitUploader.CHUNK_BYTES;
+import static dev.convoy.server.store.TestRegion.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Sha256;
+import dev.convoy.model.proto.CommitManifest;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.RecordCommit;
+import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.model.proto.StoredFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class ObjectCommitStoreTest {
+  @TempDir Path source;
+  @TempDir Path target;
+  private final Random random = new Random(5);
+  private TestRegion home;
+  private TestRegion east;
+  private ObjectCommitStore primary;
+  private ObjectCommitStore backup;
+  private ObjectCommitStore follower;
+
+  /** Blocks the operations that reach it until {@code released} completes. */
+  private static final class BlockingHook implements InMemoryObjectStore.Hook {
+    final CompletableFuture<Void> reached = new CompletableFuture<>();
+    final CompletableFuture<Void> released = new CompletableFuture<>();
+
+    @Override
+    public void run() {
+      reached.complete(null);
+      released.join();
+    }
+  }
+
+  @BeforeEach
+  void startRegions() throws IOException {
+    home = new TestRegion("home");
+    east = new TestRegion("east");
+    Map<String, InMemoryObjectStore> stores = Map.of("home", home.store, "east", east.store);
+    primary = new ObjectCommitStore("primary", home.control, stores);
+    backup = new ObjectCommitStore("backup", home.control, stores);
+    follower = new ObjectCommitStore("follower", east.control, stores);
+    String address = home.transport.getLocalPeer().address();
+    east.updatePlacement(
+        shard -> shard.getUpstreamBuilder().setCluster("home").setTransportAddress(address));
+  }
+
+  @AfterEach
+  void closeRegions() throws Exception {
+    for (AutoCloseable resource : List.of(primary, backup, follower, home, east)) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void transfersOnlyChangedChunksAndDeletesReplacedOnes() throws Exception {
+    Path large = createFile("large", 2 * CHUNK_BYTES + 1);
+    uploadCommit(primary, new TestCommit(1, List.of(large, createFile("old", 10))));
+    backup.download(SHARD, target).get();
+    home.store.writtenKeys.clear();
+    home.store.readKeys.clear();
+
+    TestCommit second =
+        new TestCommit(2, List.of(large, createFile("new", 10), createFile("empty", 0)));
+    StoredCommit stored = uploadCommit(primary, second);
+    assertThat(uploadCommit(primary, second)).isEqualTo(stored);
+    assertThat(backup.download(SHARD, target).get()).isEqualTo(stored);
+
+    second.assertCopiedTo(target);
+    assertThat(home.store.writtenKeys).hasSize(2).hasSameElementsAs(home.store.readKeys);
+    assertThat(home.store.objects).hasSize(5);
+    assertThat(backup.listRecoveries().getLast().recoveredBytes()).isEqualTo(stored.getSizeBytes());
+  }
+
+  @Test
+  void deposedPrimaryCanNeitherRecordNorDeleteALiveCommit() throws Exception {
+    uploadCommit(primary, createCommit(1));
+    ClusterState beforeFailover = home.control.getState();
+    home.updatePlacement(shard -> shard.setTerm(2));
+    // The new primary has other content under the same file name.
+    TestCommit expected = createCommit(1);
+    uploadCommit(backup, expected);
+
+    home.outdatedState = beforeFailover;
+    primary.getCollector().collectShard(SHARD);
+    assertThatThrownBy(() -> primary.upload(SHARD, 1, createCommit(2).toIndex()).get())
+        .hasMessageContaining("expected term 1");
+
+    backup.download(SHARD, target).get();
+    expected.assertCopiedTo(target);
+    backup.getCollector().collectShard(SHARD);
+    assertThat(home.store.objects).hasSize(2);
+  }
+
+  @Test
+  void delayedDeletionSparesContentThatWasUploadedAgain() throws Exception {
+    TestCommit first = createCommit(1);
+    uploadCommit(primary, first);
+    BlockingHook deletion = new BlockingHook();
+    home.store.beforeDelete = deletion;
+    CompletableFuture<StoredCommit> delayed = primary.upload(SHARD, 1, createCommit(2).toIndex());
+    deletion.reached.get();
+    home.store.beforeDelete = () -> {};
+
+    home.updatePlacement(shard -> shard.setTerm(2));
+    uploadCommit(backup, first);
+    deletion.released.complete(null);
+    delayed.get();
+
+    backup.download(SHARD, target).get();
+    first.assertCopiedTo(target);
+  }
+
+  @Test
+  void pinKeepsACommitThroughFiftyUploads() throws Exception {
+    BlockingHook read = new BlockingHook();
+    home.store.beforeGet = read;
+    CompletableFuture<StoredCommit> download = backup.download(SHARD, target);
+    TestCommit first = createCommit(1);
+    uploadCommit(primary, first);
+    read.reached.get();
+    for (int end = 2; end <= 51; end++) {
+      uploadCommit(primary, createCommit(end));
+    }
+    assertThat(home.store.objects).hasSize(4);
+    read.released.complete(null);
+
+    assertThat(download.get().getEnd()).isEqualTo(1);
+    first.assertCopiedTo(target);
+    primary.getCollector().collectShard(SHARD);
+    assertThat(home.store.objects).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void damagedObjectIsReportedAndUploadedAgain(boolean manifest, boolean missing) throws Exception {
+    TestCommit commit = createCommit(1);
+    String manifestKey = uploadCommit(primary, commit).getManifestKey();
+    String key = manifest ? manifestKey : home.store.writtenKeys.element();
+    home.store.objects.computeIfPresent(
+        key, (_, content) -> missing ? null : new byte[content.length]);
+
+    CompletableFuture<StoredCommit> download = backup.download(SHARD, target);
+    waitUntil(() -> home.getPlacement().getDamagedObjectsCount() == 1);
+    uploadCommit(primary, commit);
+
+    download.get();
+    commit.assertCopiedTo(target);
+  }
+
+  @Test
+  void importCopiesEachChunkOnceDespiteFailures() throws Exception {
+    Path large = createFile("large", 3 * CHUNK_BYTES);
+    StoredCommit first = uploadCommit(primary, new TestCommit(1, List.of(large)));
+    AtomicInteger readCount = new AtomicInteger();
+    home.store.beforeGet =
+        () -> {
+          assertThat(home.getPlacement().getCommitPinsList()).isNotEmpty();
+          if (readCount.incrementAndGet() % 2 == 0) {
+            throw new IOException("injected failure");
+          }
+        };
+    follower.importCommit(SHARD, 1, "home", first).get();
+    TestCommit second = new TestCommit(2, List.of(large, createFile("new", 10)));
+    uploadCommit(primary, second);
+
+    assertThat(follower.importCommit(SHARD, 1, "home", first).get().getEnd()).isEqualTo(2);
+    follower.download(SHARD, target).get();
+    second.assertCopiedTo(target);
+    assertThat(home.store.readKeys).hasSize(6).doesNotHaveDuplicates();
+    waitUntil(() -> home.getPlacement().getCommitPinsCount() == 0);
+  }
+
+  @Test
+  void importsFromAStoreWhoseClusterIsDown() throws Exception {
+    StoredCommit commit = uploadCommit(primary, createCommit(1));
+    home.close();
+    assertThat(follower.importCommit(SHARD, 1, "home", commit).get().getDigest())
+        .isEqualTo(commit.getDigest());
+  }
+
+  @Test
+  void cancellationEndsRetriesAndReleasesThePin() throws Exception {
+    uploadCommit(primary, createCommit(1));
+    home.store.beforeGet =
+        () -> {
+          throw new IOException("injected outage");
+        };
+    CompletableFuture<StoredCommit> download = backup.download(SHARD, target);
+    waitUntil(
+        () ->
+            backup.listRecoveries().stream()
+                .anyMatch(progress -> progress.lastError().equals("injected outage")));
+    assertThat(home.getPlacement().getCommitPinsList()).hasSize(1);
+    download.cancel(false);
+    waitUntil(
+        () -> backup.listRecoveries().isEmpty() && home.getPlacement().getCommitPinsCount() == 0);
+  }
+
+  @Test
+  void sweepDeletesARemovedShardButNotOneThatIsNewToThisNode() throws Exception {
+    MetadataDelta.Builder removal = MetadataDelta.newBuilder().addRemovedShards(SHARD.toKey());
+    uploadCommit(primary, createCommit(1));
+    home.outdatedState = home.control.getState().apply(removal.build());
+    backup.getCollector().collectDeletedShards();
+    assertThat(home.store.objects).hasSize(2);
+
+    home.applyDelta(removal);
+    backup.getCollector().collectDeletedShards();
+    assertThat(home.store.objects).isEmpty();
+  }
+
+  @Test
+  void anotherClusterCannotRecordACommit() {
+    var command = StoreCommand.newBuilder().setRecordCommit(RecordCommit.newBuilder().setTerm(1));
+    assertThatThrownBy(() -> east.control.submit("home", SHARD, command).get())
+        .hasMessageContaining("may only pin");
+  }
+
+  @Test
+  void rejectsAManifestWhoseFileNameLeavesTheDirectory() {
+    byte[] manifest =
+        CommitManifest.newBuilder()
+            .setFormatVersion(CommitRepository.FORMAT_VERSION)
+            .setChunkBytes(CHUNK_BYTES)
+            .addFiles(StoredFile.newBuilder().setName("../outside"))
+            .build()
+            .toByteArray();
+    ObjectKey key = new ObjectKey("home/" + SHARD + "/", 1, Sha256.computeHex(manifest));
+    home.store.objects.put(key.toString(), manifest);
+    assertThatThrownBy(() -> new CommitRepository(home.store).readManifest(key))
+        .hasMessageContaining("invalid entry");
+  }
+
+  private StoredCommit uploadCommit(CommitStore node, TestCommit commit) throws Exception {
+    return node.upload(SHARD, home.getPlacement().getTerm(), commit.toIndex()).get();
+  }
+
+  private TestCommit createCommit(int end) throws IOException {
+    return new TestCommit(end, List.of(createFile("segment-" + end, 100)));
+  }
+
+  private Path createFile(String name, int size) throws IOException {
+    byte[] content = new byte[size];
+    random.nextBytes(content);
+    return Files.write(source.resolve(name), content);
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).until(condition);
+  }
+}

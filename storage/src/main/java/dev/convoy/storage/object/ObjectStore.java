@@ -1,0 +1,24 @@
+package dev.convoy.storage.object;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A bucket of objects that each fit in memory. Every method blocks and is thread-safe. */
+public interface ObjectStore {
+  void putObject(String key, byte[] content) throws IOException;
+
+  /** Returns at most the first {@code maxBytes} of the object, or null if it does not exist. */
+  byte @Nullable [] getObject(String key, int maxBytes) throws IOException;
+
+  /** Returns the size, by key, of every object whose key starts with {@code prefix}. */
+  Map<String, Long> listObjects(String prefix) throws IOException;
+
+  /** Returns the distinct key prefixes that extend {@code prefix} through the next slash. */
+  List<String> listDirectories(String prefix) throws IOException;
+
+  /** Deletes objects. A key that does not exist is no error. */
+  void deleteObjects(Collection<String> keys) throws IOException;
+}
