@@ -1,5 +1,7 @@
 package dev.convoy.index;
 
+import dev.convoy.index.document.Origin;
+import dev.convoy.index.write.ForeignOperation;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteItem;
@@ -7,6 +9,7 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * applied in order later, or a suffix of them is lost and the writer is discarded.
  */
 public interface ShardWriter {
+  /**
+   * The error type of a create whose explicit id is absent from a backing index that was rolled
+   * over. The id can never appear there later, so the coordinator moves on to the next generation.
+   */
+  String ROLLED_OVER_ERROR = "index_rolled_over_exception";
+
   /**
    * Prepares at most one record, with consecutive sequence numbers for the valid items. An invalid
    * item fails alone. The record carries the mapping of {@code index} if the log lacks it.
@@ -27,6 +36,25 @@ public interface ShardWriter {
    * Rebuilds the results of a retried request from the one record that its first attempt logged.
    */
   List<WriteResult> recoverResults(RecordBatch record, List<WriteItem> items) throws IOException;
+
+  /**
+   * Prepares another cluster's records unchanged, or nothing unless they start at {@link
+   * #getPreparedEnd}. The caller has checked that both logs are equal before them.
+   */
+  Prepared prepareFastForward(RecordBatch records);
+
+  /**
+   * Re-applies operations of a forked log, which this log must lack, under their original ids. Each
+   * takes one sequence number and logs its origin. If any result is a failure, nothing is prepared.
+   *
+   * @param recordedConflicts failed earlier and were preserved elsewhere; they change no document
+   */
+  Preparation prepareReapply(
+      List<ForeignOperation> operations, Set<Origin> recordedConflicts, IndexInfo index)
+      throws IOException;
+
+  /** Returns the live document with this id as of {@link #getPreparedEnd}. */
+  ShardSnapshot.@Nullable StoredDocument findDocument(String id) throws IOException;
 
   /** Returns the sequence number that the next operation gets. */
   long getPreparedEnd();

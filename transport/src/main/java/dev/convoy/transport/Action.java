@@ -14,6 +14,9 @@ public enum Action {
   FOLLOW(11, Purpose.FOLLOWING, true),
   SHARD_WRITE(12, Purpose.FORWARDING, false),
   SHARD_ADMIN(13, Purpose.ADMINISTRATION, false),
+  TAIL_FETCH(17, Purpose.FOLLOWING, true),
+  FORK_FETCH(18, Purpose.FOLLOWING, true),
+  PRIMARY_LOOKUP(19, Purpose.FORWARDING, false),
 
   SEARCH(20, Purpose.SEARCH, false),
   GET(21, Purpose.SEARCH, false),

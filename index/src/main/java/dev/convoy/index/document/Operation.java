@@ -5,6 +5,7 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -154,8 +155,13 @@ public final class Operation {
     return openBlock(literalsOffset);
   }
 
-  @Nullable ByteReader openMapping() {
-    return openBlock(mappingOffset);
+  boolean hasMapping() {
+    return hasFlag(HAS_MAPPING);
+  }
+
+  VersionedMapping readMapping(VersionedMapping previous) {
+    return VersionedMapping.readFrom(
+        Objects.requireNonNull(openBlock(mappingOffset)), previous.mapping().listFieldNames());
   }
 
   byte @Nullable [] readDefinitions() {

@@ -3,7 +3,6 @@ package dev.convoy.index.document;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
-import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,29 +13,26 @@ import java.util.function.Consumer;
  * decode any scanned operation. The containers of records and of saved states verify checksums.
  */
 public final class RecordDecoder {
-  /** Logged with each mapping, and therefore with a shard's first operation. */
-  private static final int FORMAT_VERSION = 1;
 
   private final Dictionary dictionary = new Dictionary();
 
   /** For each operation with definitions: its sequence number and the definitions. */
   private final ByteWriter definitionLog = new ByteWriter(0);
 
-  private OriginMarks originMarks = new OriginMarks();
-  private volatile Mapping mapping = Mapping.EMPTY;
-  private volatile long mappingVersion;
+  private LogLineage lineage = new LogLineage();
+  private volatile VersionedMapping logged = VersionedMapping.NONE;
 
   /** Restores the decoder that returned {@code state} from {@link #saveState}. */
   public static RecordDecoder load(byte[] state) {
     var decoder = new RecordDecoder();
     var input = new ByteReader(state);
-    decoder.readMapping(input);
+
     var fieldNames = new ArrayList<String>();
     for (int count = input.readCount(); count > 0; count--) {
       fieldNames.add(input.readString());
     }
-    decoder.mapping = decoder.mapping.withOrdinals(fieldNames);
-    decoder.originMarks = OriginMarks.readFrom(input);
+    decoder.logged = VersionedMapping.readFrom(input, fieldNames);
+    decoder.lineage = LogLineage.parse(input.readByteArray());
     decoder.definitionLog.writeBytes(state, input.position(), input.remaining());
     decoder.replayDefinitions(decoder.dictionary);
     return decoder;
@@ -44,12 +40,12 @@ public final class RecordDecoder {
 
   /** Serializes the state after the scanned records. */
   public synchronized byte[] saveState() {
-    var output = new ByteWriter(definitionLog.length() + 2 * mapping.toJson().length());
-    writeMapping(output, mappingVersion, mapping);
-    List<String> fieldNames = mapping.listFieldNames();
+    var output = new ByteWriter(definitionLog.length() + 2 * getMapping().toJson().length());
+    List<String> fieldNames = getMapping().listFieldNames();
     output.writeVarLong(fieldNames.size());
     fieldNames.forEach(output::writeString);
-    originMarks.writeTo(output);
+    logged.writeTo(output);
+    output.writeByteArray(lineage.toBytes());
     output.writeBytes(definitionLog.array(), 0, definitionLog.length());
     return output.toByteArray();
   }
@@ -65,22 +61,22 @@ public final class RecordDecoder {
           absorbOperation(operation);
           consumer.accept(operation);
         });
-    originMarks.advance(record.epoch(), record.end());
+    lineage.addRecord(record.epoch(), record.end());
   }
 
   /** Returns the newest scanned mapping. Later ones keep its fields and their ordinals. */
   public Mapping getMapping() {
-    return mapping;
+    return logged.mapping();
   }
 
   /** Returns 0 before the first record, and a higher number for each mapping. */
   public long getMappingVersion() {
-    return mappingVersion;
+    return logged.version();
   }
 
-  /** Returns a copy of the marks of the scanned records. */
-  public synchronized OriginMarks getOriginMarks() {
-    return originMarks.copy();
+  /** Returns a copy of the lineage of the scanned records. */
+  public synchronized LogLineage getLineage() {
+    return LogLineage.parse(lineage.toBytes());
   }
 
   /** Returns the bytes that the client sent. */
@@ -90,7 +86,7 @@ public final class RecordDecoder {
 
   /** Visits the document's indexable values. {@code visitor} must not call a decoder. */
   public void visitValues(Operation operation, FieldVisitor visitor) {
-    DocumentReader.getForCurrentThread().visitValues(dictionary, mapping, operation, visitor);
+    DocumentReader.getForCurrentThread().visitValues(dictionary, getMapping(), operation, visitor);
   }
 
   synchronized Dictionary copyDictionary() {
@@ -99,28 +95,9 @@ public final class RecordDecoder {
     return copy;
   }
 
-  static void writeMapping(ByteWriter output, long version, Mapping mapping) {
-    output.writeByte(FORMAT_VERSION);
-    output.writeVarLong(version);
-    output.writeString(mapping.toJson());
-  }
-
-  private void readMapping(ByteReader input) {
-    int formatVersion = input.readByte();
-    if (formatVersion != FORMAT_VERSION) {
-      throw new CorruptDataException(
-          "record format version is " + formatVersion + ", expected " + FORMAT_VERSION);
-    }
-    long version = input.readVarLong();
-    List<String> fieldNames = mapping.listFieldNames();
-    mapping = Mapping.parse(input.readString()).withOrdinals(fieldNames);
-    mappingVersion = version;
-  }
-
   private void absorbOperation(Operation operation) {
-    ByteReader mappingInput = operation.openMapping();
-    if (mappingInput != null) {
-      readMapping(mappingInput);
+    if (operation.hasMapping()) {
+      logged = operation.readMapping(logged);
     }
     byte[] definitions = operation.readDefinitions();
     if (definitions != null) {
@@ -130,7 +107,7 @@ public final class RecordDecoder {
     }
     Origin origin = operation.origin();
     if (origin != null) {
-      originMarks.advance(origin.epoch(), origin.seqNo() + 1);
+      lineage.addReapplied(origin);
     }
   }
 

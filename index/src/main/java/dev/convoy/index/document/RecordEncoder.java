@@ -1,9 +1,11 @@
 package dev.convoy.index.document;
 
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
 import dev.convoy.model.proto.IndexInfo;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,25 +17,33 @@ public final class RecordEncoder {
   private static final ThreadLocal<Workspace> WORKSPACE = ThreadLocal.withInitial(Workspace::new);
 
   private final Dictionary dictionary;
-  private final DocumentEncoder documentEncoder;
+  private DocumentEncoder documentEncoder;
   private LayoutMatcher matcher;
-  private Mapping mapping;
-  private long mappingVersion;
-  private String catalogMappingJson = "";
-  private boolean isMappingLogged;
+  private VersionedMapping logged;
 
-  /** Readers derive ordinals from logged mappings only, so the encoder must too. */
-  private List<String> loggedFieldNames;
+  /** The next operation logs this mapping if its version differs from that of {@link #logged}. */
+  private VersionedMapping current;
+
+  private @Nullable String catalogMappingJson;
 
   /** Continues after the records that {@code decoder} has scanned. */
   public RecordEncoder(RecordDecoder decoder) {
     dictionary = decoder.copyDictionary();
     documentEncoder = new DocumentEncoder(dictionary);
     matcher = new LayoutMatcher(dictionary.getRoot());
-    mapping = decoder.getMapping();
-    mappingVersion = decoder.getMappingVersion();
-    isMappingLogged = mappingVersion > 0;
-    loggedFieldNames = mapping.listFieldNames();
+    logged = new VersionedMapping(decoder.getMappingVersion(), decoder.getMapping());
+    current = logged;
+  }
+
+  /** Continues after {@code records}, which another encoder appended to the same log. */
+  public void skipRecords(RecordBatch records) {
+    for (RecordCursor record = records.openCursor(); record.next(); ) {
+      Operation.forEachInRecord(record, this::absorbOperation);
+    }
+    documentEncoder = new DocumentEncoder(dictionary);
+    matcher = new LayoutMatcher(dictionary.getRoot());
+    current = logged;
+    catalogMappingJson = null;
   }
 
   /**
@@ -43,17 +53,20 @@ public final class RecordEncoder {
    */
   public Mapping updateMapping(IndexInfo index) {
     if (!index.getMappingJson().equals(catalogMappingJson)) {
-      String mergedJson = mapping.mergeLenient(Mapping.parse(index.getMappingJson())).toJson();
-      if (!isMappingLogged || !mergedJson.equals(mapping.toJson())) {
-        mapping = Mapping.parse(mergedJson).withOrdinals(loggedFieldNames);
-        mappingVersion = Math.max(mappingVersion + 1, index.getMappingVersion());
+      Mapping previous = current.mapping();
+      String mergedJson = previous.mergeLenient(Mapping.parse(index.getMappingJson())).toJson();
+      if (current.version() == 0 || !mergedJson.equals(previous.toJson())) {
+        // Readers derive ordinals from logged mappings only, so the encoder must too.
+        current =
+            new VersionedMapping(
+                Math.max(current.version() + 1, index.getMappingVersion()),
+                Mapping.parse(mergedJson).withOrdinals(logged.mapping().listFieldNames()));
         matcher = new LayoutMatcher(dictionary.getRoot());
-        isMappingLogged = false;
       }
     }
     // Keeping the newest instance makes the next comparison an identity check.
     catalogMappingJson = index.getMappingJson();
-    return mapping;
+    return current.mapping();
   }
 
   /**
@@ -64,7 +77,7 @@ public final class RecordEncoder {
    */
   public ParsedDocument parseSource(
       byte[] buffer, int offset, int length, Mapping baseMapping, IndexInfo index) {
-    LayoutMatcher usableMatcher = baseMapping.equals(mapping) ? matcher : null;
+    LayoutMatcher usableMatcher = baseMapping.equals(current.mapping()) ? matcher : null;
     return WORKSPACE
         .get()
         .parser
@@ -90,13 +103,12 @@ public final class RecordEncoder {
     if (document != null) {
       flags |= writeDocument(seqNo, document, workspace);
     }
-    if (!isMappingLogged) {
+    if (current.version() != logged.version()) {
       flags |= Operation.HAS_MAPPING;
-      var content = new ByteWriter(mapping.toJson().length());
-      RecordDecoder.writeMapping(content, mappingVersion, mapping);
+      var content = new ByteWriter(current.mapping().toJson().length());
+      current.writeTo(content);
       CompressedBlock.writeTo(sections, content.array(), content.length());
-      loggedFieldNames = mapping.listFieldNames();
-      isMappingLogged = true;
+      logged = current;
     }
     if (attachment.length > 0) {
       flags |= Operation.HAS_ATTACHMENT;
@@ -118,6 +130,16 @@ public final class RecordEncoder {
   /** Returns the source of an operation that this encoder wrote. */
   public byte[] readSource(Operation operation) {
     return DocumentReader.getForCurrentThread().readSource(dictionary, operation);
+  }
+
+  private void absorbOperation(Operation operation) {
+    if (operation.hasMapping()) {
+      logged = operation.readMapping(logged);
+    }
+    byte[] definitions = operation.readDefinitions();
+    if (definitions != null) {
+      dictionary.applyDefinitions(new ByteReader(definitions), operation.seqNo());
+    }
   }
 
   /** Returns the flags of the written sections, like {@link #writeDocument}. */
@@ -147,7 +169,7 @@ public final class RecordEncoder {
   }
 
   private int writeDocument(long seqNo, ParsedDocument document, Workspace workspace) {
-    if (!document.getMapping().equals(mapping)) {
+    if (!document.getMapping().equals(current.mapping())) {
       throw new IllegalStateException("the document at seqNo " + seqNo + " has another mapping");
     }
     ByteWriter definitions =

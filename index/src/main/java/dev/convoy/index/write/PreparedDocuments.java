@@ -34,8 +34,10 @@ final class PreparedDocuments {
     recordsByFirstSeqNo.put(record.firstSeqNo(), record);
   }
 
-  void addExplicitId(String id, long seqNo) {
-    seqNosById.putLast(id, seqNo);
+  void addOperation(@Nullable String explicitId, long seqNo) {
+    if (explicitId != null) {
+      seqNosById.putLast(explicitId, seqNo);
+    }
   }
 
   void removeApplied() {

@@ -2,7 +2,9 @@ package dev.convoy.index.write;
 
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.Operation.Kind;
+import dev.convoy.index.document.Origin;
 import dev.convoy.index.document.ParsedDocument;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.document.RecordEncoder;
@@ -10,6 +12,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
@@ -19,15 +22,21 @@ import dev.convoy.model.WriteResult.Outcome;
 import dev.convoy.model.WriteResult.Success;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.util.UnicodeUtil;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Implements the semantics of index, create, update and delete on a primary. */
+/**
+ * Implements the semantics of index, create, update and delete on a primary. The coordinator has
+ * checked the syntax of ids and options.
+ */
 public final class PrimaryWriter implements ShardWriter {
-  private static final int MAX_ID_BYTES = 512;
+  /** Sessions start at 1, so no retry matches this id. */
+  private static final RequestId NO_REQUEST = new RequestId(0, 0);
+
+  private static final Failure ROLLED_OVER =
+      new Failure(new ConvoyException(503, ROLLED_OVER_ERROR, "the backing index was rolled over"));
 
   private final ShardId shardId;
   private final long epoch;
@@ -54,12 +63,12 @@ public final class PrimaryWriter implements ShardWriter {
     var results = new ArrayList<WriteResult>(items.size());
     for (WriteItem item : items) {
       try {
-        results.add(planItem(plan, item));
+        results.add(planItem(plan, item, index));
       } catch (ConvoyException e) {
         results.add(new Failure(e));
       }
     }
-    return finishPlan(plan, requestId, results);
+    return finishPlan(plan, requestId, results, RecordResults.encodeAttachment(results));
   }
 
   @Override
@@ -74,6 +83,50 @@ public final class PrimaryWriter implements ShardWriter {
   }
 
   @Override
+  public Prepared prepareFastForward(RecordBatch records) {
+    if (records.firstSeqNo() != preparedEnd) {
+      return new Prepared(null, List.of());
+    }
+    preparedDocuments.removeApplied();
+    encoder.skipRecords(records);
+    for (RecordCursor record = records.openCursor(); record.next(); ) {
+      preparedDocuments.addRecord(record.copyRecord());
+      Operation.forEachInRecord(
+          record, operation -> preparedDocuments.addOperation(operation.id(), operation.seqNo()));
+    }
+    preparedEnd = records.end();
+    return new Prepared(records, List.of());
+  }
+
+  @Override
+  public Preparation prepareReapply(
+      List<ForeignOperation> operations, Set<Origin> recordedConflicts, IndexInfo index)
+      throws IOException {
+    RecordPlan plan = startPlan(index);
+    var results = new ArrayList<WriteResult>(operations.size());
+    boolean hasFailure = false;
+    for (ForeignOperation operation : operations) {
+      try {
+        results.add(
+            recordedConflicts.contains(operation.origin())
+                ? ReapplyRules.planNoop(plan, operation)
+                : ReapplyRules.planOperation(plan, operation));
+      } catch (ConvoyException conflict) {
+        results.add(new Failure(conflict));
+        hasFailure = true;
+      }
+    }
+    return hasFailure
+        ? new Prepared(null, results)
+        : finishPlan(plan, NO_REQUEST, results, new byte[0]);
+  }
+
+  @Override
+  public @Nullable StoredDocument findDocument(String id) throws IOException {
+    return preparedDocuments.findDocument(id);
+  }
+
+  @Override
   public long getPreparedEnd() {
     return preparedEnd;
   }
@@ -83,29 +136,30 @@ public final class PrimaryWriter implements ShardWriter {
     return new RecordPlan(encoder, preparedDocuments, index, epoch, term, preparedEnd);
   }
 
-  private Preparation finishPlan(RecordPlan plan, RequestId requestId, List<WriteResult> results) {
+  private Preparation finishPlan(
+      RecordPlan plan, RequestId requestId, List<WriteResult> results, byte[] attachment) {
     Mapping requiredMapping = plan.getRequiredMapping();
     if (requiredMapping != null) {
       return new MappingUpdateRequired(requiredMapping.toJson());
     }
-    RecordBatch record = plan.encodeRecord(requestId, RecordResults.encodeAttachment(results));
+    RecordBatch record = plan.encodeRecord(requestId, attachment);
     if (record != null) {
       preparedEnd = record.end();
     }
     return new Prepared(record, results);
   }
 
-  private Success planItem(RecordPlan plan, WriteItem item) throws IOException {
+  private WriteResult planItem(RecordPlan plan, WriteItem item, IndexInfo index)
+      throws IOException {
     String id = item.id();
     StoredDocument current = null;
     if (id != null) {
-      checkId(id);
+      checkNotReserved(id);
       current = plan.findDocument(id);
       checkPreconditions(item, id, current);
-    } else if (item.type() == WriteItem.Type.UPDATE
-        || item.type() == WriteItem.Type.DELETE
-        || item.ifSeqNo() != WriteItem.UNCONDITIONAL) {
-      throw createValidationError("id is missing");
+      if (item.type() == WriteItem.Type.CREATE && index.getRolledOverMillis() != 0) {
+        return ROLLED_OVER;
+      }
     }
     return switch (item.type()) {
       case CREATE, INDEX -> {
@@ -132,12 +186,8 @@ public final class PrimaryWriter implements ShardWriter {
         Outcome.NOOP, epoch, current.primaryTerm(), current.seqNo(), current.version());
   }
 
-  private void checkId(String id) {
-    int byteCount = id.getBytes(StandardCharsets.UTF_8).length;
-    if (byteCount == 0 || byteCount > MAX_ID_BYTES || !UnicodeUtil.validUTF16String(id)) {
-      throw createValidationError(
-          "id must be valid Unicode of 1 to " + MAX_ID_BYTES + " bytes but has " + byteCount);
-    }
+  private void checkNotReserved(String id) {
+
     GeneratedId generated = GeneratedId.parse(id, shardId.indexUuid());
     if (generated != null
         && (generated.epoch() > epoch
@@ -171,7 +221,7 @@ public final class PrimaryWriter implements ShardWriter {
             .formatted(item.ifSeqNo(), item.ifPrimaryTerm(), actual));
   }
 
-  private static ConvoyException createConflict(String id, String cause) {
+  static ConvoyException createConflict(String id, String cause) {
     return new ConvoyException(
         409, "version_conflict_engine_exception", "[" + id + "]: version conflict, " + cause);
   }

@@ -116,9 +116,7 @@ final class RecordPlan {
           operation.document,
           operation.seqNo == firstSeqNo ? attachment : NO_ATTACHMENT,
           body);
-      if (operation.header.id() != null) {
-        preparedDocuments.addExplicitId(operation.header.id(), operation.seqNo);
-      }
+      preparedDocuments.addOperation(operation.header.id(), operation.seqNo);
     }
     var record = RecordBatch.ofRecord(firstSeqNo, operations.size(), epoch, term, requestId, body);
     preparedDocuments.addRecord(record);

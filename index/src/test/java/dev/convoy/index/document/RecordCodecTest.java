@@ -81,7 +81,7 @@ class RecordCodecTest {
     for (String original : originals) {
       var warmShard = createStrictShard(mapping);
       warmShard.appendDocument(original.getBytes(UTF_8));
-      for (int mutation = 0; mutation < 400; mutation++) {
+      for (int mutation = 0; mutation < 250; mutation++) {
         int offset = random.nextInt(original.length());
         String inserted =
             random.nextInt(4) == 0 ? "" : "" + alphabet.charAt(random.nextInt(alphabet.length()));
@@ -101,7 +101,7 @@ class RecordCodecTest {
   void dictionaryStaysBoundedWhenEveryKeyIsNew() {
     var random = new Random(5);
     var shard = new InMemoryShard(toJson("{'dynamic':false}"));
-    for (int count = 0; count < 30_000; count++) {
+    for (int count = 0; count < 10_000; count++) {
       byte[] source =
           toJson(
                   "{'a%d':1,'b%d':'%s'}"

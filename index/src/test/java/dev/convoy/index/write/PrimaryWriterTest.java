@@ -102,12 +102,24 @@ class PrimaryWriterTest {
   }
 
   @Test
-  void rejectsInvalidIds() {
+  void rejectsAnIdThatWillBeGeneratedLater() {
     String laterId = new GeneratedId(InMemoryShard.SHARD_ID, 1, 1, 7).toString();
-    for (String id : List.of("", "x".repeat(513), "\ud800", laterId)) {
-      assertThat(summarizeResults(shard.write(createItem(INDEX, id, "{}")))).containsExactly("400");
-    }
-    assertThat(summarizeResults(shard.write(createItem(DELETE, null, "")))).containsExactly("400");
+    assertThat(summarizeResults(shard.write(createItem(INDEX, laterId, "{}"))))
+        .containsExactly("400");
+  }
+
+  @Test
+  void rolledOverIndexTakesNoNewExplicitId() {
+    shard.write(createItem(CREATE, "a", "{}"));
+    shard.index = shard.index.toBuilder().setRolledOverMillis(1).build();
+
+    var results =
+        shard.write(
+            createItem(CREATE, "a", "{}"),
+            createItem(CREATE, "b", "{}"),
+            createItem(CREATE, null, "{}"));
+
+    assertThat(summarizeResults(results)).containsExactly("409", "503", "CREATED 1 v1");
   }
 
   @Test
