@@ -12,9 +12,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLParser;
 
 /** Reads and validates a node's YAML configuration. Every key has a single-node default. */
 public final class ConfigParser {
@@ -35,8 +40,12 @@ public final class ConfigParser {
   }
 
   private static JsonNode readTree(byte[] yaml) {
-    try {
-      return YAML.readTree(yaml);
+    try (JsonParser parser = YAML.createParser(new String(yaml, StandardCharsets.UTF_8))) {
+      JsonNode root = parser.nextToken() == null ? YAML.nullNode() : readValue(parser);
+      if (parser.nextToken() != null) {
+        throw new ConfigException("the file must hold one YAML document");
+      }
+      return root;
     } catch (JacksonException malformed) {
       // The indented lines of the parser's message quote the file, which may hold a secret.
       String problem =
@@ -50,6 +59,31 @@ public final class ConfigParser {
               : " near line " + malformed.getLocation().getLineNr();
       throw new ConfigException("malformed YAML" + position + ": " + problem);
     }
+  }
+
+  /** Keeps scalars as written: as numbers, the name 1.10 or the key 1e3 would change. */
+  private static JsonNode readValue(JsonParser parser) {
+    if (parser.isExpectedStartObjectToken()) {
+      ObjectNode object = YAML.createObjectNode();
+      for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+        parser.nextToken();
+        object.set(key, readValue(parser));
+      }
+      return object;
+    }
+    if (parser.isExpectedStartArrayToken()) {
+      ArrayNode array = YAML.createArrayNode();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        array.add(readValue(parser));
+      }
+      return array;
+    }
+    if (((YAMLParser) parser).isCurrentAlias()) {
+      throw new ConfigException("[" + parser.currentName() + "] is a YAML alias; write the value");
+    }
+    return parser.hasToken(JsonToken.VALUE_NULL)
+        ? YAML.nullNode()
+        : YAML.stringNode(parser.getString());
   }
 
   private static NodeConfig readNode(ConfigSection root, Path baseDirectory) {

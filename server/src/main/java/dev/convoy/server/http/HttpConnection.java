@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -81,6 +82,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event.equals(DRAIN_EVENT)) {
+      closing = true;
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      abortReceiving(ConvoyException.illegalArgument("the request body is incomplete"));
       closing = true;
     } else if (event instanceof IdleStateEvent && context.channel().config().isAutoRead()) {
       abortReceiving(

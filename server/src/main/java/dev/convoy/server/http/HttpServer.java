@@ -50,6 +50,7 @@ public final class HttpServer implements Closeable {
             .channel(Sockets.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(new ConnectionInitializer())
             .bind(address)
             .awaitUninterruptibly();

@@ -1,0 +1,102 @@
+package dev.convoy.server;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.server.metadata.MetadataService;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A cluster state that only the test changes. Commands are recorded and refused. */
+public final class ScriptedMetadata implements MetadataService {
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private final List<Command> commands = new CopyOnWriteArrayList<>();
+  private volatile ClusterState state = ClusterState.EMPTY;
+
+  public ScriptedMetadata(String... nodeNames) {
+    var delta = MetadataDelta.newBuilder().setCluster(ClusterInfo.newBuilder().setEpoch(1));
+    for (String name : nodeNames) {
+      delta.addNodes(NodeInfo.newBuilder().setName(name).setSessionId(1).setAlive(true));
+    }
+    applyDelta(delta);
+  }
+
+  public synchronized void applyDelta(MetadataDelta.Builder builder) {
+    MetadataDelta delta = builder.setVersion(state.version() + 1).build();
+    state = state.apply(delta);
+    listeners.forEach(listener -> listener.onStateChanged(state, delta));
+  }
+
+  /** Adds an index with one shard, as the write index of {@code stream} unless that is empty. */
+  public void addIndex(long uuid, String name, String stream, String primary) {
+    var delta =
+        MetadataDelta.newBuilder()
+            .addIndices(
+                IndexInfo.newBuilder()
+                    .setUuid(uuid)
+                    .setName(name)
+                    .setStream(stream)
+                    .setShardCount(1));
+    if (!stream.isEmpty()) {
+      StreamInfo previous = state.streams().getOrDefault(stream, StreamInfo.getDefaultInstance());
+      delta.addStreams(previous.toBuilder().setName(stream).addIndexUuids(uuid));
+    }
+    setPrimary(uuid, 1, primary);
+    applyDelta(delta);
+  }
+
+  public void setPrimary(long uuid, long term, String primary) {
+    applyDelta(
+        MetadataDelta.newBuilder()
+            .addShards(
+                ShardPlacement.newBuilder()
+                    .setKey(new ShardId(uuid, 0).toKey())
+                    .setTerm(term)
+                    .setPrimary(primary)
+                    .addVoters(primary)));
+  }
+
+  public List<Command> listCommands() {
+    return commands;
+  }
+
+  @Override
+  public ClusterState getState() {
+    return state;
+  }
+
+  @Override
+  public CompletableFuture<Registration> register(long previousSessionId) {
+    return CompletableFuture.completedFuture(new Registration(1, true));
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public CompletableFuture<CommandResult> submit(Command command) {
+    commands.add(command);
+    return CompletableFuture.failedFuture(ConvoyException.illegalArgument("refused"));
+  }
+
+  @Override
+  public long getCatalogFreshAtNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWriteLeaseRemainingNanos() {
+    return Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,253 @@
+package dev.convoy.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.convoy.model.Json;
+import dev.convoy.server.Mutations;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class HttpServerTest {
+  private static final int MAX_BODY_BYTES = 5000;
+  private static final String CLOSE = "Connection: close";
+
+  private final MemoryBudget writeBudget = new MemoryBudget("writes", 2 * MAX_BODY_BYTES);
+  private final BlockingQueue<CompletableFuture<RestResponse>> deferred =
+      new LinkedBlockingQueue<>();
+  @AutoClose private HttpServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    var router = new Router();
+    router.addSynchronous(
+        "POST",
+        "/_echo",
+        Privilege.WRITE,
+        Set.of(),
+        request -> RestResponse.ofJson(request.parseBody()));
+    router.addSynchronous(
+        "GET",
+        "/{target}/_doc/{id}",
+        Privilege.READ,
+        Set.of("q"),
+        request -> RestResponse.ofJson(Json.MAPPER.valueToTree(request.parameters())));
+    router.add(
+        "POST",
+        "/_deferred",
+        Privilege.WRITE,
+        Set.of(),
+        _ -> {
+          var response = new CompletableFuture<RestResponse>();
+          deferred.add(response);
+          return response;
+        });
+    server =
+        new HttpServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new HttpServer.Options(
+                router,
+                Authorizer.ALLOW_ALL,
+                null,
+                MAX_BODY_BYTES,
+                writeBudget,
+                new MemoryBudget("reads", 1000),
+                (_, _, _) -> {}));
+  }
+
+  @AfterEach
+  void checkThatMemoryWasReleased() {
+    await().atMost(Duration.ofMinutes(1)).until(() -> writeBudget.getUsedBytes() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          GET /a/_doc/x%2Fy+z?q=1+2;3 | X: y                           | 200 | "id":"x/y+z"
+          GET /a/_doc/x?q=1+2;3       | X: y                           | 200 | "q":"1 2;3"
+          GET /a/_doc/_x/?pretty      | X: y                           | 200 | "id" : "_x"
+          GET /a/_doc/x?filter_path=id| X: y                           | 200 | {"id":"x"}
+          GET /a/_doc/x?routing=1     | X: y                           | 400 | unrecognized parameter: [routing]
+          GET /a/_doc/%zz             | X: y                           | 400 | malformed URI
+          GET /_a/_doc/x              | X: y                           | 400 | no handler found
+          GET /_echo                  | X: y                           | 405 | allowed: [POST]
+          POST /_echo                 | Content-Type: application/yaml | 406 | application/yaml
+          POST /_echo                 | Content-Encoding: br           | 415 | [br]
+          POST /_echo                 | Origin: http://example.org     | 403 | cross-origin
+          POST /_echo                 | Origin: http://localhost       | 200 | {}
+          POST /_echo                 | Accept: application/vnd.elasticsearch+json; compatible-with=9 | 200 | X-Elastic-Product: Elasticsearch
+          """)
+  void answersRequest(String requestLine, String header, int status, String expected)
+      throws IOException {
+    assertThat(exchange(formatRequest(requestLine, "", header, CLOSE)))
+        .startsWith("HTTP/1.1 " + status)
+        .contains(expected);
+  }
+
+  @Test
+  void answersHeadWithoutABodyOrAProductHeader() throws IOException {
+    assertThat(exchange(formatRequest("HEAD /a/_doc/x", "", CLOSE)))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("\r\n\r\n")
+        .doesNotContain("Elastic");
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    try (Socket socket =
+        sendRequest(
+            formatRequest("POST /_deferred", "")
+                + formatRequest("POST /_echo?filter_path=a", "{")
+                + formatRequest("POST /_deferred", ""))) {
+      socket.shutdownOutput();
+      CompletableFuture<RestResponse> first = deferred.take();
+      deferred.take().complete(RestResponse.ofText(RestResponse.TEXT_TYPE, "third"));
+      first.complete(RestResponse.ofText(RestResponse.TEXT_TYPE, "first"));
+      assertThat(readUntilClosed(socket)).containsSubsequence("first", "malformed JSON", "third");
+    }
+  }
+
+  @Test
+  void keepsTheConnectionAfterAnOversizedBody() throws IOException {
+    String body = " ".repeat(MAX_BODY_BYTES + 1);
+    String chunked =
+        "POST /_echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n"
+            .formatted(body.length(), body);
+    assertThat(
+            exchange(
+                formatRequest("POST /_echo", body)
+                    + chunked
+                    + formatRequest("POST /_echo", compressText(body), "Content-Encoding: gzip")
+                    + formatRequest("POST /_echo", "{}", CLOSE)))
+        .containsSubsequence(
+            "HTTP/1.1 413", "limit of 5000 bytes", "HTTP/1.1 413", "HTTP/1.1 413", "HTTP/1.1 200");
+  }
+
+  @Test
+  void answersAnExpectationBeforeTheBodyIsSent() throws IOException {
+    String head = "POST /_echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";
+    assertThat(exchange(head.formatted(1L << 40))).startsWith("HTTP/1.1 413");
+    try (Socket socket = sendRequest(head.formatted(2))) {
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+    }
+  }
+
+  @Test
+  void readsAndWritesGzip() throws IOException {
+    String body = "{\"a\":\"" + "x".repeat(2000) + "\"}";
+    String compressed = compressText(body);
+    String response =
+        exchange(
+            formatRequest(
+                "POST /_echo",
+                compressed,
+                "Content-Encoding: gzip",
+                "Accept-Encoding: br, gzip",
+                CLOSE));
+    byte[] responseBody = response.split("\r\n\r\n", 2)[1].getBytes(ISO_8859_1);
+    assertThat(new GZIPInputStream(new ByteArrayInputStream(responseBody))).hasContent(body);
+    String truncated = compressed.substring(0, compressed.length() - 4);
+    assertThat(exchange(formatRequest("POST /_echo", truncated, "Content-Encoding: gzip", CLOSE)))
+        .contains("not valid gzip");
+  }
+
+  @Test
+  void refusesWritesButNotReadsWhileTheWriteBudgetIsExhausted() throws Exception {
+    try (var _ =
+        sendRequest(formatRequest("POST /_deferred", " ".repeat(MAX_BODY_BYTES)).repeat(2))) {
+      CompletableFuture<RestResponse> first = deferred.take();
+      CompletableFuture<RestResponse> second = deferred.take();
+      assertThat(
+              exchange(
+                  formatRequest("POST /_echo", "{}") + formatRequest("GET /a/_doc/x", "{}", CLOSE)))
+          .containsSubsequence("HTTP/1.1 429", "Retry-After: 1", "HTTP/1.1 200");
+      first.complete(RestResponse.ofAcknowledgement());
+      second.complete(RestResponse.ofAcknowledgement());
+    }
+  }
+
+  @Test
+  void answersTheRequestsInProgressWhenDraining() throws Exception {
+    try (Socket idle = sendRequest(formatRequest("POST /_deferred", ""))) {
+      deferred.take().complete(RestResponse.ofAcknowledgement());
+      try (Socket busy = sendRequest(formatRequest("POST /_deferred", ""))) {
+        CompletableFuture<RestResponse> response = deferred.take();
+        Thread drainer = Thread.startVirtualThread(() -> server.drain(Duration.ofMinutes(1)));
+        assertThat(readUntilClosed(idle)).startsWith("HTTP/1.1 200");
+        response.complete(RestResponse.ofAcknowledgement());
+        assertThat(readUntilClosed(busy)).startsWith("HTTP/1.1 200");
+        drainer.join();
+      }
+    }
+  }
+
+  @Test
+  void survivesDamagedRequests() throws IOException {
+    var random = new Random(1);
+    byte[] valid =
+        (formatRequest("POST /_echo?filter_path=**.a,-b&pretty", "{\"a\":[1]}")
+                + formatRequest("GET /a%2C/_doc/x?q=%41", ""))
+            .getBytes(ISO_8859_1);
+    for (int i = 0; i < 2000; i++) {
+      String request = new String(Mutations.mutateBytes(random, valid), ISO_8859_1);
+      assertThat(exchange(request)).as("%s", request).doesNotContain("HTTP/1.1 500");
+    }
+  }
+
+  private static String formatRequest(String requestLine, String body, String... headers) {
+    var request = new StringBuilder(requestLine + " HTTP/1.1\r\nHost: localhost\r\n");
+    for (String header : headers) {
+      request.append(header).append("\r\n");
+    }
+    return request + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+  }
+
+  private static String compressText(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(ISO_8859_1));
+    }
+    return bytes.toString(ISO_8859_1);
+  }
+
+  private Socket sendRequest(String request) throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    socket.setSoTimeout(60_000);
+    socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+    return socket;
+  }
+
+  private String exchange(String request) throws IOException {
+    try (Socket socket = sendRequest(request)) {
+      socket.shutdownOutput();
+      return readUntilClosed(socket);
+    }
+  }
+
+  private static String readUntilClosed(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+  }
+}

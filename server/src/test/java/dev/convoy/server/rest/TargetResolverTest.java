@@ -1,0 +1,65 @@
+package dev.convoy.server.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.server.ScriptedMetadata;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.Route;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TargetResolverTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          logs              | .ds-logs-1 .ds-logs-2
+          lookup,logs,lo*   | lookup .ds-logs-1 .ds-logs-2
+          _all              | .ds-logs-1 .ds-logs-2 lookup
+          *,-logs           | lookup
+          logs,-.ds-logs-1  | .ds-logs-2
+          .ds-*-1           | .ds-logs-1
+          *-1               | ''
+          """)
+  void resolvesExpressions(String expression, String expected) {
+    assertThat(resolveNames(expression, Map.of())).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"missing,404", "secret,403", ".ds-secret-1,403", "secret-missing,403"})
+  void refusesAMissingOrForbiddenName(String name, int status) {
+    assertThatThrownBy(() -> resolveNames(name, Map.of()))
+        .hasFieldOrPropertyWithValue("status", status);
+  }
+
+  @Test
+  void appliesTheLeniencyParameters() {
+    assertThat(resolveNames("missing,lookup", Map.of("ignore_unavailable", "true")))
+        .isEqualTo("lookup");
+    assertThat(resolveNames("*", Map.of("expand_wildcards", "closed"))).isEmpty();
+    assertThatThrownBy(() -> resolveNames("x*", Map.of("allow_no_indices", "false")))
+        .hasMessage("no such index [x*]");
+  }
+
+  private static String resolveNames(String expression, Map<String, String> parameters) {
+    var metadata = new ScriptedMetadata("a");
+    metadata.addIndex(9, ".ds-logs-1", "logs", "a");
+    metadata.addIndex(2, ".ds-logs-2", "logs", "a");
+    metadata.addIndex(3, "lookup", "", "a");
+    metadata.addIndex(4, ".ds-secret-1", "secret", "a");
+    var route = new Route("GET", "/", Privilege.READ, Set.of(), null);
+    var request =
+        new RestRequest(route, parameters, new byte[0], name -> !name.startsWith("secret"), 0);
+    return TargetResolver.resolveIndices(metadata.getState(), request, expression).stream()
+        .map(IndexInfo::getName)
+        .collect(Collectors.joining(" "));
+  }
+}

@@ -1,0 +1,144 @@
+package dev.convoy.server.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.server.Mutations;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class BulkParserTest {
+  private static final String BULK =
+      """
+      {"create":{"_index":"a"}}
+      {"n":1}
+      {"delete":{"_id":"7"}}
+      { "index" : { "_id" : "k", "_index" : "b" } }
+      {"n":2}
+      {"update":{"_id":"\\u00e9","if_seq_no":"3","if_primary_term":1,"routing":null}}
+      {"doc":{}}
+      """;
+  private static final List<String> EXPECTED =
+      List.of(
+          "CREATE a null {\"n\":1}",
+          "DELETE default 7 ",
+          "INDEX b k {\"n\":2}",
+          "UPDATE default é {\"doc\":{}}");
+
+  static Stream<String> listEquivalentBodies() {
+    return Stream.of(
+        BULK,
+        BULK.replace("\n", "\r\n"),
+        "\uFEFF" + BULK,
+        "\n" + BULK.replace("\n", "\n \r\n"),
+        BULK.strip(),
+        BULK.replace("\"7\"", "7"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEquivalentBodies")
+  void parsesEverySpellingAlike(String body) {
+    assertThat(describeItems(body)).isEqualTo(EXPECTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"create":{"_index":"a"}~{"n":0}           | line [8]
+          {"crate":{}}~{"n":0}                       | expected one of [create, delete, index, update]
+          not json~  more~}                          | line [8]
+          {"delete":{"_id":"1"}                      | line [8]
+          {"create":{},"index":{}}~{}                | line [8]
+          {"create":[]}~{}                           | with an object as value
+          {"create":{}} {"create":{}}~{}             | line [8]
+          {"create":{"_id":"1","_id":"2"}}~{}        | Duplicate
+          {"create":{"routing":"r"}}~{}              | [routing]
+          {"create":{"_id":{}}}~{}                   | [_id] must be a simple value
+          {"create":{"_id":""}}~{}                   | must not be empty
+          {"create":{"_id":"\\ud800"}}~{}            | not valid Unicode
+          {"index":{"_id":"1","if_seq_no":1}}~{}     | must be set together
+          {"index":{"_id":"1","if_seq_no":-1}}~{}    | [if_seq_no]
+          {"delete":{}}                              | id is missing
+          {"create":{}}~                             | no source line
+          {"create":{"x":1}}~{"delete":{"_id":"1"}}  | [x]
+          """)
+  void failsOnlyTheMalformedItem(String lines, String expectedReason) {
+    List<String> items = describeItems(BULK + lines.replace('~', '\n') + "\n" + BULK);
+    assertThat(items).hasSize(9);
+    assertThat(items.subList(0, 4)).isEqualTo(EXPECTED).isEqualTo(items.subList(5, 9));
+    assertThat(items.get(4)).startsWith("400").contains(expectedReason);
+  }
+
+  @Test
+  void treatsADocumentThatLooksLikeAnActionAsASource() {
+    assertThat(describeItems("{\"create\":{}}\n{\"delete\":{\"_id\":\"1\"}}\n"))
+        .containsExactly("CREATE default null {\"delete\":{\"_id\":\"1\"}}");
+  }
+
+  @Test
+  void refusesAnEmptyBodyAndTooManyItems() {
+    assertThatThrownBy(() -> describeItems("\r\n\n")).hasMessage("request body is required");
+    assertThatThrownBy(() -> BulkParser.parse(BULK.getBytes(UTF_8), "", 3))
+        .hasMessageContaining("limit of 3 items");
+  }
+
+  @Test
+  void keepsTheItemsAroundRandomDamage() {
+    var random = new Random(1);
+    for (int i = 0; i < 5000; i++) {
+      String damaged = new String(Mutations.mutateBytes(random, BULK.getBytes(UTF_8)), UTF_8);
+      List<String> items = describeItems(BULK + damaged + "\n\n" + BULK);
+      assertThat(items.subList(0, 4))
+          .as(damaged)
+          .isEqualTo(EXPECTED)
+          .isEqualTo(items.subList(items.size() - 4, items.size()));
+    }
+  }
+
+  @Test
+  void scannerAgreesWithTheJsonParser() {
+    var random = new Random(2);
+    byte[] original = "{\"index\": {\"_index\":\"freight-1\" , \"_id\":\"a b\"} }".getBytes(UTF_8);
+    int scannedCount = 0;
+    for (int i = 0; i < 50_000; i++) {
+      byte[] line = Mutations.mutateBytes(random, original);
+      BulkAction parsed = BulkAction.parse(line, 0, line.length);
+      BulkAction scanned = new PlainActionScanner(line).scanLine(0, line.length);
+      if (scanned != null) {
+        scannedCount++;
+        assertThat(listFields(scanned)).as(new String(line, UTF_8)).isEqualTo(listFields(parsed));
+      }
+    }
+    assertThat(scannedCount).isGreaterThan(1000);
+  }
+
+  private static List<Object> listFields(BulkAction action) {
+    return Arrays.asList(action.type, action.target, action.id, action.problem);
+  }
+
+  private static List<String> describeItems(String body) {
+    return BulkParser.parse(body.getBytes(UTF_8), "default", 100).stream()
+        .map(BulkParserTest::describeItem)
+        .toList();
+  }
+
+  private static String describeItem(BulkItem item) {
+    if (item.getResult() instanceof WriteResult.Failure failure) {
+      return failure.error().getStatus() + " " + failure.error().getReason();
+    }
+    WriteItem write = item.getWrite();
+    String source = new String(write.buffer(), write.sourceOffset(), write.sourceLength(), UTF_8);
+    return "%s %s %s %s".formatted(write.type(), item.getTarget(), write.id(), source);
+  }
+}

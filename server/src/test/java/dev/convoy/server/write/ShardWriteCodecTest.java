@@ -1,0 +1,95 @@
+package dev.convoy.server.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.WriteResult.Outcome;
+import dev.convoy.model.WriteResult.Success;
+import dev.convoy.server.Mutations;
+import dev.convoy.server.shard.ShardWrite;
+import dev.convoy.server.shard.ShardWriteResponse;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ShardWriteCodecTest {
+  private static final byte[] BODY = "..{\"a\":1}{}".getBytes(UTF_8);
+  private static final List<ShardWrite> WRITES =
+      List.of(
+          new ShardWrite(
+              new ShardId(-1, 2),
+              3,
+              new RequestId(4, 5),
+              ShardWrite.FIRST_ATTEMPT,
+              List.of(
+                  new WriteItem(WriteItem.Type.CREATE, null, -1, -1, BODY, 2, 7),
+                  new WriteItem(WriteItem.Type.DELETE, "é", 0, 1, BODY, 0, 0))),
+          new ShardWrite(
+              new ShardId(6, 0),
+              1,
+              new RequestId(4, 5),
+              900,
+              List.of(new WriteItem(WriteItem.Type.UPDATE, "k", -1, -1, BODY, 9, 2))));
+  private static final List<ShardWriteResponse> RESPONSES =
+      List.of(
+          new ShardWriteResponse.Committed(
+              List.of(
+                  new Success(Outcome.CREATED, 1, 2, 70, 1),
+                  new WriteResult.Failure(ConvoyException.illegalArgument("bad")),
+                  new Success(Outcome.CREATED, 1, 2, 71, 1),
+                  new Success(Outcome.NOOP, 1, 1, 3, 9),
+                  new Success(Outcome.NOT_FOUND, 1, 2, -1, 1)),
+              72),
+          new ShardWriteResponse.Retry(true),
+          new ShardWriteResponse.Failed(ConvoyException.overloaded("busy")));
+
+  @Test
+  void decodesItsOwnRequest() {
+    List<ShardWrite> decoded = ShardWriteCodec.decodeRequest(ShardWriteCodec.encodeRequest(WRITES));
+    assertThat(decoded)
+        .usingRecursiveComparison()
+        .ignoringFields("items.buffer", "items.sourceOffset")
+        .isEqualTo(WRITES);
+    assertThat(decoded)
+        .flatMap(ShardWrite::items)
+        .map(item -> new String(item.buffer(), item.sourceOffset(), item.sourceLength(), UTF_8))
+        .containsExactly("{\"a\":1}", "", "{}");
+  }
+
+  @Test
+  void decodesItsOwnResponses() {
+    assertThat(ShardWriteCodec.decodeResponses(ShardWriteCodec.encodeResponses(RESPONSES)))
+        .usingRecursiveComparison()
+        .isEqualTo(RESPONSES);
+  }
+
+  @Test
+  void reportsDamageOnlyAsCorruptData() {
+    assertThat(countRefusals(ShardWriteCodec.encodeRequest(WRITES), ShardWriteCodec::decodeRequest))
+        .isPositive();
+    assertThat(
+            countRefusals(
+                ShardWriteCodec.encodeResponses(RESPONSES), ShardWriteCodec::decodeResponses))
+        .isPositive();
+  }
+
+  private static int countRefusals(byte[] payload, Consumer<byte[]> decoder) {
+    var random = new Random(1);
+    int refusalCount = 0;
+    for (int i = 0; i < 20_000; i++) {
+      try {
+        decoder.accept(Mutations.mutateBytes(random, payload));
+      } catch (CorruptDataException refusal) {
+        refusalCount++;
+      }
+    }
+    return refusalCount;
+  }
+}

@@ -1,0 +1,231 @@
+package dev.convoy.server.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.FollowInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.ScriptedMetadata;
+import dev.convoy.server.shard.ShardWrite;
+import dev.convoy.server.shard.ShardWriteResponse;
+import dev.convoy.transport.TransportException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class WriteCoordinatorTest {
+  private static final ShardId STREAM_SHARD = new ShardId(1, 0);
+
+  private final ScriptedMetadata metadata = new ScriptedMetadata("a", "b");
+  private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
+
+  @AutoClose
+  private final WriteCoordinator coordinator =
+      new WriteCoordinator(
+          "a",
+          metadata,
+          (node, writes, _) -> {
+            var attempt = new Attempt(node.getName(), writes, new CompletableFuture<>());
+            attempts.add(attempt);
+            return attempt.response;
+          });
+
+  private Duration timeout = Duration.ofMinutes(5);
+  private List<BulkItem> items;
+  private CompletableFuture<CheckpointToken> completion;
+
+  @BeforeEach
+  void createCatalog() {
+    metadata.addIndex(1, ".ds-events-1", "events", "a");
+    metadata.addIndex(2, "plain", "", "a");
+  }
+
+  @Test
+  void sendsOneRequestPerNodeAndReturnsTheCommittedEnds() throws InterruptedException {
+    startWrite("events", "plain", "events");
+    Attempt attempt = attempts.take();
+    assertThat(attempt.writes).map(write -> write.items().size()).containsExactlyInAnyOrder(1, 2);
+    attempt.commit(10);
+    assertThat(awaitStatuses()).containsExactly(201, 201, 201);
+    assertThat(completion.join().committedEnds())
+        .isEqualTo(Map.of(STREAM_SHARD, 10L, new ShardId(2, 0), 10L));
+    assertThat(attempts).isEmpty();
+  }
+
+  @Test
+  void resendsToTheNewPrimaryOfTheSameShardWhileTheOldOneIsSilent() throws InterruptedException {
+    startWrite("events");
+    attempts.take().commit(7);
+    startWrite("events");
+    Attempt silent = attempts.take();
+    metadata.addIndex(3, ".ds-events-2", "events", "a");
+    metadata.setPrimary(1, 2, "b");
+
+    Attempt retry = attempts.take();
+    assertThat(silent.getWrite().retryFromSeqNo()).isEqualTo(ShardWrite.FIRST_ATTEMPT);
+    assertThat(retry.node).isEqualTo("b");
+    assertThat(retry.getWrite())
+        .isEqualTo(
+            new ShardWrite(
+                STREAM_SHARD, 2, silent.getWrite().requestId(), 7, silent.getWrite().items()));
+    silent.answer(new ShardWriteResponse.Failed(ConvoyException.overloaded("late")));
+    assertThat(completion).isNotDone();
+    retry.commit(8);
+    assertThat(awaitStatuses()).containsExactly(201);
+  }
+
+  @Test
+  void ignoresCommittedEndsThatWereSeenAfterTheFirstAttempt() throws InterruptedException {
+    startWrite("events");
+    Attempt lost = attempts.take();
+    startWrite("events");
+    Attempt later = attempts.take();
+    later.commit(50);
+    lost.response.completeExceptionally(new TransportException("reset", true));
+    assertThat(attempts.take().getWrite().retryFromSeqNo()).isZero();
+    assertThat(later.getWrite().requestId()).isNotEqualTo(lost.getWrite().requestId());
+  }
+
+  @Test
+  void reportsOverloadOnlyIfNoAttemptCanHaveBeenLogged() throws InterruptedException {
+    for (boolean possiblyLogged : List.of(false, true)) {
+      startWrite("events");
+      attempts.take().answer(new ShardWriteResponse.Retry(possiblyLogged));
+      attempts.take().response.completeExceptionally(new TransportException("refused", false));
+      Attempt third = attempts.take();
+      assertThat(third.getWrite().retryFromSeqNo())
+          .isEqualTo(possiblyLogged ? 0 : ShardWrite.FIRST_ATTEMPT);
+      third.answer(new ShardWriteResponse.Failed(ConvoyException.overloaded("busy")));
+      assertThat(awaitStatuses()).containsExactly(possiblyLogged ? 503 : 429);
+    }
+  }
+
+  @Test
+  void failsOnlyTheUnansweredShardAtTheTimeout() throws InterruptedException {
+    timeout = Duration.ofMillis(1);
+    startWrite("events", "denied");
+    assertThat(awaitStatuses()).containsExactly(503, 403);
+    attempts.take().commit(1);
+    assertThat(getFirstError()).hasMessageContaining("may have been stored");
+  }
+
+  @Test
+  void doesNotRetryInAnotherEpoch() throws InterruptedException {
+    startWrite("events");
+    attempts.take();
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .setCluster(metadata.getState().cluster().toBuilder().setEpoch(2)));
+    metadata.setPrimary(1, 2, "b");
+    assertThat(awaitStatuses()).containsExactly(503);
+    assertThat(attempts).isEmpty();
+  }
+
+  @Test
+  void namesTheLeaderOnAFollower() {
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addIndices(
+                metadata.getState().indices().get(1L).toBuilder()
+                    .setFollow(FollowInfo.newBuilder().setRemoteCluster("home"))));
+    startWrite("events");
+    assertThat(awaitStatuses()).containsExactly(403);
+    assertThat(getFirstError()).hasMessageContaining("leader cluster [home]");
+  }
+
+  @Test
+  void refusesWritesToAPrimaryWithAFullDisk() {
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addNodes(
+                metadata.getState().nodes().get("a").toBuilder()
+                    .setDiskLevel(NodeInfo.DiskLevel.FULL)));
+    startWrite("events");
+    assertThat(awaitStatuses()).containsExactly(429);
+    assertThat(attempts).isEmpty();
+  }
+
+  @Test
+  void failsOnlyTheItemsOfATargetThatTakesNoWrite() throws InterruptedException {
+    startWrite("missing", "denied", ".ds-events-1", "plain", "missing");
+    attempts.take().commit(1);
+    assertThat(awaitStatuses()).containsExactly(400, 403, 400, 201, 400);
+    assertThat(metadata.listCommands())
+        .map(command -> command.getAutoCreate())
+        .containsExactly("missing");
+  }
+
+  @Test
+  void writesTheSlicesOfALargeRequestInOrder() throws InterruptedException {
+    startWrite(Stream.generate(() -> "plain").limit(10_001).toArray(String[]::new));
+    Attempt first = attempts.take();
+    assertThat(attempts).isEmpty();
+    first.commit(10_000);
+    Attempt second = attempts.take();
+    assertThat(second.getWrite().requestId()).isNotEqualTo(first.getWrite().requestId());
+    second.commit(10_001);
+    assertThat(awaitStatuses()).hasSize(10_001).containsOnly(201);
+    assertThat(completion.join().committedEnds().values()).containsExactly(10_001L);
+  }
+
+  private void startWrite(String... targets) {
+    String body =
+        Stream.of(targets)
+            .map("{\"create\":{\"_index\":\"%s\"}}\n{}\n"::formatted)
+            .collect(Collectors.joining());
+    items = BulkParser.parse(body.getBytes(UTF_8), "", Integer.MAX_VALUE);
+    completion =
+        coordinator.write(items, new WriteOptions(timeout, false, name -> !name.equals("denied")));
+  }
+
+  private List<Integer> awaitStatuses() {
+    completion.join();
+    return items.stream().map(WriteResponses::getStatus).toList();
+  }
+
+  private ConvoyException getFirstError() {
+    return ((WriteResult.Failure) items.getFirst().getResult()).error();
+  }
+
+  private record Attempt(
+      String node, List<ShardWrite> writes, CompletableFuture<List<ShardWriteResponse>> response) {
+    ShardWrite getWrite() {
+      return writes.getFirst();
+    }
+
+    void answer(ShardWriteResponse shardResponse) {
+      response.complete(List.of(shardResponse));
+    }
+
+    void commit(long end) {
+      response.complete(writes.stream().map(write -> createCommit(write, end)).toList());
+    }
+
+    private static ShardWriteResponse createCommit(ShardWrite write, long end) {
+      return new ShardWriteResponse.Committed(
+          LongStream.range(end - write.items().size(), end)
+              .<WriteResult>mapToObj(
+                  seqNo ->
+                      new WriteResult.Success(
+                          WriteResult.Outcome.CREATED, 1, write.term(), seqNo, 1))
+              .toList(),
+          end);
+    }
+  }
+}
