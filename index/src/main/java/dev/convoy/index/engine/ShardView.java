@@ -1,0 +1,214 @@
+package dev.convoy.index.engine;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.Operation;
+import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.History;
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.engine.segment.Segment;
+import dev.convoy.index.engine.tail.TailIndexer;
+import dev.convoy.model.GeneratedId;
+import dev.convoy.model.ShardId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable state that the snapshots of one applied end share. */
+final class ShardView {
+  private final ShardId shardId;
+  private final List<Leaf> leaves;
+  private final List<Segment> segments;
+  private final SeqNoSet deletions;
+  private final RecordDecoder decoder;
+  private final ShardSnapshot.@Nullable LoggedMapping mapping;
+  private volatile @Nullable IndexReader reader;
+
+  /** A segment or tail. Its columns lack {@code purgedCount} deleted documents. */
+  record Leaf(History history, ColumnSet columns, int purgedCount) {}
+
+  /** {@code leaves} are in sequence number order and start with {@code segments}. */
+  ShardView(
+      ShardId shardId,
+      List<Leaf> leaves,
+      List<Segment> segments,
+      SeqNoSet deletions,
+      RecordDecoder decoder,
+      ShardSnapshot.@Nullable LoggedMapping mapping) {
+    this.shardId = shardId;
+    this.leaves = leaves;
+    this.segments = segments;
+    this.deletions = deletions;
+    this.decoder = decoder;
+    this.mapping = mapping;
+  }
+
+  /** Returns a snapshot that takes over one reference to each segment. */
+  ShardSnapshot openSnapshot() {
+    return new Snapshot();
+  }
+
+  private IndexReader createReader() {
+    var readers = new ArrayList<IndexReader>(leaves.size());
+    for (int index = leaves.size() - 1; index >= 0; index--) {
+      Leaf leaf = leaves.get(index);
+      int maxDoc = leaf.columns.getDocumentCount();
+      int deletedCount =
+          (int) deletions.countRange(leaf.history.firstSeqNo(), leaf.history.end())
+              - leaf.purgedCount;
+      if (deletedCount < maxDoc) {
+        Bits liveDocs =
+            deletedCount == 0
+                ? null
+                : new LiveDocuments(leaf.columns.getSeqNos(), deletions, maxDoc);
+        readers.add(new ColumnLeafReader(leaf.columns, liveDocs, deletedCount));
+      }
+    }
+    try {
+      var result = new MultiReader(readers.toArray(IndexReader[]::new));
+      // Lucene creates the context lazily and racily, but searchers compare contexts by identity.
+      var _ = result.getContext();
+      return result;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private long getEnd() {
+    return leaves.isEmpty() ? 0 : leaves.getLast().history.end();
+  }
+
+  private History getHistory(long seqNo) {
+    Objects.checkIndex(seqNo, getEnd());
+    int index = leaves.size() - 1;
+    while (leaves.get(index).history.firstSeqNo() > seqNo) {
+      index--;
+    }
+    return leaves.get(index).history;
+  }
+
+  private static Operation readOperation(History history, long seqNo) {
+    var operation = new Operation();
+    operation.readAt(history.copyOperation(seqNo), 0, seqNo);
+    return operation;
+  }
+
+  private GeneratedId createGeneratedId(History history, long seqNo) {
+    History.Origin origin = history.getOrigin(seqNo);
+    return new GeneratedId(shardId, origin.epoch(), origin.term(), seqNo);
+  }
+
+  private boolean isLive(GeneratedId id) {
+    if (id.seqNo() < 0 || id.seqNo() >= getEnd() || deletions.contains(id.seqNo())) {
+      return false;
+    }
+    History history = getHistory(id.seqNo());
+    Operation operation = readOperation(history, id.seqNo());
+    return operation.kind() == Operation.Kind.INDEX
+        && operation.id() == null
+        && createGeneratedId(history, id.seqNo()).equals(id);
+  }
+
+  private long findExplicitId(BytesRef id) {
+    for (int index = leaves.size() - 1; index >= 0; index--) {
+      ColumnSet columns = leaves.get(index).columns;
+      Column column = columns.findColumn(TailIndexer.ID_FIELD);
+      InvertedIndex ids = column == null ? null : column.terms();
+      int termId = ids == null ? -1 : ids.findTerm(id);
+      if (ids != null && termId >= 0) {
+        InvertedIndex.Postings postings = ids.getPostings(termId);
+        for (int posting = postings.to() - 1; posting >= postings.from(); posting--) {
+          long seqNo = columns.getSeqNos().get((int) postings.documents().get(posting));
+          if (!deletions.contains(seqNo)) {
+            return seqNo;
+          }
+        }
+      }
+    }
+    return -1;
+  }
+
+  private record LiveDocuments(LongArray seqNos, SeqNoSet deletions, int length) implements Bits {
+    @Override
+    public boolean get(int document) {
+      return !deletions.contains(seqNos.get(document));
+    }
+  }
+
+  private final class Snapshot implements ShardSnapshot {
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+
+    @Override
+    public ShardId getShardId() {
+      return shardId;
+    }
+
+    @Override
+    public long getEnd() {
+      return ShardView.this.getEnd();
+    }
+
+    @Override
+    public IndexReader getReader() {
+      IndexReader result = reader;
+      if (result == null) {
+        synchronized (ShardView.this) {
+          result = Objects.requireNonNullElseGet(reader, ShardView.this::createReader);
+          reader = result;
+        }
+      }
+      return result;
+    }
+
+    @Override
+    public @Nullable LoggedMapping getMapping() {
+      return mapping;
+    }
+
+    @Override
+    public StoredDocument readDocument(long seqNo) {
+      History history = getHistory(seqNo);
+      Operation operation = readOperation(history, seqNo);
+      if (operation.kind() != Operation.Kind.INDEX) {
+        throw new IllegalArgumentException(
+            "operation " + seqNo + " of shard " + shardId + " is a " + operation.kind());
+      }
+      GeneratedId generatedId = createGeneratedId(history, seqNo);
+      String id = operation.id();
+      return new StoredDocument(
+          id != null ? id : generatedId.toString(),
+          seqNo,
+          generatedId.term(),
+          operation.version(),
+          decoder.readSource(operation));
+    }
+
+    @Override
+    public long findSeqNo(String id) {
+      GeneratedId generatedId = GeneratedId.parse(id, shardId.indexUuid());
+      // An update of a document with a generated id indexes that id explicitly.
+      return generatedId != null && isLive(generatedId)
+          ? generatedId.seqNo()
+          : findExplicitId(new BytesRef(id.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed.getAndSet(true)) {
+        segments.forEach(Segment::release);
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.convoy.index.engine;
+
+import dev.convoy.index.document.Operation;
+import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.engine.tail.TailHistory;
+import dev.convoy.index.engine.tail.TailIndexer;
+import dev.convoy.model.RecordCursor;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.LongsRef;
+
+/**
+ * Operations that will become one segment. The engine's state lock guards everything but the
+ * indexer, which its indexing lock guards.
+ */
+final class Tail implements Consumer<Operation> {
+  private static final int FLUSH_OPERATION_COUNT = 32_768;
+  private static final int FLUSH_HISTORY_BYTES = 4 << 20;
+
+  /** A tail that nobody flushes is frozen at this multiple, which bounds the size of a segment. */
+  private static final int FREEZE_FACTOR = 4;
+
+  private final TailHistory history;
+  private final TailIndexer indexer = new TailIndexer();
+  private long[] replacedSeqNos = LongsRef.EMPTY_LONGS;
+  private int replacedCount;
+  private int publishedReplacedCount;
+  private SeqNoSet deletions;
+  private int documentCount;
+  private int recordOffset;
+
+  /** {@code deletions} covers the operations before {@code firstSeqNo}. */
+  Tail(long firstSeqNo, long digestBefore, SeqNoSet deletions) {
+    this.history = new TailHistory(firstSeqNo, digestBefore);
+    this.deletions = deletions;
+  }
+
+  void appendRecord(RecordCursor record, RecordDecoder decoder) {
+    recordOffset = record.recordOffset();
+    decoder.scanRecord(record, this);
+    history.appendRecord(record);
+  }
+
+  @Override
+  public void accept(Operation operation) {
+    history.addOperation(operation.offset() - recordOffset);
+    documentCount += operation.kind() == Operation.Kind.INDEX ? 1 : 0;
+    if (operation.replacedSeqNo() >= 0) {
+      replacedSeqNos = ArrayUtil.grow(replacedSeqNos, replacedCount + 1);
+      replacedSeqNos[replacedCount++] = operation.replacedSeqNo();
+    }
+  }
+
+  /** Returns the shard's replaced and deleted documents up to the end of this tail. */
+  SeqNoSet getDeletions() {
+    deletions = deletions.withAll(replacedSeqNos, publishedReplacedCount, replacedCount);
+    publishedReplacedCount = replacedCount;
+    return deletions;
+  }
+
+  long[] copyReplacedSeqNos() {
+    return Arrays.copyOf(replacedSeqNos, replacedCount);
+  }
+
+  TailHistory getHistory() {
+    return history;
+  }
+
+  TailIndexer getIndexer() {
+    return indexer;
+  }
+
+  int getDocumentCount() {
+    return documentCount;
+  }
+
+  boolean isEmpty() {
+    return history.getOperationCount() == 0;
+  }
+
+  boolean shouldFlush() {
+    return hasReachedLimit(1);
+  }
+
+  boolean shouldFreeze() {
+    return hasReachedLimit(FREEZE_FACTOR);
+  }
+
+  long getHeapBytes() {
+    return history.getHeapBytes() + indexer.getHeapBytes();
+  }
+
+  private boolean hasReachedLimit(int factor) {
+    return history.getOperationCount() >= factor * FLUSH_OPERATION_COUNT
+        || history.getByteCount() >= factor * FLUSH_HISTORY_BYTES;
+  }
+}

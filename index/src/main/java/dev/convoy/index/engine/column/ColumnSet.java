@@ -1,0 +1,27 @@
+package dev.convoy.index.engine.column;
+
+import dev.convoy.index.ShardSnapshot;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of one leaf: a segment, or a prefix of a memory tail. Immutable and thread-safe. */
+public interface ColumnSet {
+  /** The field by which segments are sorted. */
+  String TIMESTAMP_FIELD = "@timestamp";
+
+  /** Returns the number of documents, deleted ones included. */
+  int getDocumentCount();
+
+  /** Returns whether each document has one timestamp and their order is descending. */
+  boolean isSortedByTimestamp();
+
+  List<String> listFields();
+
+  @Nullable Column findColumn(String field);
+
+  /** Returns each document's sequence number. Requires at least one document. */
+  default LongArray getSeqNos() {
+    return Objects.requireNonNull(findColumn(ShardSnapshot.SEQ_NO_FIELD)).values();
+  }
+}

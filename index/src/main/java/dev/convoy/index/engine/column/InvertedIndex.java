@@ -1,0 +1,45 @@
+package dev.convoy.index.engine.column;
+
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The terms of one field and their occurrences. A term has an id, which is dense but in any order,
+ * and an ordinal, which is its rank in unsigned byte order.
+ */
+public interface InvertedIndex {
+  Statistics getStatistics();
+
+  /** Returns the id of {@code term}, or -1. */
+  int findTerm(BytesRef term);
+
+  int getId(int ordinal);
+
+  int getOrdinal(int id);
+
+  TermReader openTermReader();
+
+  Postings getPostings(int id);
+
+  /**
+   * Copies each token of a text field: its document, and {@code id << 32 | position}. The tokens of
+   * one term in one document are in position order.
+   */
+  void copyTokens(long[] documents, long[] tokens, int tokenOffset);
+
+  /** {@code documentCount} counts the documents with at least one term. */
+  record Statistics(int termCount, int documentCount, int sumDocFreq, int sumTotalTermFreq) {}
+
+  /**
+   * The occurrences of one term: the elements {@code from} to {@code to} of both arrays. A document
+   * is repeated for each position.
+   */
+  record Postings(
+      LongArray documents, @Nullable LongArray positions, int from, int to, int docFreq) {}
+
+  /** Reads terms for one thread. Ascending ids are fastest. */
+  interface TermReader {
+    /** The result is valid until the next call. */
+    BytesRef readTerm(int id);
+  }
+}

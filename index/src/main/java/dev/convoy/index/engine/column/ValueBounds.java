@@ -1,0 +1,25 @@
+package dev.convoy.index.engine.column;
+
+/**
+ * The minimum and maximum of a column, and of each block of {@code 1 << blockShift} documents.
+ *
+ * @param blockDocumentCounts the number of documents with a value in each block
+ */
+public record ValueBounds(
+    long minimum,
+    long maximum,
+    int blockShift,
+    LongArray blockMinimums,
+    LongArray blockMaximums,
+    LongArray blockDocumentCounts) {
+  /** Returns bounds with one block for all documents. */
+  public static ValueBounds ofSingleBlock(long minimum, long maximum, int documentCount) {
+    return new ValueBounds(
+        minimum,
+        maximum,
+        Integer.SIZE - 1,
+        new LongArray.OfLongs(new long[] {minimum}),
+        new LongArray.OfLongs(new long[] {maximum}),
+        new LongArray.OfLongs(new long[] {documentCount}));
+  }
+}

@@ -1,0 +1,196 @@
+package dev.convoy.index.engine.segment;
+
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnType;
+import dev.convoy.index.engine.column.DocumentIndex;
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.engine.column.RankBitmap;
+import dev.convoy.index.engine.column.ValueBounds;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.PointValues;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and reads one field of a segment. The parts, in order: for text, the terms, the postings,
+ * the document index and the norms; otherwise the terms and postings (keyword), the document index,
+ * the values, and the bounds (numeric) or the spatial index (geo point).
+ */
+final class ColumnFormat {
+  private static final int DENSE = 0;
+  private static final int BITMAP = 1;
+  private static final int LIST = 2;
+
+  /** A list is smaller than a bitmap if fewer than one in this many documents have a value. */
+  private static final int MAX_BITMAP_SPARSITY = 8;
+
+  private static final int BOUNDS_BLOCK_SHIFT = 10;
+
+  private final SegmentOutput output;
+  private final ValueBuffer buffer;
+  private final int maxDoc;
+  private final ByteWriter metadata = new ByteWriter(64);
+  private int maxValueCount;
+
+  ColumnFormat(SegmentOutput output, ValueBuffer buffer, int maxDoc) {
+    this.output = output;
+    this.buffer = buffer;
+    this.maxDoc = maxDoc;
+  }
+
+  static Column readColumn(String name, SegmentInput input, ByteReader metadata) {
+    ColumnType type = ColumnType.valueOf(metadata.readString());
+    InvertedIndex terms = null;
+    if (type == ColumnType.KEYWORD || type == ColumnType.TEXT) {
+      terms =
+          SegmentInvertedIndex.read(
+              TermDictionary.read(input, metadata), type == ColumnType.TEXT, input, metadata);
+    }
+    DocumentIndex documents = readDocumentIndex(input, metadata);
+    LongArray values = PackedArray.read(input, metadata);
+    ValueBounds bounds =
+        type == ColumnType.NUMERIC || type == ColumnType.SEQ_NO
+            ? readBounds(input, metadata)
+            : null;
+    PointValues points =
+        type == ColumnType.GEO_POINT ? new GeoPoints(documents, values, input, metadata) : null;
+    return new Column(name, type, documents, values, bounds, terms, points);
+  }
+
+  /** Returns the metadata for {@link #readColumn}, or null if no live document has a value. */
+  byte @Nullable [] writeColumn(FieldSources sources) throws IOException {
+    ColumnType type = sources.getType();
+    metadata.truncate(0);
+    metadata.writeString(type.name());
+    if (type == ColumnType.TEXT) {
+      sources.loadTokens(buffer);
+      sortBuffer();
+      writeTerms(sources, true);
+    }
+    sources.loadValues(buffer);
+    if (buffer.count == 0) {
+      return null;
+    }
+    sortBuffer();
+    if (type == ColumnType.KEYWORD) {
+      writeTerms(sources, false);
+    }
+    writeDocumentIndex(type != ColumnType.GEO_POINT);
+    PackedArray.write(buffer.values, buffer.count, output, metadata);
+    switch (type) {
+      case NUMERIC, SEQ_NO -> writeBounds();
+      case GEO_POINT -> GeoPoints.write(buffer, output, metadata);
+      case KEYWORD, TEXT -> {}
+    }
+    return metadata.toByteArray();
+  }
+
+  /** Returns the largest number of values or tokens in one of the written columns. */
+  int getMaxValueCount() {
+    return maxValueCount;
+  }
+
+  private void sortBuffer() {
+    maxValueCount = Math.max(maxValueCount, buffer.count);
+    buffer.sortByDocument(maxDoc);
+  }
+
+  private void writeTerms(FieldSources sources, boolean hasPositions) throws IOException {
+    int termCount =
+        TermMerger.writeDictionary(
+            sources.listTerms(), buffer, hasPositions ? Integer.SIZE : 0, output, metadata);
+    SegmentInvertedIndex.write(buffer, termCount, hasPositions, output, metadata);
+  }
+
+  private static DocumentIndex readDocumentIndex(SegmentInput input, ByteReader metadata) {
+    int documentCount = metadata.readVarInt();
+    int valueCount = metadata.readVarInt();
+    int layout = metadata.readByte();
+    return new DocumentIndex(
+        documentCount,
+        valueCount,
+        layout == LIST ? PackedArray.read(input, metadata) : null,
+        layout == BITMAP
+            ? new RankBitmap(input.getBuffer(), metadata.readVarInt(), metadata.readVarInt())
+            : null);
+  }
+
+  private void writeDocumentIndex(boolean isBitmapAllowed) throws IOException {
+    metadata.writeVarLong(buffer.documentCount);
+    metadata.writeVarLong(buffer.count);
+    boolean isSingleValued = buffer.documentCount == buffer.count;
+    if (isSingleValued && buffer.count == maxDoc) {
+      metadata.writeByte(DENSE);
+    } else if (isSingleValued && isBitmapAllowed && buffer.count > maxDoc / MAX_BITMAP_SPARSITY) {
+      metadata.writeByte(BITMAP);
+      writeBitmap();
+    } else {
+      metadata.writeByte(LIST);
+      new LongArray.OfInts(buffer.documents).copyTo(buffer.scratchValues, 0, buffer.count);
+      PackedArray.write(buffer.scratchValues, buffer.count, output, metadata);
+    }
+  }
+
+  private void writeBitmap() throws IOException {
+    int wordCount = Math.ceilDiv(maxDoc, Long.SIZE);
+    metadata.writeVarLong(output.getPosition());
+    metadata.writeVarLong(wordCount);
+    int[] documents = buffer.documents;
+    int index = 0;
+    for (int word = 0; word < wordCount; word++) {
+      int rank = index;
+      long bits = 0;
+      for (; index < buffer.count && documents[index] >>> 6 == word; index++) {
+        bits |= 1L << documents[index];
+      }
+      output.writeLong(bits);
+      output.writeInt(rank);
+    }
+  }
+
+  private static ValueBounds readBounds(SegmentInput input, ByteReader metadata) {
+    return new ValueBounds(
+        metadata.readZigZag(),
+        metadata.readZigZag(),
+        BOUNDS_BLOCK_SHIFT,
+        PackedArray.read(input, metadata),
+        PackedArray.read(input, metadata),
+        PackedArray.read(input, metadata));
+  }
+
+  private void writeBounds() throws IOException {
+    int blockCount = Math.ceilDiv(maxDoc, 1 << BOUNDS_BLOCK_SHIFT);
+    long[] minimums = new long[blockCount];
+    long[] maximums = new long[blockCount];
+    long[] documentCounts = new long[blockCount];
+    computeBounds(minimums, maximums, documentCounts);
+    metadata.writeZigZag(Arrays.stream(minimums).min().orElseThrow());
+    metadata.writeZigZag(Arrays.stream(maximums).max().orElseThrow());
+    PackedArray.write(minimums, blockCount, output, metadata);
+    PackedArray.write(maximums, blockCount, output, metadata);
+    PackedArray.write(documentCounts, blockCount, output, metadata);
+  }
+
+  private void computeBounds(long[] minimums, long[] maximums, long[] documentCounts) {
+    int[] documents = buffer.documents;
+    int index = 0;
+    for (int block = 0; block < minimums.length; block++) {
+      long minimum = Long.MAX_VALUE;
+      long maximum = Long.MIN_VALUE;
+      int documentCount = 0;
+      int previous = -1;
+      for (; index < buffer.count && documents[index] >>> BOUNDS_BLOCK_SHIFT == block; index++) {
+        minimum = Math.min(minimum, buffer.values[index]);
+        maximum = Math.max(maximum, buffer.values[index]);
+        documentCount += documents[index] == previous ? 0 : 1;
+        previous = documents[index];
+      }
+      minimums[block] = minimum;
+      maximums[block] = maximum;
+      documentCounts[block] = documentCount;
+    }
+  }
+}

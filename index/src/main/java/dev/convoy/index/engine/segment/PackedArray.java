@@ -1,0 +1,115 @@
+package dev.convoy.index.engine.segment;
+
+import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.apache.lucene.util.BitUtil;
+
+/**
+ * Bit-packed integers with constant-time random access. Every array in a segment uses this format.
+ *
+ * <p>Each block of 128 values stores differences from its minimum, so sorted and clustered values
+ * take few bits. The blocks are followed by one header each: the minimum (8 bytes), then the
+ * block's offset in words and its bit width (4 bytes).
+ */
+record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) implements LongArray {
+  private static final int BLOCK_SHIFT = 7;
+  private static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int WIDTH_BITS = 7;
+  private static final int WIDTH_MASK = (1 << WIDTH_BITS) - 1;
+
+  /** A wider value could span nine bytes, so it is stored with 64 bits. */
+  private static final int MAX_UNALIGNED_WIDTH = 56;
+
+  static PackedArray read(SegmentInput input, ByteReader metadata) {
+    return new PackedArray(input.getBuffer(), metadata.readVarInt(), metadata.readVarInt());
+  }
+
+  static void write(long[] values, int count, SegmentOutput output, ByteWriter metadata)
+      throws IOException {
+    int dataOffset = output.getPosition();
+    byte[] headers = new byte[Math.ceilDiv(count, BLOCK_SIZE) * HEADER_BYTES];
+    for (int from = 0; from < count; from += BLOCK_SIZE) {
+      int wordOffset = (output.getPosition() - dataOffset) / Long.BYTES;
+      writeBlock(values, from, Math.min(count, from + BLOCK_SIZE), wordOffset, headers, output);
+    }
+    metadata.writeVarLong(dataOffset);
+    metadata.writeVarLong(output.getPosition());
+    output.writeBytes(headers, 0, headers.length);
+  }
+
+  @Override
+  public long get(int index) {
+    int header = headersOffset + (index >>> BLOCK_SHIFT) * HEADER_BYTES;
+    return buffer.getLong(header)
+        + readDifference(buffer.getInt(header + Long.BYTES), index & (BLOCK_SIZE - 1));
+  }
+
+  @Override
+  public void copyTo(long[] target, int offset, int count) {
+    for (int from = 0; from < count; from += BLOCK_SIZE) {
+      copyBlock(from >>> BLOCK_SHIFT, target, offset + from, Math.min(BLOCK_SIZE, count - from));
+    }
+  }
+
+  private void copyBlock(int block, long[] target, int offset, int count) {
+    long minimum = buffer.getLong(headersOffset + block * HEADER_BYTES);
+    int location = buffer.getInt(headersOffset + block * HEADER_BYTES + Long.BYTES);
+    for (int index = 0; index < count; index++) {
+      target[offset + index] = minimum + readDifference(location, index);
+    }
+  }
+
+  /** May load up to eight bytes past the block; the headers that follow make that safe. */
+  private long readDifference(int location, int indexInBlock) {
+    int width = location & WIDTH_MASK;
+    int bit = indexInBlock * width;
+    long word = buffer.getLong(dataOffset + (location >>> WIDTH_BITS) * Long.BYTES + (bit >>> 3));
+    long mask = ((1L << width) - 1) | -(width >>> 6);
+    return (word >>> (bit & 7)) & mask;
+  }
+
+  private static void writeBlock(
+      long[] values, int from, int to, int wordOffset, byte[] headers, SegmentOutput output)
+      throws IOException {
+    Objects.checkIndex(wordOffset, 1 << (Integer.SIZE - WIDTH_BITS));
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int index = from; index < to; index++) {
+      minimum = Math.min(minimum, values[index]);
+      maximum = Math.max(maximum, values[index]);
+    }
+    int requiredWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    int width = requiredWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : requiredWidth;
+    int header = (from >>> BLOCK_SHIFT) * HEADER_BYTES;
+    BitUtil.VH_LE_LONG.set(headers, header, minimum);
+    BitUtil.VH_LE_INT.set(headers, header + Long.BYTES, (wordOffset << WIDTH_BITS) | width);
+    int offset = output.reserveBytes(Math.ceilDiv((to - from) * width, Long.SIZE) * Long.BYTES);
+    packBits(values, from, to, minimum, width, output.getBuffer(), offset);
+  }
+
+  private static void packBits(
+      long[] values, int from, int to, long minimum, int width, byte[] target, int targetOffset) {
+    int offset = targetOffset;
+    long word = 0;
+    int usedBits = 0;
+    for (int index = from; index < to; index++) {
+      long difference = values[index] - minimum;
+      word |= difference << usedBits;
+      usedBits += width;
+      if (usedBits >= Long.SIZE) {
+        BitUtil.VH_LE_LONG.set(target, offset, word);
+        offset += Long.BYTES;
+        usedBits -= Long.SIZE;
+        word = (difference >>> 1) >>> (width - usedBits - 1);
+      }
+    }
+    if (usedBits > 0) {
+      BitUtil.VH_LE_LONG.set(target, offset, word);
+    }
+  }
+}

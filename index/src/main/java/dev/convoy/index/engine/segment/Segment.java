@@ -1,0 +1,167 @@
+package dev.convoy.index.engine.segment;
+
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.History;
+import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ShardId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** A mapped segment file. It starts with one reference and is unmapped when none is left. */
+public final class Segment implements ColumnSet {
+  private final SegmentName name;
+  private final SegmentInput input;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final long requiredEnd;
+  private final History history;
+  private final int decoderStateStart;
+  private final int decoderStateEnd;
+  private final int replacedCount;
+  private final LongArray replacedSeqNos;
+  private final int documentCount;
+  private final boolean isSorted;
+  private final Map<String, LazyColumn> columns = new HashMap<>();
+  private final int maxValueCount;
+  private final int purgedCount;
+
+  private Segment(SegmentName name, SegmentInput input, ShardId expectedShardId) {
+    this.name = name;
+    this.input = input;
+    ByteReader metadata = input.readMetadata();
+    ShardId shardId = metadata.readShardId();
+    requiredEnd = metadata.readVarLong();
+    history = HistoryFormat.read(input, metadata);
+    if (!shardId.equals(expectedShardId)
+        || history.firstSeqNo() != name.firstSeqNo()
+        || history.end() != name.end()) {
+      throw new CorruptDataException(
+          "%s of shard %s holds [%d, %d) of shard %s"
+              .formatted(name, expectedShardId, history.firstSeqNo(), history.end(), shardId));
+    }
+    decoderStateStart = metadata.readVarInt();
+    decoderStateEnd = metadata.readVarInt();
+    replacedCount = metadata.readVarInt();
+    replacedSeqNos = PackedArray.read(input, metadata);
+    input.verifyRange(decoderStateEnd, metadata.readVarInt());
+    documentCount = metadata.readVarInt();
+    isSorted = metadata.readBoolean();
+    while (metadata.readBoolean()) {
+      columns.put(metadata.readString().intern(), new LazyColumn(metadata));
+    }
+    maxValueCount = metadata.readVarInt();
+    purgedCount = metadata.readVarInt();
+  }
+
+  public static Segment open(Path directory, SegmentName name, ShardId shardId) throws IOException {
+    var input = new SegmentInput(name.resolvePath(directory));
+    try {
+      return new Segment(name, input, shardId);
+    } catch (RuntimeException failure) {
+      input.close();
+      throw failure;
+    }
+  }
+
+  /** Adds a reference. The caller must know that another one is held meanwhile. */
+  public void retain() {
+    referenceCount.incrementAndGet();
+  }
+
+  public void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      input.close();
+    }
+  }
+
+  public SegmentName getName() {
+    return name;
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  public long getSizeBytes() {
+    return input.getBuffer().limit();
+  }
+
+  /** Returns the least commit end that includes the deletion of every purged document. */
+  public long getRequiredEnd() {
+    return requiredEnd;
+  }
+
+  public int getPurgedCount() {
+    return purgedCount;
+  }
+
+  /** Returns the length of the longest array, which determines the heap that a merge needs. */
+  public int getMaxValueCount() {
+    return Math.max(maxValueCount, history.operationCount());
+  }
+
+  public byte[] readDecoderState() {
+    return input.copyRange(decoderStateStart, decoderStateEnd);
+  }
+
+  public long[] readReplacedSeqNos() {
+    long[] seqNos = new long[replacedCount];
+    replacedSeqNos.copyTo(seqNos, 0, replacedCount);
+    return seqNos;
+  }
+
+  public SegmentContent readContent() {
+    return new SegmentContent(history, this, purgedCount, readReplacedSeqNos(), readDecoderState());
+  }
+
+  @Override
+  public int getDocumentCount() {
+    return documentCount;
+  }
+
+  @Override
+  public boolean isSortedByTimestamp() {
+    return isSorted;
+  }
+
+  @Override
+  public List<String> listFields() {
+    return List.copyOf(columns.keySet());
+  }
+
+  @Override
+  public @Nullable Column findColumn(String field) {
+    LazyColumn column = columns.get(field);
+    return column == null ? null : column.openColumn(field, input);
+  }
+
+  private static final class LazyColumn {
+    private final int start;
+    private final int end;
+    private final byte[] metadata;
+    private volatile @Nullable Column column;
+
+    LazyColumn(ByteReader segmentMetadata) {
+      start = segmentMetadata.readVarInt();
+      end = segmentMetadata.readVarInt();
+      metadata = segmentMetadata.readByteArray();
+    }
+
+    Column openColumn(String field, SegmentInput input) {
+      Column result = column;
+      if (result == null) {
+        input.verifyRange(start, end);
+        result = ColumnFormat.readColumn(field, input, new ByteReader(metadata));
+        column = result;
+      }
+      return result;
+    }
+  }
+}

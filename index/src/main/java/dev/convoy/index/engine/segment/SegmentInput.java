@@ -1,0 +1,112 @@
+package dev.convoy.index.engine.segment;
+
+import static dev.convoy.index.engine.segment.SegmentOutput.FOOTER_BYTES;
+import static dev.convoy.index.engine.segment.SegmentOutput.PAGE_BYTES;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.CorruptDataException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * Maps a file that {@link SegmentOutput} wrote. It holds no file descriptor. A page is verified
+ * before its first use, so opening a large file reads only its trailer.
+ */
+final class SegmentInput implements Closeable {
+  private final Path path;
+  private final Arena arena = Arena.ofShared();
+  private final ByteBuffer buffer;
+  private final int bodyLength;
+  private final int checksumsOffset;
+
+  /** A race only verifies a page twice. */
+  private final boolean[] verifiedPages;
+
+  SegmentInput(Path path) throws IOException {
+    this.path = path;
+    try (FileChannel channel = FileChannel.open(path)) {
+      long size = channel.size();
+      checkFormat(size >= FOOTER_BYTES && size <= Integer.MAX_VALUE, "invalid length " + size);
+      buffer =
+          channel
+              .map(FileChannel.MapMode.READ_ONLY, 0, size, arena)
+              .asByteBuffer()
+              .order(ByteOrder.LITTLE_ENDIAN);
+      int footerOffset = buffer.limit() - FOOTER_BYTES;
+      ByteBuffer footer = buffer.slice(footerOffset, FOOTER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      bodyLength = footer.getInt();
+      int version = footer.getInt();
+      checkFormat(
+          footer.getInt() == SegmentOutput.MAGIC && bodyLength >= 0 && bodyLength <= footerOffset,
+          "invalid footer");
+      checkFormat(
+          footer.getInt() == computeChecksum(bodyLength, buffer.limit() - Integer.BYTES),
+          "checksum mismatch in the trailer");
+      if (version != SegmentOutput.VERSION) {
+        throw new IOException(path + " has unsupported format version " + version);
+      }
+      verifiedPages = new boolean[Math.ceilDiv(bodyLength, PAGE_BYTES)];
+      checksumsOffset = footerOffset - verifiedPages.length * Integer.BYTES;
+    } catch (IOException | RuntimeException failure) {
+      arena.close();
+      throw failure;
+    }
+  }
+
+  /** Returns the whole file. The caller must verify a range before it reads it. */
+  ByteBuffer getBuffer() {
+    return buffer;
+  }
+
+  ByteReader readMetadata() {
+    return new ByteReader(copyUnverified(bodyLength, checksumsOffset));
+  }
+
+  byte[] copyRange(int from, int to) {
+    verifyRange(from, to);
+    return copyUnverified(from, to);
+  }
+
+  void verifyRange(int from, int to) {
+    for (int page = from / PAGE_BYTES; page < Math.ceilDiv(to, PAGE_BYTES); page++) {
+      if (!verifiedPages[page]) {
+        verifyPage(page);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  private void verifyPage(int page) {
+    int start = page * PAGE_BYTES;
+    int actual = computeChecksum(start, start + Math.min(PAGE_BYTES, bodyLength - start));
+    checkFormat(
+        actual == buffer.getInt(checksumsOffset + page * Integer.BYTES),
+        "checksum mismatch in page " + page);
+    verifiedPages[page] = true;
+  }
+
+  private int computeChecksum(int from, int to) {
+    return SegmentOutput.computeChecksum(buffer.slice(from, to - from));
+  }
+
+  private byte[] copyUnverified(int from, int to) {
+    byte[] bytes = new byte[to - from];
+    buffer.get(from, bytes);
+    return bytes;
+  }
+
+  private void checkFormat(boolean condition, String message) {
+    if (!condition) {
+      throw new CorruptDataException("segment file " + path + ": " + message);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.convoy.index.engine.segment;
+
+import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ShardId;
+import dev.convoy.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the segment files that {@link Segment} reads. A flush is a merge with one source. */
+public final class SegmentWriter {
+  private SegmentWriter() {}
+
+  /** Selects the documents that operations below {@code end} replaced or deleted. */
+  public record Purge(LongPredicate isDeleted, long end) {}
+
+  /**
+   * Durably writes adjacent {@code sources} as one file, which appears atomically, and opens it.
+   */
+  public static Segment writeSegment(
+      Path directory, ShardId shardId, List<SegmentContent> sources, @Nullable Purge purge)
+      throws IOException {
+    long firstSeqNo = sources.getFirst().history().firstSeqNo();
+    long end = sources.getLast().history().end();
+    Path path = directory.resolve(firstSeqNo + "-" + end + SegmentName.TEMPORARY_SUFFIX);
+    try (var output = new SegmentOutput(path)) {
+      var metadata = new ByteWriter(1024);
+      metadata.writeShardId(shardId);
+      metadata.writeVarLong(purge == null ? end : purge.end);
+      HistoryFormat.write(sources.stream().map(SegmentContent::history).toList(), output, metadata);
+      writeShardState(sources, output, metadata);
+      writeColumns(sources, purge, output, metadata);
+      var name = new SegmentName(firstSeqNo, end, output.finishFile(metadata));
+      path = Files.move(path, name.resolvePath(directory), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncDirectory(directory);
+      return Segment.open(directory, name, shardId);
+    } catch (IOException | RuntimeException failure) {
+      IOUtils.deleteFilesIgnoringExceptions(path);
+      throw failure;
+    }
+  }
+
+  private static void writeShardState(
+      List<SegmentContent> sources, SegmentOutput output, ByteWriter metadata) throws IOException {
+    byte[] decoderState = sources.getLast().decoderState();
+    metadata.writeVarLong(output.getPosition());
+    output.writeBytes(decoderState, 0, decoderState.length);
+    metadata.writeVarLong(output.getPosition());
+    long[] replaced =
+        sources.stream()
+            .flatMapToLong(source -> Arrays.stream(source.replacedSeqNos()))
+            .sorted()
+            .toArray();
+    metadata.writeVarLong(replaced.length);
+    PackedArray.write(replaced, replaced.length, output, metadata);
+    metadata.writeVarLong(output.getPosition());
+  }
+
+  private static void writeColumns(
+      List<SegmentContent> contents,
+      @Nullable Purge purge,
+      SegmentOutput output,
+      ByteWriter metadata)
+      throws IOException {
+    List<ColumnSet> sources =
+        contents.stream()
+            .map(SegmentContent::columns)
+            .filter(columns -> columns.getDocumentCount() > 0)
+            .toList();
+    var buffer = new ValueBuffer();
+    DocumentOrder order =
+        DocumentOrder.compute(sources, purge == null ? null : purge.isDeleted, buffer);
+    metadata.writeVarLong(order.documentCount());
+    metadata.writeBoolean(order.isSorted());
+    var fields = new TreeSet<String>();
+    sources.forEach(source -> fields.addAll(source.listFields()));
+    var format = new ColumnFormat(output, buffer, order.documentCount());
+    for (String field : fields) {
+      int start = output.getPosition();
+      byte[] fieldMetadata =
+          format.writeColumn(FieldSources.collect(field, sources, order.documentMaps()));
+      if (fieldMetadata != null) {
+        metadata.writeBoolean(true);
+        metadata.writeString(field);
+        metadata.writeVarLong(start);
+        metadata.writeVarLong(output.getPosition());
+        metadata.writeByteArray(fieldMetadata);
+      }
+    }
+    metadata.writeBoolean(false);
+    metadata.writeVarLong(format.getMaxValueCount());
+    int indexedCount =
+        contents.stream()
+            .mapToInt(content -> content.purgedCount() + content.columns().getDocumentCount())
+            .sum();
+    metadata.writeVarLong((long) indexedCount - order.documentCount());
+  }
+}

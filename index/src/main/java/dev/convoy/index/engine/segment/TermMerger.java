@@ -1,0 +1,113 @@
+package dev.convoy.index.engine.segment;
+
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.PriorityQueue;
+
+/** Merges the sources' terms into one dictionary. */
+final class TermMerger {
+  private static final int UNUSED = 0;
+  private static final int USED = 1;
+
+  private TermMerger() {}
+
+  /**
+   * Writes the terms that occur in {@code buffer}, replaces the global id above the low {@code
+   * shift} bits of each value by its ordinal, and returns the number of terms.
+   */
+  static int writeDictionary(
+      List<InvertedIndex> sources,
+      ValueBuffer buffer,
+      int shift,
+      SegmentOutput output,
+      ByteWriter metadata)
+      throws IOException {
+    PriorityQueue<Source> queue =
+        new PriorityQueue<>(sources.size()) {
+          @Override
+          protected boolean lessThan(Source left, Source right) {
+            return left.key != right.key
+                ? left.key < right.key
+                : left.term.compareTo(right.term) < 0;
+          }
+        };
+    int idCount = 0;
+    for (InvertedIndex terms : sources) {
+      var source = new Source(terms, idCount);
+      idCount += source.termCount;
+      if (source.nextTerm()) {
+        queue.add(source);
+      }
+    }
+    int[] ordinals = markUsedIds(buffer, shift, idCount);
+    var writer = new TermDictionary.Writer(output, idCount);
+    mergeTerms(queue, ordinals, writer);
+    replaceIds(buffer, shift, ordinals);
+    return writer.finishDictionary(metadata);
+  }
+
+  private static int[] markUsedIds(ValueBuffer buffer, int shift, int idCount) {
+    int[] marks = new int[idCount];
+    for (int index = 0; index < buffer.count; index++) {
+      marks[(int) (buffer.values[index] >>> shift)] = USED;
+    }
+    return marks;
+  }
+
+  private static void mergeTerms(
+      PriorityQueue<Source> queue, int[] ordinals, TermDictionary.Writer writer)
+      throws IOException {
+    while (queue.size() > 0) {
+      Source source = queue.top();
+      if (ordinals[source.globalId] != UNUSED) {
+        ordinals[source.globalId] = writer.addTerm(source.term);
+      }
+      if (source.nextTerm()) {
+        queue.updateTop();
+      } else {
+        queue.pop();
+      }
+    }
+  }
+
+  private static void replaceIds(ValueBuffer buffer, int shift, int[] ordinals) {
+    long lowMask = (1L << shift) - 1;
+    for (int index = 0; index < buffer.count; index++) {
+      long value = buffer.values[index];
+      buffer.values[index] =
+          ((long) ordinals[(int) (value >>> shift)] << shift) | (value & lowMask);
+    }
+  }
+
+  private static final class Source {
+    final InvertedIndex terms;
+    final InvertedIndex.TermReader reader;
+    final int firstId;
+    final int termCount;
+    int nextOrdinal;
+    int globalId;
+    BytesRef term = new BytesRef();
+    long key;
+
+    Source(InvertedIndex terms, int firstId) {
+      this.terms = terms;
+      this.reader = terms.openTermReader();
+      this.firstId = firstId;
+      this.termCount = terms.getStatistics().termCount();
+    }
+
+    boolean nextTerm() {
+      if (nextOrdinal == termCount) {
+        return false;
+      }
+      int id = terms.getId(nextOrdinal++);
+      globalId = firstId + id;
+      term = reader.readTerm(id);
+      key = TermDictionary.computeKey(term);
+      return true;
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.convoy.index.engine.tail;
+
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.DocumentIndex;
+import dev.convoy.index.engine.column.LongArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Appends one field's values in document order. Not thread-safe. */
+abstract class ColumnBuilder {
+  /** The document of each value. Null while value {@code i} belongs to document {@code i}. */
+  private int @Nullable [] documents;
+
+  private int valueCount;
+  private int documentCount;
+  private int lastDocument = -1;
+
+  /** The index of the first value that {@link #normalizeValues} may still reorder. */
+  private int unfinishedStart;
+
+  private @Nullable Column column;
+
+  /** Returns an immutable view. Must be called between documents. */
+  final Column buildColumn() {
+    if (column == null) {
+      finishDocument();
+      LongArray list = documents == null ? null : new LongArray.OfInts(documents);
+      column = createColumn(new DocumentIndex(documentCount, valueCount, list, null));
+    }
+    return column;
+  }
+
+  long getHeapBytes() {
+    return documents == null ? 0 : (long) Integer.BYTES * documents.length;
+  }
+
+  /** Returns the index at which the caller stores the document's next value. */
+  final int allocateValue(int document) {
+    column = null;
+    if (document != lastDocument) {
+      finishDocument();
+      lastDocument = document;
+      documentCount++;
+    }
+    if (documents == null && document != valueCount) {
+      documents = IntStream.range(0, valueCount).toArray();
+    }
+    if (documents != null) {
+      if (valueCount == documents.length) {
+        documents = GrowableArrays.ensureIndex(documents, valueCount);
+      }
+      documents[valueCount] = document;
+    }
+    return valueCount++;
+  }
+
+  final int @Nullable [] getDocuments() {
+    return documents;
+  }
+
+  final int getLastDocument() {
+    return lastDocument;
+  }
+
+  /** Orders the several values of one document. Returns their end after removing duplicates. */
+  abstract int normalizeValues(int from, int to);
+
+  abstract Column createColumn(DocumentIndex documentIndex);
+
+  private void finishDocument() {
+    if (valueCount - unfinishedStart > 1) {
+      valueCount = normalizeValues(unfinishedStart, valueCount);
+    }
+    unfinishedStart = valueCount;
+  }
+}

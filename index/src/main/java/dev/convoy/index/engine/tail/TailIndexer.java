@@ -1,0 +1,173 @@
+package dev.convoy.index.engine.tail;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.FieldVisitor;
+import dev.convoy.index.document.Operation;
+import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.ColumnType;
+import dev.convoy.index.engine.column.History;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.model.CorruptDataException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a tail's operations into columns. It runs only when a search or a flush needs them, so a
+ * copy that nobody searches indexes each tail in one cache-friendly pass. Not thread-safe.
+ */
+public final class TailIndexer implements FieldVisitor {
+  /** The keyword field that holds explicit ids. */
+  public static final String ID_FIELD = "_id";
+
+  private final List<ColumnBuilder> builders = new ArrayList<>();
+  private final Map<String, Integer> builderIndexes = new HashMap<>();
+  private Map<String, Integer> publishedIndexes = Map.of();
+  private @Nullable ColumnBuilder[] buildersByOrdinal = new ColumnBuilder[0];
+  private final NumberColumnBuilder seqNos =
+      new NumberColumnBuilder(ShardSnapshot.SEQ_NO_FIELD, ColumnType.SEQ_NO);
+  private @Nullable KeywordColumnBuilder ids;
+  private int operationCount;
+  private int documentCount;
+  private volatile long heapBytes;
+
+  /** Stays set if an exception leaves a document half indexed. */
+  private boolean isIncomplete;
+
+  public TailIndexer() {
+    registerBuilder(ShardSnapshot.SEQ_NO_FIELD, seqNos);
+  }
+
+  /** Returns the columns of a {@link TailHistory} view that is no shorter than the previous one. */
+  public ColumnSet indexHistory(History history, RecordDecoder decoder) {
+    byte[] bytes = ((TailHistory.HeapBytes) history.bytes()).array();
+    if (isIncomplete) {
+      throw new CorruptDataException(
+          "failed to index operation " + (history.firstSeqNo() + operationCount));
+    }
+    isIncomplete = true;
+    var operation = new Operation();
+    for (; operationCount < history.operationCount(); operationCount++) {
+      int offset = (int) history.operationOffsets().get(operationCount);
+      operation.readAt(bytes, offset, history.firstSeqNo() + operationCount);
+      if (operation.kind() == Operation.Kind.INDEX) {
+        indexDocument(operation, decoder);
+      }
+    }
+    isIncomplete = false;
+    return buildColumns();
+  }
+
+  /** May be called by any thread. */
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  @Override
+  public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {
+    ((KeywordColumnBuilder) getBuilder(field)).addValue(documentCount, bytes, offset, length);
+  }
+
+  @Override
+  public void visitText(MappedField field, byte[] bytes, int offset, int length) {
+    if (field.indexed()) {
+      ((TextColumnBuilder) getBuilder(field)).addValue(documentCount, bytes, offset, length);
+    }
+  }
+
+  @Override
+  public void visitLong(MappedField field, long value) {
+    ((NumberColumnBuilder) getBuilder(field)).addValue(documentCount, value);
+  }
+
+  @Override
+  public void visitGeoPoint(MappedField field, int latitude, int longitude) {
+    visitLong(field, ((long) latitude << Integer.SIZE) | Integer.toUnsignedLong(longitude));
+  }
+
+  private void indexDocument(Operation operation, RecordDecoder decoder) {
+    seqNos.addValue(documentCount, operation.seqNo());
+    String id = operation.id();
+    if (id != null) {
+      if (ids == null) {
+        ids = new KeywordColumnBuilder(ID_FIELD);
+        registerBuilder(ID_FIELD, ids);
+      }
+      byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
+      ids.addValue(documentCount, idBytes, 0, idBytes.length);
+    }
+    decoder.visitValues(operation, this);
+    documentCount++;
+  }
+
+  private ColumnSet buildColumns() {
+    var columns = new Column[builders.size()];
+    long byteCount = 0;
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = builders.get(index).buildColumn();
+      byteCount += builders.get(index).getHeapBytes();
+    }
+    heapBytes = byteCount;
+    if (publishedIndexes.size() < builderIndexes.size()) {
+      publishedIndexes = new HashMap<>(builderIndexes);
+    }
+    return new TailColumns(documentCount, publishedIndexes, columns);
+  }
+
+  private ColumnBuilder getBuilder(MappedField field) {
+    ColumnBuilder builder =
+        field.ordinal() < buildersByOrdinal.length ? buildersByOrdinal[field.ordinal()] : null;
+    return builder != null ? builder : createBuilder(field);
+  }
+
+  private ColumnBuilder createBuilder(MappedField field) {
+    ColumnBuilder builder =
+        switch (field.type()) {
+          case KEYWORD -> new KeywordColumnBuilder(field.name());
+          case TEXT -> new TextColumnBuilder(field);
+          case GEO_POINT -> new NumberColumnBuilder(field.name(), ColumnType.GEO_POINT);
+          default -> new NumberColumnBuilder(field.name(), ColumnType.NUMERIC);
+        };
+    if (field.ordinal() >= buildersByOrdinal.length) {
+      buildersByOrdinal = Arrays.copyOf(buildersByOrdinal, 2 * field.ordinal() + 1);
+    }
+    buildersByOrdinal[field.ordinal()] = builder;
+    registerBuilder(field.name(), builder);
+    return builder;
+  }
+
+  private void registerBuilder(String field, ColumnBuilder builder) {
+    builderIndexes.put(field, builders.size());
+    builders.add(builder);
+  }
+
+  private record TailColumns(int documentCount, Map<String, Integer> indexes, Column[] columns)
+      implements ColumnSet {
+    @Override
+    public int getDocumentCount() {
+      return documentCount;
+    }
+
+    @Override
+    public boolean isSortedByTimestamp() {
+      return false;
+    }
+
+    @Override
+    public List<String> listFields() {
+      return List.copyOf(indexes.keySet());
+    }
+
+    @Override
+    public @Nullable Column findColumn(String field) {
+      Integer index = indexes.get(field);
+      return index == null ? null : columns[index];
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.convoy.index.engine.tail;
+
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.engine.column.RadixSort;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
+
+/** The terms of a tail column. Appending builds no postings: a lookup scans the term ids. */
+final class TailInvertedIndex implements InvertedIndex {
+  /** Inverting the whole column costs about as much as this many scans. */
+  private static final int MAX_SCAN_COUNT = 16;
+
+  private final TermOrder order;
+  private final Statistics statistics;
+  private final int[] ids;
+  private final int @Nullable [] documents;
+  private final int @Nullable [] positions;
+  private final AtomicInteger scanCount = new AtomicInteger();
+  private volatile @Nullable Inversion inversion;
+
+  /**
+   * The arrays have one element per token, in document order. Without {@code documents}, token
+   * {@code i} is in document {@code i}.
+   */
+  TailInvertedIndex(
+      TermOrder order,
+      Statistics statistics,
+      int[] ids,
+      int @Nullable [] documents,
+      int @Nullable [] positions) {
+    this.order = order;
+    this.statistics = statistics;
+    this.ids = ids;
+    this.documents = documents;
+    this.positions = positions;
+  }
+
+  @Override
+  public Statistics getStatistics() {
+    return statistics;
+  }
+
+  @Override
+  public int findTerm(BytesRef term) {
+    return order.getTerms().findTerm(term);
+  }
+
+  @Override
+  public int getId(int ordinal) {
+    return order.getId(ordinal);
+  }
+
+  @Override
+  public int getOrdinal(int id) {
+    return order.getOrdinal(id);
+  }
+
+  @Override
+  public TermReader openTermReader() {
+    int[] offsets = order.getTerms().offsets();
+    var term = new BytesRef(order.getTerms().bytes());
+    return id -> {
+      term.offset = offsets[id];
+      term.length = offsets[id + 1] - term.offset;
+      return term;
+    };
+  }
+
+  @Override
+  public Postings getPostings(int id) {
+    IntsRef tokens = findTokens(id);
+    int[] termDocuments = new int[tokens.length];
+    int[] termPositions = new int[positions == null ? 0 : tokens.length];
+    int docFreq = 0;
+    for (int index = 0; index < tokens.length; index++) {
+      int token = tokens.ints[tokens.offset + index];
+      termDocuments[index] = getDocument(token);
+      docFreq += index == 0 || termDocuments[index] != termDocuments[index - 1] ? 1 : 0;
+      if (positions != null) {
+        termPositions[index] = positions[token];
+      }
+    }
+    return new Postings(
+        new LongArray.OfInts(termDocuments),
+        positions == null ? null : new LongArray.OfInts(termPositions),
+        0,
+        tokens.length,
+        docFreq);
+  }
+
+  @Override
+  public void copyTokens(long[] tokenDocuments, long[] tokens, int tokenOffset) {
+    int[] tokenPositions = Objects.requireNonNull(positions);
+    for (int token = 0; token < statistics.sumTotalTermFreq(); token++) {
+      tokenDocuments[token] = getDocument(token);
+      tokens[tokenOffset + token] = ((long) ids[token] << Integer.SIZE) | tokenPositions[token];
+    }
+  }
+
+  private int getDocument(int token) {
+    return documents == null ? token : documents[token];
+  }
+
+  /** Switches from scans to one inversion, so that a query over many terms is not quadratic. */
+  private IntsRef findTokens(int id) {
+    Inversion inverted = inversion;
+    if (inverted == null) {
+      if (scanCount.incrementAndGet() <= MAX_SCAN_COUNT) {
+        return scanTokens(id);
+      }
+      inverted = invertColumn();
+      inversion = inverted;
+    }
+    int start = id == 0 ? 0 : inverted.ends[id - 1];
+    return new IntsRef(inverted.tokens, start, inverted.ends[id] - start);
+  }
+
+  private IntsRef scanTokens(int id) {
+    int tokenCount = statistics.sumTotalTermFreq();
+    int[] matches = new int[16];
+    int matchCount = 0;
+    for (int token = findNextToken(id, 0);
+        token < tokenCount;
+        token = findNextToken(id, token + 1)) {
+      matches = GrowableArrays.ensureIndex(matches, matchCount);
+      matches[matchCount++] = token;
+    }
+    return new IntsRef(matches, 0, matchCount);
+  }
+
+  private int findNextToken(int id, int from) {
+    int tokenCount = statistics.sumTotalTermFreq();
+    for (int token = from; token < tokenCount; token++) {
+      if (ids[token] == id) {
+        return token;
+      }
+    }
+    return tokenCount;
+  }
+
+  private Inversion invertColumn() {
+    int[] tokens = new int[statistics.sumTotalTermFreq()];
+    int[] offsets = new int[statistics.termCount()];
+    for (int token = 0; token < tokens.length; token++) {
+      offsets[ids[token]]++;
+    }
+    RadixSort.convertCountsToOffsets(offsets);
+    for (int token = 0; token < tokens.length; token++) {
+      tokens[offsets[ids[token]]++] = token;
+    }
+    return new Inversion(tokens, offsets);
+  }
+
+  /** The token indexes grouped by term, and the end of each group. */
+  private record Inversion(int[] tokens, int[] ends) {}
+}

@@ -1,0 +1,119 @@
+package dev.convoy.index.engine.tail;
+
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnType;
+import dev.convoy.index.engine.column.DocumentIndex;
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.mapping.Analyzers;
+import dev.convoy.index.mapping.MappedField;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.SmallFloat;
+
+/** Analyzes a text field and builds its column: one norm per document, and the tokens. */
+final class TextColumnBuilder extends ColumnBuilder {
+  private final String name;
+  private final Analyzer analyzer;
+  private final TermHash terms = new TermHash();
+  private int[] norms = new int[0];
+  private int normIndex;
+  private int[] ids = new int[0];
+  private int[] tokenDocuments = new int[0];
+  private int[] positions = new int[0];
+  private int tokenCount;
+
+  /** By term id: one more than the last document that contains the term. */
+  private int[] termDocumentEnds = new int[0];
+
+  private int sumDocFreq;
+  private int nonEmptyDocumentCount;
+  private int firstTokenOfDocument;
+  private int position;
+
+  TextColumnBuilder(MappedField field) {
+    this.name = field.name();
+    this.analyzer = field.getAnalyzer();
+  }
+
+  void addValue(int document, byte[] bytes, int offset, int length) {
+    if (document == getLastDocument()) {
+      position += Analyzers.POSITION_INCREMENT_GAP;
+    } else {
+      normIndex = allocateValue(document);
+      norms = GrowableArrays.ensureIndex(norms, normIndex);
+      firstTokenOfDocument = tokenCount;
+      position = -1;
+    }
+    // Applying must not fail, so the gaps of a huge array saturate where Lucene would reject it.
+    position = Math.min(position, Integer.MAX_VALUE / 2);
+    analyzeText(new String(bytes, offset, length, StandardCharsets.UTF_8));
+    norms[normIndex] = SmallFloat.intToByte4(tokenCount - firstTokenOfDocument);
+  }
+
+  @Override
+  long getHeapBytes() {
+    return super.getHeapBytes()
+        + terms.getHeapBytes()
+        + Integer.BYTES * (3L * ids.length + norms.length + termDocumentEnds.length);
+  }
+
+  @Override
+  int normalizeValues(int from, int to) {
+    throw new IllegalStateException("a document has several norms in field " + name);
+  }
+
+  @Override
+  Column createColumn(DocumentIndex documentIndex) {
+    TermOrder order = terms.getOrder();
+    var statistics =
+        new InvertedIndex.Statistics(
+            order.getTerms().termCount(), nonEmptyDocumentCount, sumDocFreq, tokenCount);
+    var index = new TailInvertedIndex(order, statistics, ids, tokenDocuments, positions);
+    return new Column(
+        name, ColumnType.TEXT, documentIndex, new LongArray.OfInts(norms), null, index, null);
+  }
+
+  private void analyzeText(String text) {
+    try (TokenStream stream = analyzer.tokenStream(name, text)) {
+      TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
+      PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
+      stream.reset();
+      while (stream.incrementToken()) {
+        position += increment.getPositionIncrement();
+        BytesRef bytes = term.getBytesRef();
+        addToken(bytes.bytes, bytes.offset, bytes.length);
+      }
+      stream.end();
+      position += increment.getPositionIncrement();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void addToken(byte[] bytes, int offset, int length) {
+    int document = getLastDocument();
+    int id = terms.addTerm(bytes, offset, length);
+    if (id == termDocumentEnds.length) {
+      termDocumentEnds = GrowableArrays.ensureIndex(termDocumentEnds, id);
+    }
+    sumDocFreq += termDocumentEnds[id] <= document ? 1 : 0;
+    termDocumentEnds[id] = document + 1;
+    nonEmptyDocumentCount += tokenCount == firstTokenOfDocument ? 1 : 0;
+    if (tokenCount == ids.length) {
+      ids = GrowableArrays.ensureIndex(ids, tokenCount);
+      tokenDocuments = Arrays.copyOf(tokenDocuments, ids.length);
+      positions = Arrays.copyOf(positions, ids.length);
+    }
+    ids[tokenCount] = id;
+    tokenDocuments[tokenCount] = document;
+    positions[tokenCount++] = position;
+  }
+}
