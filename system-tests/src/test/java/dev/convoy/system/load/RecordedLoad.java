@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -42,8 +43,7 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   private static final String TEMPLATE =
       """
       {"index_patterns": ["events-*"], "data_stream": {},
-       "template": {"settings": %s,
-                    "mappings": {"properties": {"event": {"type": "long"}, "token": {"type": "long"},
+       "template": {"mappings": {"properties": {"event": {"type": "long"}, "token": {"type": "long"},
                                                 "message": {"type": "text"}}}}}
       """;
 
@@ -89,8 +89,10 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   public void start(Map<String, ?> indexSettings, Activity... activities) {
     ObjectNode settings = Json.MAPPER.valueToTree(indexSettings);
     settings.put("index.number_of_shards", 1);
+    JsonNode template = Json.MAPPER.readTree(TEMPLATE);
+    template.withObjectProperty("template").set("settings", settings);
     RestClient home = cluster.getClient("home");
-    home.put("/_index_template/events", TEMPLATE.formatted(settings));
+    home.put("/_index_template/events", template);
     new CounterClient(home).createCounter();
     writer.sendBulk("home", home);
     cluster.waitUntilConverged("*");
