@@ -1,5 +1,6 @@
 package dev.convoy.server.write;
 
+import dev.convoy.index.ShardWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
@@ -53,6 +54,16 @@ public final class BulkItem {
 
   void complete(WriteResult result) {
     this.result = result;
+  }
+
+  /** Returns whether the item must move on to its stream's next generation. */
+  boolean wasRolledOver() {
+    return result instanceof WriteResult.Failure(ConvoyException error)
+        && error.getType().equals(ShardWriter.ROLLED_OVER_ERROR);
+  }
+
+  void clearResult() {
+    result = null;
   }
 
   void fail(ConvoyException error) {

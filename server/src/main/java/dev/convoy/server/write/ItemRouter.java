@@ -3,6 +3,7 @@ package dev.convoy.server.write;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.DocumentRouting;
+import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
@@ -37,6 +38,10 @@ final class ItemRouter {
     this.permittedNames = permittedNames;
   }
 
+  ItemRouter withState(ClusterState newState) {
+    return new ItemRouter(newState, permittedNames);
+  }
+
   /** Returns the targets that must be created first. A delete creates nothing. */
   Set<String> findMissingTargets(List<BulkItem> items) {
     Set<String> names = new HashSet<>();
@@ -51,8 +56,18 @@ final class ItemRouter {
     return names;
   }
 
-  /** Returns one batch per shard, each with its items in request order. */
-  List<ShardBatch> groupByShard(List<BulkItem> items) {
+  /** Returns whether the {@link RetryWindow} of the item's stream has this position. */
+  boolean hasGeneration(BulkItem item, int windowPosition) {
+    return windowPosition < resolveTarget(item.getTarget()).getGenerations(state).size();
+  }
+
+  /**
+   * Returns one batch per shard, each with its items in request order.
+   *
+   * @param windowPosition the generation of the {@link RetryWindow} that a stream's items with an
+   *     explicit id go to
+   */
+  List<ShardBatch> groupByShard(List<BulkItem> items, int windowPosition) {
     Map<ShardId, ShardBatch> batches = new HashMap<>();
     for (BulkItem item : items) {
       if (item.getResult() != null) {
@@ -60,7 +75,11 @@ final class ItemRouter {
       }
       try {
         Target target = resolveTarget(item.getTarget());
-        IndexInfo index = checkWritable(target, item);
+        IndexInfo writeIndex = checkWritable(target, item);
+        IndexInfo index =
+            target.stream != null && item.getWrite().id() != null
+                ? target.getGenerations(state).get(windowPosition)
+                : writeIndex;
         ShardBatch batch =
             batches.computeIfAbsent(
                 selectShard(target, index, item.getWrite().id()),
@@ -91,7 +110,7 @@ final class ItemRouter {
               ? state.indicesByName().get(name)
               : TargetResolver.getWriteIndex(state, stream);
       String accessName = index == null ? name : TargetResolver.getAccessName(index);
-      target = new Target(index, stream != null, permittedNames.test(accessName));
+      target = new Target(index, stream, permittedNames.test(accessName));
       targetsByName.put(name, target);
     }
     return target;
@@ -109,7 +128,7 @@ final class ItemRouter {
       throw createFollowerError(index);
     }
     WriteItem write = item.getWrite();
-    if (target.isStream) {
+    if (target.stream != null) {
       if (write.type() != WriteItem.Type.CREATE) {
         throw ConvoyException.illegalArgument(
             "only write ops with an op_type of create are allowed in data streams");
@@ -138,15 +157,26 @@ final class ItemRouter {
 
   private static final class Target {
     final @Nullable IndexInfo index;
-    final boolean isStream;
+    final @Nullable StreamInfo stream;
     final boolean permitted;
     final int firstRun = ThreadLocalRandom.current().nextInt();
     int generatedIdCount;
+    private @Nullable List<IndexInfo> generations;
 
-    Target(@Nullable IndexInfo index, boolean isStream, boolean permitted) {
+    Target(@Nullable IndexInfo index, @Nullable StreamInfo stream, boolean permitted) {
       this.index = index;
-      this.isStream = isStream;
+      this.stream = stream;
       this.permitted = permitted;
+    }
+
+    List<IndexInfo> getGenerations(ClusterState state) {
+      if (generations == null) {
+        generations =
+            stream == null
+                ? List.of()
+                : RetryWindow.listGenerations(state, stream, System.currentTimeMillis());
+      }
+      return generations;
     }
   }
 }

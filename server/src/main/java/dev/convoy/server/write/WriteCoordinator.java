@@ -32,6 +32,7 @@ public final class WriteCoordinator implements Closeable {
   private static final int MAX_SLICE_ITEMS = 10_000;
   private static final int MAX_CREATED_TARGETS = 2000;
   private static final long EXPIRY_INTERVAL_MILLIS = 100;
+  private static final long REROUTE_DELAY_MILLIS = 10;
 
   private final String nodeName;
   private final MetadataService metadata;
@@ -113,8 +114,24 @@ public final class WriteCoordinator implements Closeable {
       return CompletableFuture.completedFuture(new CheckpointToken(ends));
     }
     int sliceSize = measureSlice(items);
-    List<ShardBatch> batches = router.groupByShard(items.subList(0, sliceSize));
-    return startOperation(batches, options)
+    long deadlineNanos = System.nanoTime() + options.timeout().toNanos();
+    return writeSlice(router, items.subList(0, sliceSize), 0, deadlineNanos, ends)
+        .thenCompose(
+            _ -> writeSlices(router, items.subList(sliceSize, items.size()), options, ends));
+  }
+
+  /**
+   * A create with an explicit id visits the generations of its stream's retry window in order, so
+   * that it is stored once across a rollover. Every other item finishes at position 0.
+   */
+  private CompletableFuture<Boolean> writeSlice(
+      ItemRouter router,
+      List<BulkItem> items,
+      int windowPosition,
+      long deadlineNanos,
+      Map<ShardId, Long> ends) {
+    List<ShardBatch> batches = router.groupByShard(items, windowPosition);
+    return startOperation(batches, deadlineNanos)
         .thenCompose(
             _ -> {
               for (ShardBatch batch : batches) {
@@ -122,7 +139,23 @@ public final class WriteCoordinator implements Closeable {
                   ends.put(batch.shardId, batch.committedEnd);
                 }
               }
-              return writeSlices(router, items.subList(sliceSize, items.size()), options, ends);
+              List<BulkItem> remaining = items.stream().filter(BulkItem::wasRolledOver).toList();
+              if (remaining.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+                return CompletableFuture.completedFuture(remaining.isEmpty());
+              }
+              remaining.forEach(BulkItem::clearResult);
+              int nextPosition = windowPosition + 1;
+              if (remaining.stream().allMatch(item -> router.hasGeneration(item, nextPosition))) {
+                return writeSlice(router, remaining, nextPosition, deadlineNanos, ends);
+              }
+              // A primary knows of a rollover that this node has yet to see.
+              return CompletableFuture.supplyAsync(
+                      metadata::getState,
+                      CompletableFuture.delayedExecutor(
+                          REROUTE_DELAY_MILLIS, TimeUnit.MILLISECONDS, timer))
+                  .thenCompose(
+                      state ->
+                          writeSlice(router.withState(state), remaining, 0, deadlineNanos, ends));
             });
   }
 
@@ -135,14 +168,14 @@ public final class WriteCoordinator implements Closeable {
     return count;
   }
 
-  private CompletableFuture<?> startOperation(List<ShardBatch> batches, WriteOptions options) {
+  private CompletableFuture<?> startOperation(List<ShardBatch> batches, long deadlineNanos) {
     ClusterState state = metadata.getState();
     NodeInfo node = state.nodes().get(nodeName);
     if (node == null) {
       throw ConvoyException.shardUnavailable("node [" + nodeName + "] has not joined its cluster");
     }
     var requestId = new RequestId(node.getSessionId(), lastRequestNumber.incrementAndGet());
-    var operation = new WriteOperation(getContext(state), requestId, batches, options.timeout());
+    var operation = new WriteOperation(getContext(state), requestId, batches, deadlineNanos);
     operations.add(operation);
     operation.sendToNewPrimaries();
     return operation.getCompletion().thenRun(() -> operations.remove(operation));

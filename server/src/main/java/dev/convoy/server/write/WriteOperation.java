@@ -40,7 +40,6 @@ final class WriteOperation {
   private final Context context;
   private final RequestId requestId;
   private final List<ShardBatch> batches;
-  private final Duration timeout;
   private final long deadlineNanos;
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
 
@@ -49,12 +48,12 @@ final class WriteOperation {
   private long backoffMillis = INITIAL_BACKOFF_MILLIS;
   private boolean retryScheduled;
 
-  WriteOperation(Context context, RequestId requestId, List<ShardBatch> batches, Duration timeout) {
+  WriteOperation(
+      Context context, RequestId requestId, List<ShardBatch> batches, long deadlineNanos) {
     this.context = context;
     this.requestId = requestId;
     this.batches = batches;
-    this.timeout = timeout;
-    this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+    this.deadlineNanos = deadlineNanos;
     this.unfinishedCount = batches.size();
     for (ShardBatch batch : batches) {
       batch.retryFromSeqNo = context.committedEnds.getOrDefault(batch.shardId, 0L);
@@ -84,8 +83,8 @@ final class WriteOperation {
           abandonBatch(
               batch,
               ConvoyException.shardUnavailable(
-                  "[%s][%d] had no primary with a majority of its copies within [%dms]"
-                      .formatted(batch.indexName, batch.shardId.shard(), timeout.toMillis())));
+                  "[%s][%d] had no primary with a majority of its copies before the timeout"
+                      .formatted(batch.indexName, batch.shardId.shard())));
         }
       }
     }

@@ -3,6 +3,7 @@ package dev.convoy.server.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.index.ShardWriter;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
@@ -184,11 +185,37 @@ class WriteCoordinatorTest {
     assertThat(completion.join().committedEnds().values()).containsExactly(10_001L);
   }
 
+  @Test
+  void movesACreateWithAnIdThroughTheRetryWindow() throws InterruptedException {
+    var rolledOver =
+        new ShardWriteResponse.Committed(
+            List.of(
+                new WriteResult.Failure(
+                    new ConvoyException(503, ShardWriter.ROLLED_OVER_ERROR, ""))),
+            1);
+    startBulk("{\"create\":{\"_index\":\"events\",\"_id\":\"1\"}}\n{}");
+    Attempt first = attempts.take();
+    metadata.addIndex(3, ".ds-events-2", "events", "b");
+    first.answer(rolledOver);
+    Attempt restart = attempts.take();
+    restart.answer(rolledOver);
+    Attempt last = attempts.take();
+    last.commit(1);
+
+    assertThat(awaitStatuses()).containsExactly(201);
+    List<ShardWrite> writes = Stream.of(first, restart, last).map(Attempt::getWrite).toList();
+    assertThat(writes).map(write -> write.shardId().indexUuid()).containsExactly(1L, 1L, 3L);
+    assertThat(writes).map(ShardWrite::requestId).doesNotHaveDuplicates();
+  }
+
   private void startWrite(String... targets) {
-    String body =
+    startBulk(
         Stream.of(targets)
             .map("{\"create\":{\"_index\":\"%s\"}}\n{}\n"::formatted)
-            .collect(Collectors.joining());
+            .collect(Collectors.joining()));
+  }
+
+  private void startBulk(String body) {
     items = BulkParser.parse(body.getBytes(UTF_8), "", Integer.MAX_VALUE);
     completion =
         coordinator.write(items, new WriteOptions(timeout, false, name -> !name.equals("denied")));
