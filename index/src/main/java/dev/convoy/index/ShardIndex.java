@@ -1,5 +1,6 @@
 package dev.convoy.index;
 
+import dev.convoy.index.document.LogLineage;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import java.io.Closeable;
@@ -25,6 +26,9 @@ public interface ShardIndex extends Closeable {
 
   /** Returns a validator for a primary whose whole log is applied. It replaces any earlier one. */
   ShardWriter openWriter(long epoch, long term);
+
+  /** Returns the lineage of exactly the applied records. */
+  LogLineage getLineage() throws IOException;
 
   ShardSnapshot acquireSnapshot() throws IOException;
 

@@ -5,6 +5,7 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardStatistics;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.index.document.LogLineage;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
@@ -128,6 +129,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       long seqNo = snapshot.findSeqNo(id);
       return seqNo < 0 ? null : snapshot.readDocument(seqNo);
     }
+  }
+
+  @Override
+  public LogLineage getLineage() throws IOException {
+    return readShard(shard -> shard.getDecoder().getLineage());
   }
 
   @Override
