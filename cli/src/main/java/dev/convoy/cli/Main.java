@@ -4,6 +4,7 @@ import dev.convoy.cli.bench.BenchCommand;
 import dev.convoy.cli.client.RestException;
 import dev.convoy.cli.demo.DemoCommand;
 import dev.convoy.cli.local.LocalCommand;
+import dev.convoy.cli.security.SecurityCommand;
 import dev.convoy.model.ConvoyException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -16,7 +17,12 @@ import picocli.CommandLine.ScopeType;
     name = "convoy",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {BenchCommand.class, DemoCommand.class, LocalCommand.class},
+    subcommands = {
+      BenchCommand.class,
+      DemoCommand.class,
+      LocalCommand.class,
+      SecurityCommand.class
+    },
     description = "A replicated search index whose clusters follow each other.")
 public final class Main {
   private Main() {}

@@ -140,7 +140,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       Handshake handshake = Handshake.decode(frame);
       SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
       if (tlsHandler != null) {
-        TransportTls.verifyCluster(tlsHandler.engine().getSession(), handshake.sender().cluster());
+        TransportTls.verifyCluster(
+            tlsHandler.engine().getSession().getPeerPrincipal(), handshake.sender().cluster());
       }
       completeHandshake(handshake);
     } else if (frame.type() != Frame.Type.PING) {

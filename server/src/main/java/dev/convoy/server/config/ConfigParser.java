@@ -87,14 +87,16 @@ public final class ConfigParser {
   }
 
   private static NodeConfig readNode(ConfigSection root, Path baseDirectory) {
+    Endpoint http = root.readSection("http", section -> readEndpoint(section, 9200));
+    Endpoint transport = root.readSection("transport", section -> readEndpoint(section, 9300));
     return new NodeConfig(
         root.getName("cluster_name", "convoy"),
         root.getName("node_name", "node-0"),
         root.getName("zone", "default"),
         baseDirectory.resolve(root.getString("data_dir", "convoy-data")),
         root.getBoolean("holds_data", true),
-        root.readSection("http", section -> readEndpoint(section, 9200)),
-        root.readSection("transport", section -> readEndpoint(section, 9300)),
+        http,
+        transport,
         readControllers(root),
         root.hasKey("socks_proxy") ? root.getAddress("socks_proxy", null) : null,
         root.hasKey("object_store")
@@ -102,6 +104,9 @@ public final class ConfigParser {
             : null,
         root.readSection(
             "remote_stores", section -> section.readEntries(ConfigParser::readObjectStore)),
+        root.readSection(
+            "security",
+            section -> SecurityConfig.read(section, baseDirectory, List.of(http, transport))),
         root.readSection("limits", ConfigParser::readLimits),
         root.readSection("prices", ConfigParser::readPrices));
   }

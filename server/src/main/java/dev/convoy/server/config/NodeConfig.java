@@ -25,6 +25,7 @@ public record NodeConfig(
     @Nullable String socksProxy,
     @Nullable ObjectStoreConfig objectStore,
     Map<String, ObjectStoreConfig> remoteStores,
+    SecurityConfig security,
     Limits limits,
     Prices prices) {
 

@@ -1,0 +1,140 @@
+package dev.convoy.cli.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.server.security.SecurityModule;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.NettyTransport;
+import dev.convoy.transport.TransportSettings;
+import dev.convoy.transport.TransportTls;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateExpiredException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sends every transport action, as a message and as a request, with generated certificates. */
+class TransportSecurityTest {
+  private static final String HOST = "127.0.0.1";
+
+  @TempDir Path directory;
+  private TransportTls home;
+
+  @BeforeEach
+  void generateHomeCertificate() throws Exception {
+    home = generateTls("home", HOST, 1);
+  }
+
+  @Test
+  void ownClusterMaySendEveryAction() throws Exception {
+    assertThat(listDeliveredActions("home", home, home)).containsOnly(Action.values());
+  }
+
+  @Test
+  void anotherClusterMaySendOnlyCrossClusterActions() throws Exception {
+    assertThat(listDeliveredActions("east", generateTls("east", HOST, 1), home))
+        .hasSameElementsAs(Arrays.stream(Action.values()).filter(Action::isCrossCluster).toList());
+  }
+
+  @Test
+  void refusesAClientWithoutTlsOrWithoutACertificate() throws Exception {
+    assertThat(listDeliveredActions("home", null, home)).isEmpty();
+    var anonymous =
+        SslContextBuilder.forClient().trustManager(directory.resolve("ca.crt").toFile()).build();
+    assertThat(
+            listDeliveredActions("home", new TransportTls(home.serverContext(), anonymous), home))
+        .isEmpty();
+  }
+
+  @Test
+  void refusesAClientThatClaimsAnotherCluster() throws Exception {
+    assertThat(listDeliveredActions("home", generateTls("east", HOST, 1), home)).isEmpty();
+  }
+
+  @Test
+  void refusesAClientOrServerOfAnotherAuthority() throws Exception {
+    Path files =
+        SecurityFiles.openOrCreate(directory.resolve("foreign"))
+            .writeNodeDirectory("home", "node", List.of(HOST), Duration.ofDays(1));
+    Files.copy(
+        directory.resolve("ca.crt"), files.resolve("ca.crt"), StandardCopyOption.REPLACE_EXISTING);
+    TransportTls foreign = SecurityModule.loadTransportTls(files, "home");
+    assertThat(listDeliveredActions("home", foreign, home)).isEmpty();
+    assertThat(listDeliveredActions("home", home, foreign)).isEmpty();
+  }
+
+  @Test
+  void refusesAServerCertifiedForAnotherHost() throws Exception {
+    assertThat(listDeliveredActions("home", home, generateTls("home", "other.example", 1)))
+        .isEmpty();
+  }
+
+  @Test
+  void refusesToLoadAnExpiredOrMisassignedCertificate() {
+    assertThatThrownBy(
+            () -> SecurityModule.loadTransportTls(directory.resolve("home/node"), "east"))
+        .hasMessageContaining("not issued for cluster [east]");
+    assertThatThrownBy(() -> generateTls("home", HOST, -1))
+        .isInstanceOf(CertificateExpiredException.class);
+  }
+
+  @Test
+  void secretsAreReadableOnlyByTheirOwner() throws IOException {
+    for (String file : List.of("ca.key", "admin.secret", "home/node/node.key")) {
+      assertThat(Files.getPosixFilePermissions(directory.resolve(file)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
+  private TransportTls generateTls(String cluster, String host, int validityDays) throws Exception {
+    Path files =
+        SecurityFiles.openOrCreate(directory)
+            .writeNodeDirectory(cluster, "node", List.of(host), Duration.ofDays(validityDays));
+    return SecurityModule.loadTransportTls(files, cluster);
+  }
+
+  private static Set<Action> listDeliveredActions(
+      String clientCluster, TransportTls clientTls, TransportTls serverTls) throws IOException {
+    Set<Action> messages = ConcurrentHashMap.newKeySet();
+    Set<Action> requests = ConcurrentHashMap.newKeySet();
+    try (NettyTransport client = startTransport(clientCluster, clientTls);
+        NettyTransport server = startTransport("home", serverTls)) {
+      String address = server.getLocalPeer().address();
+      for (Action action : Action.values()) {
+        server.registerMessageHandler(action, (_, _) -> messages.add(action));
+        server.registerRequestHandler(
+            action,
+            (_, payload) -> {
+              requests.add(action);
+              return CompletableFuture.completedFuture(payload);
+            });
+        // The request follows the message on one connection, so its outcome comes after both.
+        client.send(address, action, new byte[1]);
+        client
+            .request(address, action, new byte[1], Duration.ofMinutes(1))
+            .exceptionally(_ -> null)
+            .join();
+      }
+    }
+    assertThat(messages).isEqualTo(requests);
+    return requests;
+  }
+
+  private static NettyTransport startTransport(String cluster, TransportTls tls)
+      throws IOException {
+    return NettyTransport.start(
+        new TransportSettings(cluster, "node", "zone", HOST, 0, null, null, tls));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.convoy.server.security;
+
+import static dev.convoy.model.proto.Resource.Kind.CREDENTIAL;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.Quantities;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Creates, lists and deletes API keys. Only the response to a creation holds the secret. */
+record ApiKeyEndpoints(MetadataService metadata) {
+  private static final String PATH = "/_security/api_key";
+
+  void registerRoutes(Router router) {
+    router.add("POST|PUT", PATH, Privilege.ADMIN, Set.of(), this::createKey);
+    router.addSynchronous("GET", PATH, Privilege.ADMIN, Set.of(), _ -> listKeys());
+    router.add("DELETE", PATH + "/{name}", Privilege.ADMIN, Set.of(), this::deleteKey);
+  }
+
+  private CompletableFuture<RestResponse> createKey(RestRequest request) {
+    ObjectNode body = request.parseBody();
+    Credential.checkFieldNames(body, List.of("name", "indices", "expiration"));
+    String name = body.path("name").stringValue("");
+    if (!name.matches("[A-Za-z0-9][\\w.-]{0,127}")) {
+      throw ConvoyException.illegalArgument("[name] must be 1 to 128 letters, digits, ., - and _");
+    }
+    if (name.equals(ApiKey.ADMIN_NAME)
+        || metadata.getState().findResource(CREDENTIAL, name) != null) {
+      throw new ConvoyException(
+          400, "resource_already_exists_exception", "API key [" + name + "] already exists");
+    }
+    ApiKey key = ApiKey.generate(name);
+    var credential =
+        new Credential(
+            key.computeHash(), body.path("indices"), parseExpiration(body.path("expiration")));
+    ObjectNode response =
+        describeKey(name, credential).put("api_key", key.secret()).put("encoded", key.encode());
+    Resource.Builder resource = createResource(name).setJson(credential.formatStoredJson());
+    return metadata
+        .submit(Command.newBuilder().setPutResource(resource).build())
+        .thenApply(_ -> RestResponse.ofJson(response));
+  }
+
+  private RestResponse listKeys() {
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    ArrayNode keys = response.putArray("api_keys");
+    for (Resource resource : metadata.getState().listResources(CREDENTIAL)) {
+      keys.add(describeKey(resource.getName(), Credential.parseStoredJson(resource.getJson())));
+    }
+    return RestResponse.ofJson(response);
+  }
+
+  private CompletableFuture<RestResponse> deleteKey(RestRequest request) {
+    Resource.Builder resource = createResource(request.getParameter("name"));
+    return metadata
+        .submit(Command.newBuilder().setDeleteResource(resource).build())
+        .thenApply(_ -> RestResponse.ofAcknowledgement());
+  }
+
+  private static long parseExpiration(JsonNode lifetime) {
+    return lifetime.isMissingNode()
+        ? Credential.NO_EXPIRATION
+        : System.currentTimeMillis()
+            + Quantities.parseDuration("expiration", lifetime.asString("")).toMillis();
+  }
+
+  private static ObjectNode describeKey(String name, Credential credential) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("id", name)
+        .put("name", name)
+        .setAll(credential.formatDescription());
+  }
+
+  private static Resource.Builder createResource(String name) {
+    return Resource.newBuilder().setKind(CREDENTIAL).setName(name);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.convoy.server.security;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.server.http.Privilege;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What the catalog stores about an API key: the hash of its secret, its grants and its expiry. */
+final class Credential {
+  static final long NO_EXPIRATION = Long.MAX_VALUE;
+
+  private static final int MAX_PATTERNS = 1000;
+  private static final List<Privilege> GRANTABLE_PRIVILEGES =
+      List.of(Privilege.READ, Privilege.WRITE, Privilege.FOLLOW, Privilege.ADMIN);
+
+  private final String secretHash;
+  private final JsonNode grants;
+  private final long expirationMillis;
+  private final Map<Privilege, List<String>> patterns = new EnumMap<>(Privilege.class);
+
+  /** {@code grants} is {@code [{"names": [...], "privileges": [...]}]}; otherwise a 400. */
+  Credential(String secretHash, JsonNode grants, long expirationMillis) {
+    this.secretHash = secretHash;
+    this.grants = grants;
+    this.expirationMillis = expirationMillis;
+    if (!grants.isArray()) {
+      throw ConvoyException.illegalArgument(
+          "[indices] must be an array of objects with [names] and [privileges]");
+    }
+    grants.forEach(this::addGrant);
+  }
+
+  static Credential parseStoredJson(String json) {
+    JsonNode stored = Json.MAPPER.readTree(json);
+    return new Credential(
+        stored.path("secret_sha256").asString(),
+        stored.path("indices"),
+        stored.path("expiration").asLong(NO_EXPIRATION));
+  }
+
+  String formatStoredJson() {
+    return formatDescription().put("secret_sha256", secretHash).toString();
+  }
+
+  /** Returns everything but the hash. */
+  ObjectNode formatDescription() {
+    ObjectNode description = Json.MAPPER.createObjectNode().set("indices", grants);
+    return expirationMillis == NO_EXPIRATION
+        ? description
+        : description.put("expiration", expirationMillis);
+  }
+
+  boolean acceptsKey(ApiKey key, long nowMillis) {
+    return key.matchesHash(secretHash) && nowMillis < expirationMillis;
+  }
+
+  /** Returns the name patterns on which {@code privilege} is held. ADMIN includes the others. */
+  List<String> getPatterns(Privilege privilege) {
+    return patterns.getOrDefault(privilege, List.of());
+  }
+
+  static String formatPrivilege(Privilege privilege) {
+    return privilege.name().toLowerCase(Locale.ROOT);
+  }
+
+  static void checkFieldNames(JsonNode object, List<String> knownNames) {
+    for (String name : object.propertyNames()) {
+      if (!knownNames.contains(name)) {
+        throw ConvoyException.illegalArgument(
+            "unknown field [" + name + "]; expected one of " + knownNames);
+      }
+    }
+  }
+
+  private void addGrant(JsonNode grant) {
+    checkFieldNames(grant, List.of("names", "privileges"));
+    List<String> names = readStrings(grant, "names");
+    for (String name : names) {
+      // In a request target these exclude or separate names. Here they would silently not.
+      if (name.isEmpty() || name.startsWith("-") || name.contains(",")) {
+        throw ConvoyException.illegalArgument("[" + name + "] is not an index name or * pattern");
+      }
+    }
+    List<Privilege> granted =
+        readStrings(grant, "privileges").stream().map(Credential::parsePrivilege).toList();
+    for (Privilege privilege : granted.contains(Privilege.ADMIN) ? GRANTABLE_PRIVILEGES : granted) {
+      patterns.computeIfAbsent(privilege, _ -> new ArrayList<>()).addAll(names);
+      if (getPatterns(privilege).size() > MAX_PATTERNS) {
+        throw ConvoyException.illegalArgument(
+            "a key may have at most " + MAX_PATTERNS + " [names]");
+      }
+    }
+  }
+
+  private static Privilege parsePrivilege(String name) {
+    List<String> knownNames =
+        GRANTABLE_PRIVILEGES.stream().map(Credential::formatPrivilege).toList();
+    if (!knownNames.contains(name)) {
+      throw ConvoyException.illegalArgument(
+          "unknown privilege [" + name + "]; expected one of " + knownNames);
+    }
+    return GRANTABLE_PRIVILEGES.get(knownNames.indexOf(name));
+  }
+
+  private static List<String> readStrings(JsonNode grant, String field) {
+    JsonNode array = grant.path(field);
+    if (!array.isArray() || array.isEmpty() || !array.valueStream().allMatch(JsonNode::isString)) {
+      throw ConvoyException.illegalArgument("[" + field + "] must be a non-empty array of strings");
+    }
+    return array.valueStream().map(JsonNode::asString).toList();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.convoy.server.security;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.server.http.Authorizer;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.Route;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Authenticates API keys against the catalog and limits each request to its granted names. */
+final class CredentialAuthorizer implements Authorizer {
+  private static final String ADMIN_GRANTS =
+      """
+      [{"names": ["*"], "privileges": ["admin"]}]
+      """;
+
+  private final Credential adminCredential;
+  private final Supplier<ClusterState> stateSupplier;
+
+  /** Keyed by identity, so a replaced or deleted resource can never be found here again. */
+  private final LoadingCache<Resource, Credential> parsedCredentials =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .build(resource -> Credential.parseStoredJson(resource.getJson()));
+
+  CredentialAuthorizer(String adminSecretHash, Supplier<ClusterState> stateSupplier) {
+    this.adminCredential =
+        new Credential(
+            adminSecretHash, Json.MAPPER.readTree(ADMIN_GRANTS), Credential.NO_EXPIRATION);
+    this.stateSupplier = stateSupplier;
+  }
+
+  @Override
+  public Predicate<String> authorize(@Nullable String authorizationHeader, Route route) {
+    if (route.privilege() == Privilege.PUBLIC) {
+      return _ -> false;
+    }
+    ApiKey key =
+        authorizationHeader == null ? null : ApiKey.parseAuthorizationHeader(authorizationHeader);
+    if (key == null) {
+      throw createError(401, "the request needs an ApiKey or Basic Authorization header");
+    }
+    Credential credential = findCredential(key.name());
+    if (credential == null || !credential.acceptsKey(key, System.currentTimeMillis())) {
+      // The name is not repeated, because a misconfigured client may have sent its secret there.
+      throw createError(401, "the credential is unknown, incorrect or expired");
+    }
+    boolean anyCredential = route.privilege() == Privilege.AUTHENTICATED;
+    List<String> patterns =
+        credential.getPatterns(anyCredential ? Privilege.READ : route.privilege());
+    if (patterns.contains("*")) {
+      return _ -> true;
+    }
+    if (affectsWholeCluster(route) || (patterns.isEmpty() && !anyCredential)) {
+      throw createError(
+          403,
+          "credential [%s] lacks the [%s] privilege%s"
+              .formatted(
+                  key.name(),
+                  Credential.formatPrivilege(route.privilege()),
+                  affectsWholeCluster(route) ? " on [*]" : ""));
+    }
+    return name -> patterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, name));
+  }
+
+  private @Nullable Credential findCredential(String name) {
+    if (name.equals(ApiKey.ADMIN_NAME)) {
+      return adminCredential;
+    }
+    ClusterState state = stateSupplier.get();
+    if (state.version() == 0) {
+      // Shippers retry a 503, but may discard events on a 401.
+      throw new ConvoyException(
+          503, "master_not_discovered_exception", "this node has not joined its cluster yet");
+    }
+    Resource resource = state.findResource(Resource.Kind.CREDENTIAL, name);
+    return resource == null ? null : parsedCredentials.get(resource);
+  }
+
+  /** Read and write handlers check the names in the body; other routes name theirs in the path. */
+  private static boolean affectsWholeCluster(Route route) {
+    return (route.privilege() == Privilege.ADMIN || route.privilege() == Privilege.FOLLOW)
+        && !route.pattern().contains("{target}");
+  }
+
+  private static ConvoyException createError(int status, String reason) {
+    return new ConvoyException(status, "security_exception", reason);
+  }
+}

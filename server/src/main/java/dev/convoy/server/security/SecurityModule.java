@@ -1,0 +1,79 @@
+package dev.convoy.server.security;
+
+import dev.convoy.server.config.ConfigException;
+import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.config.SecurityConfig;
+import dev.convoy.server.http.Authorizer;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.transport.TransportTls;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import org.jspecify.annotations.Nullable;
+
+/** A node's TLS contexts and authorizer. A protection that is turned off has no context. */
+public final class SecurityModule {
+  private final @Nullable TransportTls transportTls;
+  private final @Nullable SslContext httpTls;
+  private final @Nullable String adminSecretHash;
+
+  private SecurityModule(SecurityConfig config, String clusterName)
+      throws IOException, GeneralSecurityException {
+    transportTls = config.transportTls() ? loadTransportTls(config.directory(), clusterName) : null;
+    httpTls = config.httpTls() ? loadHttpTls(config) : null;
+    adminSecretHash =
+        config.authentication()
+            ? Files.readString(config.directory().resolve(SecurityConfig.ADMIN_HASH_FILE)).strip()
+            : null;
+  }
+
+  /** Reads the files, so that a node with unusable ones fails before it opens a socket. */
+  public static SecurityModule load(NodeConfig config) {
+    try {
+      return new SecurityModule(config.security(), config.clusterName());
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw new ConfigException(
+          "[security.directory] " + config.security().directory() + " is unusable: " + e);
+    }
+  }
+
+  /** Loads the transport's files from a node's security directory. */
+  public static TransportTls loadTransportTls(Path directory, String clusterName)
+      throws IOException, GeneralSecurityException {
+    return TransportTls.load(
+        directory.resolve(SecurityConfig.CERTIFICATE_FILE),
+        directory.resolve(SecurityConfig.PRIVATE_KEY_FILE),
+        directory.resolve(SecurityConfig.AUTHORITY_FILE),
+        clusterName);
+  }
+
+  public @Nullable TransportTls getTransportTls() {
+    return transportTls;
+  }
+
+  public @Nullable SslContext getHttpTls() {
+    return httpTls;
+  }
+
+  public Authorizer createAuthorizer(MetadataService metadata) {
+    return adminSecretHash == null
+        ? Authorizer.ALLOW_ALL
+        : new CredentialAuthorizer(adminSecretHash, metadata::getState);
+  }
+
+  /** Keys can be created while authentication is off, to prepare clients for turning it on. */
+  public void registerRoutes(Router router, MetadataService metadata) {
+    new ApiKeyEndpoints(metadata).registerRoutes(router);
+  }
+
+  private static SslContext loadHttpTls(SecurityConfig config) throws IOException {
+    return SslContextBuilder.forServer(
+            config.httpCertificate().toFile(), config.httpPrivateKey().toFile())
+        .protocols("TLSv1.3", "TLSv1.2")
+        .build();
+  }
+}

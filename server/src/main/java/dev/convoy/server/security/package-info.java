@@ -1,0 +1,5 @@
+/** TLS, credentials and privileges. */
+@NullMarked
+package dev.convoy.server.security;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,128 @@
+package dev.convoy.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.Route;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CredentialAuthorizerTest {
+  private static final String GRANTS =
+      """
+      [{"names": ["events-*"], "privileges": ["write"]}, {"names": ["own"], "privileges": ["admin"]}]
+      """;
+
+  private final ApiKey adminKey = ApiKey.generate(ApiKey.ADMIN_NAME);
+  private final ApiKey key = ApiKey.generate("shipper");
+  private final String header = "ApiKey " + key.encode();
+  private ClusterState state = ClusterState.EMPTY;
+  private final CredentialAuthorizer authorizer =
+      new CredentialAuthorizer(adminKey.computeHash(), () -> state);
+
+  @Test
+  void limitsEachPrivilegeToItsPatterns() {
+    storeKey(GRANTS, Credential.NO_EXPIRATION);
+    assertThat(authorizeRequest(header, Privilege.WRITE, "/_bulk"))
+        .accepts("events-1", "own")
+        .rejects("events", "other");
+    assertThat(authorizeRequest("basic  " + key.encode(), Privilege.READ, "/_search"))
+        .accepts("own")
+        .rejects("events-1");
+    assertThat(authorizeRequest(header, Privilege.ADMIN, "/{target}"))
+        .accepts("own")
+        .rejects("events-1");
+    assertThat(getErrorStatus(header, Privilege.ADMIN)).isEqualTo(403);
+    assertThat(getErrorStatus(header, Privilege.FOLLOW)).isEqualTo(403);
+  }
+
+  @Test
+  void rejectsMissingMalformedAndIncorrectCredentials() {
+    storeKey(GRANTS, Credential.NO_EXPIRATION);
+    for (String invalid :
+        Arrays.asList(
+            null,
+            "",
+            "ApiKey",
+            "ApiKey %%%",
+            "Basic YWRtaW4=",
+            "Bearer " + key.encode(),
+            "Basic " + new ApiKey("admin", "").encode(),
+            "Basic " + new ApiKey("admin", key.secret()).encode(),
+            "Basic " + new ApiKey(key.secret(), key.name()).encode(),
+            "Basic " + new ApiKey(key.name(), key.computeHash()).encode())) {
+      assertThat(getErrorStatus(invalid, Privilege.AUTHENTICATED)).as(invalid).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void rejectsExpiredAndDeletedKeysThatWereUsedBefore() {
+    Resource resource = storeKey(GRANTS, Credential.NO_EXPIRATION);
+    assertThat(authorizeRequest(header, Privilege.WRITE, "/_bulk")).accepts("own");
+    storeKey(GRANTS, 1);
+    assertThat(getErrorStatus(header, Privilege.WRITE)).isEqualTo(401);
+    state =
+        state.apply(MetadataDelta.newBuilder().setVersion(2).addRemovedResources(resource).build());
+    assertThat(getErrorStatus(header, Privilege.WRITE)).isEqualTo(401);
+  }
+
+  @Test
+  void onlyTheAdminKeyWorksBeforeTheNodeHasJoined() {
+    assertThat(getErrorStatus(header, Privilege.WRITE)).isEqualTo(503);
+    assertThat(authorizeRequest("Basic " + adminKey.encode(), Privilege.ADMIN, "/")).accepts("any");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{}",
+        "[1]",
+        "[{'names': ['a']}]",
+        "[{'names': [], 'privileges': ['read']}]",
+        "[{'names': ['a'], 'privileges': ['public']}]",
+        "[{'names': ['*', '-secret'], 'privileges': ['read']}]",
+        "[{'names': ['a'], 'privileges': ['read'], 'query': {}}]"
+      })
+  void rejectsGrantsThatItCannotEnforce(String grants) {
+    ConvoyException error =
+        catchThrowableOfType(ConvoyException.class, () -> storeKey(grants.replace('\'', '"'), 1));
+    assertThat(error.getStatus()).isEqualTo(400);
+  }
+
+  private Resource storeKey(String grants, long expirationMillis) {
+    var credential =
+        new Credential(key.computeHash(), Json.MAPPER.readTree(grants), expirationMillis);
+    Resource resource =
+        Resource.newBuilder()
+            .setKind(Resource.Kind.CREDENTIAL)
+            .setName(key.name())
+            .setJson(credential.formatStoredJson())
+            .build();
+    state = state.apply(MetadataDelta.newBuilder().setVersion(1).addResources(resource).build());
+    return resource;
+  }
+
+  private Predicate<String> authorizeRequest(
+      String authorization, Privilege privilege, String path) {
+    return authorizer.authorize(
+        authorization, new Route("GET", path, privilege, Set.of(), _ -> null));
+  }
+
+  private int getErrorStatus(String authorization, Privilege privilege) {
+    ConvoyException error =
+        catchThrowableOfType(
+            ConvoyException.class, () -> authorizeRequest(authorization, privilege, "/"));
+    assertThat(error.getReason()).doesNotContain(key.secret());
+    return error.getStatus();
+  }
+}
