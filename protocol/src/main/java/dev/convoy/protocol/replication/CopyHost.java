@@ -36,9 +36,6 @@ public interface CopyHost {
   /** Between {@link #startWrites} and {@link #stopWrites}: a majority has fsynced up to here. */
   void acknowledgeWrites(long committedEnd);
 
-  /** This follower primary's whole log is a prefix of its upstream's. */
-  void onUpstreamMatched();
-
   /**
    * Builds a replacement beside this copy, then calls {@link ReplicationNode#onRebuilt} or {@link
    * ReplicationNode#onRebuildAborted}.

@@ -13,11 +13,14 @@ final class Election {
   /**
    * Returns the placement's primary if it may lead, a voter with a better log if it may not, or
    * null if more votes are needed.
+   *
+   * @param isRemoved whether an operator has declared a node lost for good
    */
-  static @Nullable String findWinner(ShardPlacement placement, Map<String, LogSummary> votes) {
+  static @Nullable String findWinner(
+      ShardPlacement placement, Map<String, LogSummary> votes, Predicate<String> isRemoved) {
     Predicate<String> hasReliableVote = matchVote(votes, vote -> !vote.abstaining());
     if (!Quorum.hasMajority(placement, hasReliableVote)
-        && !Quorum.isUnanimous(placement, votes::containsKey)) {
+        && !Quorum.isUnanimous(placement, isRemoved.or(votes::containsKey))) {
       return null;
     }
     // A bootstrapped copy knows no terms, so recency alone could prefer a shorter log to it.

@@ -18,6 +18,7 @@ final class NodeContext {
   final Map<String, ReceiverSession> receiverSessions = new LinkedHashMap<>();
   final Map<String, SourceSession> sourceSessions = new LinkedHashMap<>();
   ClusterState state = ClusterState.EMPTY;
+  boolean shuttingDown;
 
   // A subscription can arrive before the placement that creates its copy, and outlive the copy.
   private final Map<ShardId, List<Feed>> feedsByShard = new HashMap<>();

@@ -5,7 +5,6 @@ import dev.convoy.model.proto.RetentionLeases;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +25,7 @@ final class Primary {
   private long previousLogEnd;
   private @Nullable String nominee;
   private boolean reportDue;
+  private boolean pausedForHandover;
 
   private enum Phase {
     CANDIDATE,
@@ -55,11 +55,15 @@ final class Primary {
     }
     ShardPlacement placement = copy.getPlacement();
     // Nothing precedes the first term, and its primary has not restarted.
-    String winner = term == 1 ? node.nodeName : Election.findWinner(placement, collectVotes());
+    String winner =
+        term == 1
+            ? node.nodeName
+            : Election.findWinner(
+                placement, collectVotes(), voter -> !node.state.nodes().containsKey(voter));
     if (!node.nodeName.equals(winner)) {
       nominate(winner);
     } else if (copy.log.getEnd() < placement.getCommit().getEnd()) {
-      copy.startRebuild(new RebuildRequest(false, "", null, placement.getCommit()));
+      copy.startRebuild(new RebuildRequest(term, false, "", null, placement.getCommit()));
     } else {
       startTerm(copy.log.getHistory());
     }
@@ -86,18 +90,32 @@ final class Primary {
     nominate(node.nodeName);
   }
 
-  /** Nominates a voter that holds the whole log, if there is one. */
-  void handOver() {
-    List<String> voters = new ArrayList<>(copy.getPlacement().getVotersList());
-    // Spreads this node's primaries over its peers.
-    Collections.rotate(voters, copy.shardId.hashCode());
-    for (String voter : voters) {
-      if (isActive()
-          && nominee == null
-          && !voter.equals(node.nodeName)
-          && findDurableEnd(voter) == copy.log.getEnd()) {
-        nominate(voter);
-      }
+  /** Returns whether the log is frozen, so that a successor can draw level. */
+  boolean isHandingOver() {
+    return node.shuttingDown ? copy.getPlacement().getVotersCount() > 1 : pausedForHandover;
+  }
+
+  /** Passes the role to the preferred primary, or to any voter if this node is shutting down. */
+  void advanceHandover(boolean maintenance) {
+    String preferred = copy.getPlacement().getPreferredPrimary();
+    if (maintenance && isActive()) {
+      // An attempt that did not lead to a new term ends after one maintenance interval.
+      nominee = null;
+      pausedForHandover =
+          !pausedForHandover
+              && !preferred.equals(node.nodeName)
+              && findDurableEnd(preferred) >= previousLogEnd;
+    }
+    if (!isActive() || !isHandingOver() || nominee != null) {
+      return;
+    }
+    List<String> candidates =
+        new ArrayList<>(
+            node.shuttingDown ? copy.getPlacement().getVotersList() : List.of(preferred));
+    candidates.removeIf(
+        voter -> voter.equals(node.nodeName) || findDurableEnd(voter) < copy.log.getEnd());
+    if (!candidates.isEmpty()) {
+      nominate(candidates.get(Math.floorMod(copy.shardId.indexUuid(), candidates.size())));
     }
   }
 

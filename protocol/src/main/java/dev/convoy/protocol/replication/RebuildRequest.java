@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Why a copy cannot continue from its own log.
  *
+ * @param term the shard's local term, which fences the report of a stored commit
  * @param diverged true if the copy holds committed operations that its source lacks; false if it is
  *     a valid prefix and the history after it is not served
  * @param sourceAddress the node that refused the subscription
@@ -14,4 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param commit the source's stored commit, or the default instance if it has none
  */
 public record RebuildRequest(
-    boolean diverged, String sourceAddress, @Nullable String remoteCluster, StoredCommit commit) {}
+    long term,
+    boolean diverged,
+    String sourceAddress,
+    @Nullable String remoteCluster,
+    StoredCommit commit) {}

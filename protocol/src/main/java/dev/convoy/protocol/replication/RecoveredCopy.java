@@ -44,6 +44,9 @@ public final class RecoveredCopy {
   }
 
   void replayReset(long end, TermHistory loggedHistory) {
+    if (end > window.getEnd()) {
+      committedEnd = Math.max(committedEnd, end);
+    }
     window.truncate(Math.max(end, window.getStart()));
     history = loggedHistory;
   }

@@ -179,7 +179,8 @@ public final class ReplicationNode {
 
   /** Stops writes and pulls on this node's primaries and passes each to a level voter. */
   public void startHandover() {
-    node.copies.values().forEach(ShardCopy::startHandover);
+    node.shuttingDown = true;
+    node.copies.values().forEach(ShardCopy::advance);
   }
 
   public boolean isHandoverPending() {

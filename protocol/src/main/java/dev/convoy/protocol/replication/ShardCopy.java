@@ -29,7 +29,6 @@ final class ShardCopy {
   private boolean abstaining;
   private long catchUpEnd = UNKNOWN_END;
   private boolean writable;
-  private boolean handingOver;
   private boolean preferOwnZone = true;
 
   ShardCopy(NodeContext node, RecoveredCopy recovered, CopyHost host, boolean abstaining) {
@@ -99,7 +98,6 @@ final class ShardCopy {
   void succeed(ShardCopy previous, boolean rebuilt) {
     placement = previous.placement;
     index = previous.index;
-    handingOver = previous.handingOver;
     if (rebuilt
         && previous.status.isReadable(previous.log.getCommittedEnd())
         && (index.hasFollow() || log.getEnd() >= previous.log.getCommittedEnd())) {
@@ -129,7 +127,7 @@ final class ShardCopy {
       status.setStale(false);
     }
     updateSubscription();
-    setWritable(active && !index.hasFollow() && !handingOver);
+    setWritable(active && !index.hasFollow() && !isHandoverPending());
     attachFeeds();
   }
 
@@ -221,17 +219,15 @@ final class ShardCopy {
     closeSubscription();
   }
 
-  void startHandover() {
-    handingOver = placement.getVotersCount() > 1;
-    advance();
-  }
-
   boolean isHandoverPending() {
-    return handingOver && status.isActivePrimary();
+    return primary != null && primary.isActive() && primary.isHandingOver();
   }
 
   void tick(long nowNanos, boolean hasWriteLease, boolean maintenance, List<ShardReport> reports) {
     evictAppliedRecords();
+    if (primary != null) {
+      primary.advanceHandover(maintenance);
+    }
     if (maintenance) {
       advance();
       if (subscription != null) {
@@ -244,9 +240,6 @@ final class ShardCopy {
     if (primary.isActive() && !index.hasFollow() && hasWriteLease) {
       status.recordFreshness(
           primary.findConfirmedAtNanos(nowNanos), log.getCommittedEnd(), host.getAppliedEnd());
-    }
-    if (handingOver) {
-      primary.handOver();
     }
     primary.collectReports(maintenance, reports);
   }
@@ -266,7 +259,7 @@ final class ShardCopy {
       return SourceTarget.findInCluster(node.state, placement, node.nodeName, preferOwnZone);
     }
     boolean hasCapacity = log.getWindow().getByteCount() <= node.settings.maxBufferedBytes();
-    return primary.isActive() && !handingOver && hasCapacity
+    return primary.isActive() && !primary.isHandingOver() && hasCapacity
         ? SourceTarget.findUpstream(index, placement)
         : null;
   }

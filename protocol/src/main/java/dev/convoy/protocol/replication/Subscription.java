@@ -51,9 +51,7 @@ final class Subscription {
     }
     started = true;
     copy.status.setStale(false);
-    if (isFollower()) {
-      copy.host.onUpstreamMatched();
-    } else {
+    if (!isFollower()) {
       copy.adoptSourceLog(start, target.mode() == Wire.Mode.VOTER);
     }
   }
@@ -97,10 +95,12 @@ final class Subscription {
       case SOURCE_BEHIND -> copy.onSourceBehind();
       // The subscription stays open, which renews the retention lease during the download.
       case HISTORY_GONE ->
-          copy.startRebuild(new RebuildRequest(false, target.address(), remoteCluster, commit));
+          copy.startRebuild(
+              new RebuildRequest(target.term(), false, target.address(), remoteCluster, commit));
       case DIVERGED -> {
         copy.closeSubscription();
-        copy.startRebuild(new RebuildRequest(true, target.address(), remoteCluster, commit));
+        copy.startRebuild(
+            new RebuildRequest(target.term(), true, target.address(), remoteCluster, commit));
       }
     }
   }

@@ -44,6 +44,9 @@ public interface ShardService {
     CompletableFuture<@Nullable Void> flush();
 
     CompletableFuture<@Nullable Void> forceMerge(int maxSegmentCount);
+
+    /** Reports a failed read of the index. If its files are corrupt, the copy is rebuilt. */
+    void reportFailure(Throwable failure);
   }
 
   /** The {@code state} that {@code _checkpoints} reports. */

@@ -1,0 +1,168 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.index.ShardIndex;
+import dev.convoy.model.proto.ShardPlacement;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when one copy flushes, merges and uploads, and runs at most one of each at a time. */
+final class CopyMaintenance {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyMaintenance.class);
+  private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+  private static final Duration EXPLICIT_UPLOAD_TIMEOUT = Duration.ofSeconds(20);
+
+  // An upload is due once the copy has grown by a quarter, within these bounds. They also bound
+  // the history that a new copy takes from a peer after its download.
+  private static final long MIN_UPLOAD_OPERATIONS = 100_000;
+  private static final long MAX_UPLOAD_OPERATIONS = 1_000_000;
+
+  private final ShardContext context;
+  private final ShardService.LocalCopy copy;
+  private final AtomicBoolean flushing = new AtomicBoolean();
+  private final AtomicBoolean merging = new AtomicBoolean();
+  private final AtomicBoolean uploading = new AtomicBoolean();
+  private volatile boolean mergeDue;
+  private volatile long requestedUploadEnd;
+  // Confined to the protocol loop.
+  private long lastAppliedEnd;
+  private long lastWriteNanos = System.nanoTime();
+
+  @FunctionalInterface
+  private interface IndexOperation {
+    void run() throws IOException;
+  }
+
+  CopyMaintenance(ShardContext context, ShardService.LocalCopy copy) {
+    this.context = context;
+    this.copy = copy;
+  }
+
+  /** Starts whatever is due. Called on the protocol loop. */
+  void poll(long nowNanos, boolean checkUpload) {
+    ShardIndex index = copy.getIndex();
+    if (index.getAppliedEnd() != lastAppliedEnd) {
+      lastAppliedEnd = index.getAppliedEnd();
+      lastWriteNanos = nowNanos;
+    }
+    boolean idle = nowNanos - lastWriteNanos > IDLE_NANOS;
+    if (idle || index.shouldFlush()) {
+      startFlush();
+    }
+    if (mergeDue) {
+      startExclusively(
+          merging,
+          () -> {
+            mergeDue = false;
+            return runAsync(index::merge, context.mergers);
+          });
+    }
+    if (checkUpload && copy.isActivePrimary() && isUploadDue(idle)) {
+      startExclusively(uploading, this::upload);
+    }
+  }
+
+  void startFlush() {
+    if (copy.getIndex().getFlushedEnd() < copy.getIndex().getAppliedEnd()) {
+      startExclusively(flushing, this::flush);
+    }
+  }
+
+  CompletableFuture<@Nullable Void> flushAndUpload() {
+    return flush().thenCompose(_ -> uploadOnRequest());
+  }
+
+  CompletableFuture<@Nullable Void> forceMergeAndUpload(int maxSegmentCount) {
+    return runAsync(() -> copy.getIndex().forceMerge(maxSegmentCount), context.mergers)
+        .thenCompose(_ -> uploadOnRequest());
+  }
+
+  private CompletableFuture<?> flush() {
+    return runAsync(copy.getIndex()::flush, context.flushers).thenRun(() -> mergeDue = true);
+  }
+
+  private boolean isUploadDue(boolean idle) {
+    ShardPlacement placement = findPlacement();
+    // A running merge is about to replace files.
+    if (placement == null || (merging.get() && idle)) {
+      return false;
+    }
+    long storedEnd = placement.getCommit().getEnd();
+    long threshold =
+        idle || requestedUploadEnd > storedEnd
+            ? 1
+            : Math.clamp(storedEnd / 4, MIN_UPLOAD_OPERATIONS, MAX_UPLOAD_OPERATIONS);
+    return copy.getIndex().getFlushedEnd() - storedEnd >= threshold;
+  }
+
+  /** A store outage does not fail the request: the upload is retried in the background. */
+  private CompletableFuture<@Nullable Void> uploadOnRequest() {
+    requestedUploadEnd = copy.getIndex().getFlushedEnd();
+    return upload()
+        .copy()
+        .orTimeout(EXPLICIT_UPLOAD_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .<@Nullable Void>handle((_, _) -> null);
+  }
+
+  private CompletableFuture<?> upload() {
+    ShardPlacement placement = findPlacement();
+    // A stale primary is adopting its upstream's commit, which an upload would overwrite.
+    if (context.commitStore == null
+        || placement == null
+        || !placement.getPrimary().equals(context.nodeName)
+        || !copy.isActivePrimary()
+        || copy.getState() != ShardService.State.STARTED
+        || copy.getIndex().getFlushedEnd() < Math.max(1, placement.getCommit().getEnd())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return context
+        .commitStore
+        .upload(copy.getShardId(), placement.getTerm(), copy.getIndex())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOGGER.warn("upload of shard {} failed: {}", copy.getShardId(), failure.toString());
+              }
+            });
+  }
+
+  private @Nullable ShardPlacement findPlacement() {
+    return context.metadata.getState().shards().get(copy.getShardId());
+  }
+
+  private CompletableFuture<?> runAsync(IndexOperation operation, Executor executor) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            operation.run();
+          } catch (IOException | RuntimeException failure) {
+            copy.reportFailure(failure);
+            throw new CompletionException(failure);
+          }
+        },
+        executor);
+  }
+
+  private static void startExclusively(AtomicBoolean running, Supplier<CompletableFuture<?>> task) {
+    if (!running.compareAndSet(false, true)) {
+      return;
+    }
+    var _ =
+        task.get()
+            .whenComplete(
+                (_, failure) -> {
+                  long delayNanos = failure == null ? 0 : RETRY_DELAY.toNanos();
+                  CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                      .execute(() -> running.set(false));
+                });
+  }
+}

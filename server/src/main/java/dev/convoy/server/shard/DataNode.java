@@ -1,0 +1,280 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.replication.ReplicationNode;
+import dev.convoy.protocol.replication.ReplicationSettings;
+import dev.convoy.protocol.replication.Sender;
+import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.store.CommitStore;
+import dev.convoy.storage.wal.WriteAheadLog;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts and stops the shard copies of a node, and feeds events to their protocol loop. */
+public final class DataNode implements ShardService, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataNode.class);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Transport transport;
+  private final ShardContext context;
+  private final DiskRecovery recovery;
+  private final FlushScheduler flushScheduler;
+
+  // Confined to the protocol loop, and read by close() once that has ended.
+  private BootRecord bootRecord;
+  private Set<ShardId> quarantinedShards = Set.of();
+  private long catalogFreshAtNanos = CopyStatus.NEVER;
+  private @Nullable Long shutdownDeadlineNanos;
+
+  private DataNode(
+      NodeConfig config,
+      Transport transport,
+      MetadataService metadata,
+      @Nullable CommitStore commitStore)
+      throws IOException {
+    var loop = new ProtocolLoop(this::tick, this::flush);
+    var directory = new DataDirectory(config.dataDir());
+    this.transport = transport;
+    this.context = new ShardContext(config.nodeName(), directory, metadata, commitStore, loop);
+    this.bootRecord = readBootRecord(directory);
+    this.recovery = new DiskRecovery(directory, new LogListener());
+    this.flushScheduler = new FlushScheduler(context, recovery.getLog());
+  }
+
+  /** Replays the log and returns. Copies appear once the controller has registered this boot. */
+  public static DataNode start(
+      NodeConfig config,
+      Transport transport,
+      MetadataService metadata,
+      @Nullable CommitStore commitStore)
+      throws IOException {
+    var node = new DataNode(config, transport, metadata, commitStore);
+    ProtocolLoop loop = node.context.loop;
+    for (Action action : List.of(Action.REPLICATE, Action.FOLLOW)) {
+      transport.registerMessageHandler(
+          action,
+          (peer, frame) -> {
+            var sender = new Sender(peer.node(), peer.address(), action.isCrossCluster());
+            loop.execute(() -> node.onFrame(sender, frame));
+          });
+    }
+    metadata.addListener((state, delta) -> loop.execute(() -> node.onStateChanged(state, delta)));
+    var _ =
+        metadata
+            .register(node.bootRecord.sessionId())
+            .thenAccept(registration -> loop.execute(() -> node.onRegistered(registration)));
+    loop.start();
+    return node;
+  }
+
+  @Override
+  public CompletableFuture<List<ShardWriteResponse>> write(List<ShardWrite> writes) {
+    if (writes.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    var future = new CompletableFuture<List<ShardWriteResponse>>();
+    var responses = new ShardWriteResponse[writes.size()];
+    var remainingCount = new AtomicInteger(responses.length);
+    context.workers.execute(
+        () -> {
+          for (int index = 0; index < responses.length; index++) {
+            int position = index;
+            submitWrite(
+                writes.get(index),
+                response -> {
+                  responses[position] = response;
+                  if (remainingCount.decrementAndGet() == 0) {
+                    future.complete(Arrays.asList(responses));
+                  }
+                });
+          }
+          context.loop.wakeUp();
+        });
+    return future;
+  }
+
+  @Override
+  public @Nullable LocalCopy findCopy(ShardId shardId) {
+    return context.copies.get(shardId);
+  }
+
+  @Override
+  public Collection<? extends LocalCopy> listCopies() {
+    return Collections.unmodifiableCollection(context.copies.values());
+  }
+
+  /** Hands primaries over and records a clean shutdown. Call it while the transport still runs. */
+  @Override
+  public void close() throws IOException {
+    context.loop.execute(
+        () -> {
+          shutdownDeadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+          if (context.isReplicating()) {
+            context.getReplication().startHandover();
+          } else {
+            context.loop.stop();
+          }
+        });
+    try {
+      context.loop.awaitTermination();
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while stopping replication", interrupted);
+    }
+    recovery.getLog().close();
+    if (context.isReplicating()) {
+      context.directory.writeBootRecord(
+          new BootRecord(
+              bootRecord.clusterUuid(),
+              bootRecord.nodeName(),
+              bootRecord.sessionId(),
+              context.getReplication().listReliableCopies()));
+    }
+    for (HostedCopy copy : context.copies.values()) {
+      copy.closeIndex();
+    }
+    List.of(context.workers, context.flushers, context.mergers).forEach(ExecutorService::close);
+    recovery.closeUnrestoredCopies();
+    context.directory.close();
+  }
+
+  private static BootRecord readBootRecord(DataDirectory directory) throws IOException {
+    try {
+      return directory.readBootRecord();
+    } catch (CorruptDataException corruption) {
+      LOGGER.error("treating the previous shutdown as unclean", corruption);
+      return BootRecord.NONE;
+    }
+  }
+
+  private void submitWrite(ShardWrite write, Consumer<ShardWriteResponse> responder) {
+    HostedCopy copy = context.copies.get(write.shardId());
+    PrimaryWrites writes = copy == null ? null : copy.getWrites();
+    if (writes == null) {
+      responder.accept(new ShardWriteResponse.Retry(false));
+    } else {
+      writes.submit(write, responder, 0);
+    }
+  }
+
+  private void onRegistered(MetadataService.Registration registration) {
+    ClusterState state = context.metadata.getState();
+    BootRecord previous = bootRecord;
+    bootRecord =
+        new BootRecord(
+            state.cluster().getUuid(), context.nodeName, registration.sessionId(), Map.of());
+    previous.checkSuccessor(bootRecord);
+    var replication =
+        new ReplicationNode(
+            context.nodeName,
+            registration.sessionId(),
+            ReplicationSettings.DEFAULT,
+            new NodeReplicationHost(context, transport, flushScheduler));
+    context.startReplication(replication, registration.sessionId());
+    try {
+      quarantinedShards =
+          recovery.quarantineSoleCopies(state, context.nodeName, previous.sessionId() == 0);
+      // From here on a crash must count as unclean.
+      context.directory.writeBootRecord(bootRecord);
+      recovery.restoreCopies(
+          quarantinedShards,
+          (copy, index) ->
+              replication.restoreCopy(
+                  copy,
+                  HostedCopy.install(context, copy.getShardId(), copy.getCopyId(), index),
+                  registration.diskIsCurrent()
+                      && previous.reliableLogEnds().getOrDefault(copy.getCopyId(), -1L)
+                          == copy.getEnd()));
+      flushScheduler.writeCheckpoint();
+      onStateChanged(state, MetadataDelta.getDefaultInstance());
+      context.directory.deleteRebuildsExcept(context.copies.keySet());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    LOGGER.info("boot {} holds {} copies", registration.sessionId(), context.copies.size());
+  }
+
+  private void onStateChanged(ClusterState state, MetadataDelta delta) {
+    if (!context.isReplicating() || state.version() <= context.protocolState.version()) {
+      return;
+    }
+    context.protocolState = state;
+    MetadataDelta.Builder quarantine = MetadataDelta.newBuilder().setVersion(state.version());
+    quarantinedShards.forEach(shardId -> quarantine.addRemovedShards(shardId.toKey()));
+    context
+        .getReplication()
+        .onStateChanged(state.apply(quarantine.build()), delta, catalogFreshAtNanos);
+  }
+
+  private void onFrame(Sender sender, byte[] frame) {
+    try {
+      if (context.isReplicating()) {
+        context.getReplication().onFrame(sender, frame);
+      }
+    } catch (CorruptDataException malformed) {
+      LOGGER.warn("dropped a malformed frame from {}", sender, malformed);
+    }
+  }
+
+  private void tick() {
+    if (!context.isReplicating()) {
+      return;
+    }
+    long freshAtNanos = context.metadata.getCatalogFreshAtNanos();
+    if (context.metadata.getState().version() == context.protocolState.version()) {
+      catalogFreshAtNanos = freshAtNanos;
+    }
+    context.getReplication().tick();
+    flushScheduler.tick();
+    if (shutdownDeadlineNanos != null
+        && (!context.getReplication().isHandoverPending()
+            || System.nanoTime() - shutdownDeadlineNanos > 0)) {
+      context.loop.stop();
+    }
+  }
+
+  private void flush() {
+    if (context.isReplicating()) {
+      context.getReplication().flush();
+      context.dispatchApplies();
+    }
+  }
+
+  private final class LogListener implements WriteAheadLog.Listener {
+    @Override
+    public void onDurable(long ticket) {
+      context.loop.execute(
+          () -> {
+            flushScheduler.onDurable(ticket);
+            context.getReplication().onDurable(ticket);
+          });
+    }
+
+    @Override
+    public void onFailure(IOException failure) {
+      FailStop.haltNode("the write-ahead log", failure);
+    }
+  }
+}

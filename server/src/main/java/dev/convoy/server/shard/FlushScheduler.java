@@ -1,0 +1,116 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.storage.wal.WriteAheadLog;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps the memory tails within their budget and the write-ahead log short. */
+final class FlushScheduler {
+  private static final long SEGMENT_BYTES = 32 << 20;
+
+  /** A restart replays the unflushed part of these segments into memory. */
+  private static final long MAX_SEGMENT_COUNT =
+      Math.clamp(4 * ShardContext.TAIL_BUDGET_BYTES / SEGMENT_BYTES, 2, 32);
+
+  private static final int TICKS_PER_UPLOAD_CHECK = 10;
+
+  private final ShardContext context;
+  private final WriteAheadLog log;
+  private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
+  private final Deque<PendingFrame> pendingFrames = new ArrayDeque<>();
+  private long segmentBytes;
+  private long lastTicket;
+  private long durableTicket;
+  private long tickCount;
+
+  /** The frame that starts a segment; see {@link ReplicationNode#writeCheckpoint}. */
+  private record Checkpoint(long segment, long ticket, Map<Long, Long> requiredEnds) {}
+
+  private record PendingFrame(long ticket, int byteCount) {}
+
+  FlushScheduler(ShardContext context, WriteAheadLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  void writeFrame(byte[] frame, long ticket) {
+    segmentBytes += frame.length;
+    lastTicket = ticket;
+    context.queuedBytes.addAndGet(frame.length);
+    pendingFrames.add(new PendingFrame(ticket, frame.length));
+    log.append(frame, ticket);
+  }
+
+  void onDurable(long ticket) {
+    durableTicket = ticket;
+    while (!pendingFrames.isEmpty() && pendingFrames.getFirst().ticket <= ticket) {
+      context.queuedBytes.addAndGet(-pendingFrames.removeFirst().byteCount);
+    }
+  }
+
+  /** Writes the checkpoint of a segment that holds no frame yet. */
+  void writeCheckpoint() {
+    Map<Long, Long> requiredEnds = context.getReplication().writeCheckpoint();
+    checkpoints.add(new Checkpoint(log.getCurrentSegment(), lastTicket, requiredEnds));
+    segmentBytes = 0;
+  }
+
+  void tick() {
+    boolean slowTick = ++tickCount % TICKS_PER_UPLOAD_CHECK == 0;
+    long nowNanos = System.nanoTime();
+    long tailBytes = 0;
+    for (HostedCopy copy : context.copies.values()) {
+      copy.maintenance.poll(nowNanos, slowTick);
+      tailBytes += copy.getIndex().getUnflushedBytes();
+    }
+    context.tailBytes = tailBytes;
+    if (tailBytes > ShardContext.TAIL_BUDGET_BYTES) {
+      flushLargestTails(tailBytes - ShardContext.TAIL_BUDGET_BYTES);
+    }
+    if (segmentBytes >= SEGMENT_BYTES) {
+      context.getReplication().flush();
+      log.startSegment();
+      writeCheckpoint();
+    }
+    if (slowTick) {
+      trimLog();
+    }
+  }
+
+  private void flushLargestTails(long excessBytes) {
+    record Tail(HostedCopy copy, long byteCount) {}
+    List<Tail> tails =
+        context.copies.values().stream()
+            .map(copy -> new Tail(copy, copy.getIndex().getUnflushedBytes()))
+            .sorted(Comparator.comparingLong(Tail::byteCount).reversed())
+            .toList();
+    long releasedBytes = 0;
+    for (int index = 0; index < tails.size() && releasedBytes < excessBytes; index++) {
+      tails.get(index).copy.maintenance.startFlush();
+      releasedBytes += tails.get(index).byteCount;
+    }
+  }
+
+  private void trimLog() {
+    while (!checkpoints.isEmpty() && checkpoints.getFirst().ticket <= durableTicket) {
+      Map<Long, Long> requiredEnds = checkpoints.getFirst().requiredEnds;
+      List<HostedCopy> unflushed =
+          context.copies.values().stream()
+              .filter(
+                  copy ->
+                      copy.getIndex().getFlushedEnd()
+                          < requiredEnds.getOrDefault(copy.getCopyId(), 0L))
+              .toList();
+      if (!unflushed.isEmpty()) {
+        if (checkpoints.size() > MAX_SEGMENT_COUNT) {
+          unflushed.forEach(copy -> copy.maintenance.startFlush());
+        }
+        return;
+      }
+      log.deleteSegmentsBefore(checkpoints.removeFirst().segment);
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.index.ShardIndex;
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.CopyHost;
+import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.replication.RebuildRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects one copy's index to the replication protocol and to this node's readers and writers. */
+final class HostedCopy implements CopyHost, ShardService.LocalCopy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HostedCopy.class);
+
+  final RecordApplier applier;
+  final CopyMaintenance maintenance;
+
+  private final ShardContext context;
+  private final ShardId shardId;
+  private final long copyId;
+  private final ShardIndex index;
+  private final CopyStatus status = new CopyStatus();
+  private volatile @Nullable PrimaryWrites writes;
+  private volatile boolean deleted;
+  private @Nullable CopyRebuild rebuild;
+
+  /** Creates a copy and publishes it in place of the shard's previous one. */
+  static HostedCopy install(ShardContext context, ShardId shardId, long copyId, ShardIndex index) {
+    var copy = new HostedCopy(context, shardId, copyId, index);
+    context.copies.put(shardId, copy);
+    return copy;
+  }
+
+  private HostedCopy(ShardContext context, ShardId shardId, long copyId, ShardIndex index) {
+    this.context = context;
+    this.shardId = shardId;
+    this.copyId = copyId;
+    this.index = index;
+    // Every copy applies the same records. Discarding this one could therefore discard them all.
+    this.applier =
+        new RecordApplier(
+            context,
+            index,
+            failure -> LOGGER.error("shard {} is unavailable: apply failed", shardId, failure));
+    this.maintenance = new CopyMaintenance(context, this);
+  }
+
+  @Nullable PrimaryWrites getWrites() {
+    return writes;
+  }
+
+  @Override
+  public ShardId getShardId() {
+    return shardId;
+  }
+
+  @Override
+  public ShardIndex getIndex() {
+    return index;
+  }
+
+  @Override
+  public ShardService.State getState() {
+    if (applier.isStopped() || !status.isReadable(index.getAppliedEnd())) {
+      return ShardService.State.RECOVERING;
+    }
+    return status.isStale() ? ShardService.State.STALE : ShardService.State.STARTED;
+  }
+
+  @Override
+  public boolean isActivePrimary() {
+    return status.isActivePrimary();
+  }
+
+  @Override
+  public long getStalenessNanos() {
+    long freshAtNanos = status.getFreshAtNanos(index.getAppliedEnd());
+    return freshAtNanos == CopyStatus.NEVER ? Long.MAX_VALUE : System.nanoTime() - freshAtNanos;
+  }
+
+  @Override
+  public long getKnownCommittedEnd() {
+    return status.getKnownCommittedEnd();
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> waitUntilApplied(long end, Duration timeout) {
+    return applier.waitUntilApplied(end, timeout);
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> flush() {
+    return maintenance.flushAndUpload();
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> forceMerge(int maxSegmentCount) {
+    return maintenance.forceMergeAndUpload(maxSegmentCount);
+  }
+
+  @Override
+  public void reportFailure(Throwable failure) {
+    if (deleted) {
+      return;
+    }
+    LOGGER.warn("an operation on shard {} failed", shardId, failure);
+    if (Corruption.isCauseOf(failure)) {
+      context.loop.execute(this::discardIfReplaceable);
+    }
+  }
+
+  @Override
+  public long getCopyId() {
+    return copyId;
+  }
+
+  @Override
+  public CopyStatus getStatus() {
+    return status;
+  }
+
+  @Override
+  public long getAppliedEnd() {
+    return index.getAppliedEnd();
+  }
+
+  @Override
+  public void apply(RecordBatch batch) {
+    applier.enqueue(batch);
+    context.scheduleApply(this);
+  }
+
+  @Override
+  public void readHistory(long fromSeqNo, int maxBytes, Consumer<@Nullable HistorySlice> callback) {
+    context.workers.execute(
+        () -> {
+          try {
+            HistorySlice slice = index.readHistory(fromSeqNo, maxBytes);
+            context.loop.execute(() -> callback.accept(slice));
+          } catch (IOException | RuntimeException failure) {
+            reportFailure(failure);
+            if (!deleted) {
+              CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, context.loop)
+                  .execute(() -> readHistory(fromSeqNo, maxBytes, callback));
+            }
+          }
+        });
+  }
+
+  @Override
+  public void startWrites(long term, long logEnd) {
+    writes = new PrimaryWrites(context, this, term, logEnd);
+  }
+
+  @Override
+  public void stopWrites() {
+    Objects.requireNonNull(writes).stop();
+    writes = null;
+  }
+
+  @Override
+  public void acknowledgeWrites(long committedEnd) {
+    Objects.requireNonNull(writes).acknowledge(committedEnd);
+  }
+
+  @Override
+  public void startRebuild(RebuildRequest request) {
+    rebuild = CopyRebuild.start(context, shardId, request);
+  }
+
+  @Override
+  public void cancelRebuild() {
+    Objects.requireNonNull(rebuild).cancel();
+  }
+
+  @Override
+  public void delete() {
+    deleted = true;
+    context.copies.remove(shardId, this);
+    applier.stop();
+    context.flushers.execute(
+        () -> {
+          try {
+            closeIndex();
+            IOUtils.rm(context.directory.getCopyDirectory(shardId, copyId));
+          } catch (IOException failure) {
+            LOGGER.warn("could not delete copy {} of shard {}", copyId, shardId, failure);
+          }
+        });
+  }
+
+  void closeIndex() throws IOException {
+    applier.stop();
+    applier.lock.lock();
+    try {
+      index.close();
+    } finally {
+      applier.lock.unlock();
+    }
+  }
+
+  private void discardIfReplaceable() {
+    ShardPlacement placement = context.metadata.getState().shards().get(shardId);
+    if (!deleted && placement != null && placement.getVotersCount() > 1) {
+      LOGGER.error("discarding the corrupt copy of shard {}", shardId);
+      context.getReplication().onCopyLost(shardId);
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.index.ShardWriter;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.PutMapping;
+import dev.convoy.server.http.RestErrors;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Validates, logs and acknowledges client writes during one writable period of a primary. */
+final class PrimaryWrites {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryWrites.class);
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
+  private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+  private static final int MAX_MAPPING_UPDATES = 100;
+
+  private final ShardContext context;
+  private final HostedCopy copy;
+  private final long epoch;
+  private final long term;
+  private final long inheritedEnd;
+  private final AtomicLong uncommittedBytes = new AtomicLong();
+  private volatile boolean stopped;
+
+  // Guarded by the applier's lock.
+  private final RetryDetector retryDetector;
+  private @Nullable ShardWriter writer;
+
+  // Confined to the protocol loop.
+  private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>(1);
+  private long committedEnd;
+
+  private record PendingWrite(
+      @Nullable RecordBatch record,
+      long end,
+      List<WriteResult> results,
+      Consumer<ShardWriteResponse> responder) {}
+
+  PrimaryWrites(ShardContext context, HostedCopy copy, long term, long inheritedEnd) {
+    this.context = context;
+    this.copy = copy;
+    this.epoch = context.protocolState.cluster().getEpoch();
+    this.term = term;
+    this.inheritedEnd = inheritedEnd;
+    this.retryDetector = new RetryDetector(copy.getIndex());
+  }
+
+  /** Runs on a worker. The caller wakes the protocol loop afterwards. */
+  void submit(ShardWrite write, Consumer<ShardWriteResponse> responder, int mappingUpdateCount) {
+    IndexInfo index = context.metadata.getState().indices().get(write.shardId().indexUuid());
+    if (index == null || write.term() != term || !hasWriteLease()) {
+      responder.accept(new ShardWriteResponse.Retry(false));
+    } else if (copy.getAppliedEnd() < inheritedEnd) {
+      // Validation must see the inherited records.
+      resubmitAfter(copy.waitUntilApplied(inheritedEnd, APPLY_TIMEOUT), write, responder, 0);
+    } else if (context.isOverloaded() || uncommittedBytes.get() > MAX_UNCOMMITTED_BYTES) {
+      // A 429 tells the client that nothing was stored, which a retry cannot promise.
+      responder.accept(
+          write.retryFromSeqNo() == ShardWrite.FIRST_ATTEMPT
+              ? new ShardWriteResponse.Failed(
+                  ConvoyException.overloaded(
+                      "node [" + context.nodeName + "] has too many writes in memory"))
+              : new ShardWriteResponse.Retry(false));
+    } else {
+      copy.applier.lock.lock();
+      try {
+        prepare(write, index, responder, mappingUpdateCount);
+      } catch (ConvoyException refusal) {
+        responder.accept(new ShardWriteResponse.Failed(refusal));
+      } catch (IOException | RuntimeException failure) {
+        copy.reportFailure(failure);
+        responder.accept(
+            new ShardWriteResponse.Failed(
+                ConvoyException.shardUnavailable("the primary failed: " + failure)));
+      } finally {
+        copy.applier.lock.unlock();
+      }
+    }
+  }
+
+  void acknowledge(long newCommittedEnd) {
+    committedEnd = newCommittedEnd;
+    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().end <= committedEnd) {
+      PendingWrite write = pendingWrites.removeFirst();
+      if (write.record != null) {
+        uncommittedBytes.addAndGet(-write.record.bytes().length);
+      }
+      // The lease is checked after the commit, so no other region can have been promoted before it.
+      write.responder.accept(
+          hasWriteLease()
+              ? new ShardWriteResponse.Committed(write.results, committedEnd)
+              : new ShardWriteResponse.Retry(true));
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    while (!pendingWrites.isEmpty()) {
+      pendingWrites.removeFirst().responder.accept(new ShardWriteResponse.Retry(true));
+    }
+  }
+
+  private void prepare(
+      ShardWrite write,
+      IndexInfo index,
+      Consumer<ShardWriteResponse> responder,
+      int mappingUpdateCount)
+      throws IOException {
+    // Checked under the lock: once stopped, the index may apply another primary's records.
+    if (stopped || copy.applier.isStopped() || retryDetector.isOvertakenByRetry(write)) {
+      responder.accept(new ShardWriteResponse.Retry(true));
+      return;
+    }
+    if (writer == null) {
+      writer = copy.getIndex().openWriter(epoch, term);
+    }
+    RecordBatch original = retryDetector.findOriginal(write, epoch);
+    if (original != null) {
+      List<WriteResult> results = writer.recoverResults(original, write.items());
+      enqueue(new PendingWrite(null, writer.getPreparedEnd(), results, responder));
+      return;
+    }
+    switch (writer.prepare(write.requestId(), write.items(), index)) {
+      case ShardWriter.Prepared prepared ->
+          enqueue(
+              new PendingWrite(
+                  prepared.record(), writer.getPreparedEnd(), prepared.results(), responder));
+      case ShardWriter.MappingUpdateRequired(String mappingJson) ->
+          resubmitAfter(
+              updateMapping(index, mappingJson, mappingUpdateCount),
+              write,
+              responder,
+              mappingUpdateCount + 1);
+    }
+  }
+
+  /** Called under the lock, so that records reach the loop in sequence number order. */
+  private void enqueue(PendingWrite write) {
+    if (write.record != null) {
+      retryDetector.addPreparedRecord(write.record);
+      uncommittedBytes.addAndGet(write.record.bytes().length);
+    }
+    context.loop.enqueue(() -> append(write));
+  }
+
+  private void append(PendingWrite write) {
+    if (stopped) {
+      write.responder.accept(new ShardWriteResponse.Retry(false));
+      return;
+    }
+    if (write.record != null) {
+      context.getReplication().append(copy.getShardId(), write.record);
+    }
+    pendingWrites.add(write);
+    acknowledge(committedEnd);
+  }
+
+  private CompletableFuture<?> updateMapping(IndexInfo index, String mappingJson, int updateCount) {
+    if (updateCount >= MAX_MAPPING_UPDATES) {
+      throw ConvoyException.illegalArgument(
+          "the request needs more than " + MAX_MAPPING_UPDATES + " dynamic mapping updates");
+    }
+    PutMapping.Builder update =
+        PutMapping.newBuilder()
+            .addIndexUuids(index.getUuid())
+            .setMappingJson(mappingJson)
+            .setDynamic(true);
+    return context.metadata.submit(Command.newBuilder().setPutMapping(update).build());
+  }
+
+  private void resubmitAfter(
+      CompletableFuture<?> precondition,
+      ShardWrite write,
+      Consumer<ShardWriteResponse> responder,
+      int mappingUpdateCount) {
+    var _ =
+        precondition.whenCompleteAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                submit(write, responder, mappingUpdateCount);
+                context.loop.wakeUp();
+                return;
+              }
+              ConvoyException error = RestErrors.translate(failure);
+              LOGGER.debug("a write to shard {} was not prepared", write.shardId(), error);
+              responder.accept(
+                  error.getStatus() < 500
+                      ? new ShardWriteResponse.Failed(error)
+                      : new ShardWriteResponse.Retry(false));
+            },
+            context.workers);
+  }
+
+  private boolean hasWriteLease() {
+    return context.metadata.getWriteLeaseRemainingNanos() > 0;
+  }
+}
