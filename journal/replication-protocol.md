@@ -1,0 +1,53 @@
+# Majority replication without control entries
+
+## Problem
+
+A write is saved once a majority of a shard's promotable copies has it, and a slow copy must not set
+the latency. Elasticsearch waits for every in-sync copy, which lets it promote any of them without
+comparing logs. A majority rule loses that: after a failure the copies differ, and only some hold
+every acknowledged write. With 25,000 shards, most of them idle, a shard cannot have its own timers.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Wait for all in-sync copies | OpenSearch answers no bulk while one replica is paused, and the set can shrink to one copy |
+| One Ratis group per shard | A thread, a log file and heartbeats per shard. In the component measurements 100 files synced in parallel had a p99 of 13-26 ms, one file 0.8-7.8 ms |
+| Raft's log, with no-op and membership entries | Positions and sequence numbers differ, so every copy needs a map between them, and a follower region's log cannot be the leader's bytes |
+| **Position = sequence number, with a list of (term, first sequence number)** | Chosen. Kafka's leader epochs and Neon's safekeepers use the same idea |
+
+These were compared by reasoning and by the component measurements; only the last was built.
+
+## The design
+
+- An entry of the term list acts as Raft's no-op. A backup's last term becomes the new term when its
+  log reaches the term's first sequence number. Inherited records commit only once a majority is there.
+- The controller names a candidate and raises the term. It does not compare logs. A backup that sees
+  the term subscribes to the candidate, and that subscription is its vote. The candidate wins or
+  nominates the better voter. One message therefore does the fencing, the voting and the truncation.
+- A promise costs no fsync. A node takes part only after a linearizable registration, so after a
+  restart it sees a term at least as high as any it saw before.
+- Acknowledgements are per frame, not per shard: "frame 812 is durable" covers all 80 or so shards
+  that a bulk touches on one node, in 3 bytes. This is safe only because an unsubscribe precedes later
+  acknowledgements in the same ordered stream, and a gap in either direction ends the session.
+- Backups, learners, search replicas and follower primaries share this code. They differ in whether
+  they get uncommitted records and in who commits.
+
+## Old and empty disks
+
+A record of each node's durable position would always lag, so it cannot detect a rollback within the
+last boot. Every unclean restart therefore abstains until a current primary has caught the copy up,
+and the position is not recorded at all. A clean shutdown writes the log end of each copy, and the
+controller confirms that the disk belongs to the node's latest boot.
+
+The cost: if two of three nodes crash and only one returns, the shard waits for the other, or for an
+operator to remove it. Plain Raft would continue, and would lose data if the returning disk were old.
+
+## Cases that the first design missed
+
+- A copy bootstrapped from the store knows no terms, so by (last term, end) it loses to a shorter log.
+  Candidates must also reach every voter's committed end.
+- A follower primary that rebuilds after a divergence cannot hold a new election: its backups still
+  have the longer, refused history and would win it. It keeps its term.
+- Nominating the best of all votes would return a handed-over primary role to the old primary, whose
+  uncommitted tail is the longest. A candidate wins if any majority is no better than it.

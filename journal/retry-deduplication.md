@@ -1,0 +1,24 @@
+# Finding a retried write in the log
+
+## Problem
+
+When a primary dies, the coordinator does not know whether its request was logged. Events have
+generated ids, so a blind retry would store them twice.
+
+## Options
+
+| Option | Cost |
+|---|---|
+| The coordinator generates ids, and a retry looks them up | 2.4 us and 8 B per event and copy for the id terms in the component measurements, plus the id on eight zone crossings |
+| A table of recent request ids on every copy | One insert per record and copy, about 675,000/s at 300,000 events/s, and it must survive flushes, restarts and bootstraps |
+| **Scan the log on a retry** | About 4 B per record, and no work until a failure |
+
+## The design
+
+Each record carries (coordinator boot, request number). A retry names a committed end that the
+coordinator saw before its first attempt, so the original can only lie after it. The new primary
+scans record headers from there, which under steady traffic is a few milliseconds of the log.
+
+The scan is limited to 20 million operations. Past that, the client gets a 503 that says the outcome is
+unknown. A primary also remembers the retries that it has seen, so that a delayed first attempt cannot
+be logged after its own retry.
