@@ -117,6 +117,7 @@ final class BenchmarkRun {
         > 0) {
       throw new IllegalStateException("counts are wrong after the preload");
     }
+    writes.getLatency().finishInterval(false);
     searches.markConverged();
   }
 
@@ -227,7 +228,8 @@ final class BenchmarkRun {
       deadlineNanos = Math.min(endNanos, deadlineNanos + PROGRESS_INTERVAL_NANOS);
       RequestScheduler.sleepUntil(deadlineNanos);
       Usage previous = latest;
-      latest = readUsage();
+      // An overloaded server is slow to report its bytes, and progress lines do not need them.
+      latest = deadlineNanos == endNanos ? readUsage() : readUsage(NetworkBytes.UNKNOWN);
       Usage interval = latest.subtract(previous);
       System.err.printf(
           Locale.ROOT,
@@ -245,7 +247,10 @@ final class BenchmarkRun {
   }
 
   private Usage readUsage() {
-    NetworkBytes bytes = deployment.readNetworkBytes();
+    return readUsage(deployment.readNetworkBytes());
+  }
+
+  private Usage readUsage(NetworkBytes bytes) {
     return new Usage(
         System.nanoTime() / 1e9,
         (double) writes.getAcknowledgedEventCount(),

@@ -18,7 +18,9 @@ public interface Deployment extends AutoCloseable {
   record LocalProcess(String name, ProcessClass processClass, ProcessHandle handle) {}
 
   /** Running totals. NaN means that the deployment cannot count them. */
-  record NetworkBytes(double crossZone, double crossRegion, double objectStore) {}
+  record NetworkBytes(double crossZone, double crossRegion, double objectStore) {
+    public static final NetworkBytes UNKNOWN = new NetworkBytes(Double.NaN, Double.NaN, Double.NaN);
+  }
 
   Topology getTopology();
 
@@ -35,7 +37,7 @@ public interface Deployment extends AutoCloseable {
   }
 
   default NetworkBytes readNetworkBytes() {
-    return new NetworkBytes(Double.NaN, Double.NaN, Double.NaN);
+    return NetworkBytes.UNKNOWN;
   }
 
   @Override
