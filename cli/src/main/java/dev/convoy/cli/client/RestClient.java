@@ -18,22 +18,33 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A blocking, thread-safe client of one server. All instances share a connection pool.
+ * A blocking, thread-safe client of one server. By default, instances share a connection pool.
  *
  * <p>A {@code String} or {@code byte[]} body is sent unchanged; any other object is serialized as
  * JSON. Every method throws {@link UncheckedIOException} if no response arrives, and all but {@link
  * #send} throw {@link RestException} unless the status is 2xx.
  */
-public record RestClient(String baseUrl, Duration timeout) {
+public record RestClient(
+    String baseUrl, Duration timeout, HttpClient httpClient, @Nullable String authorization) {
   private static final HttpClient HTTP_CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   public RestClient(String baseUrl) {
-    this(baseUrl, Duration.ofSeconds(60));
+    this(baseUrl, Duration.ofSeconds(60), HTTP_CLIENT, null);
   }
 
   public RestClient withTimeout(Duration newTimeout) {
-    return new RestClient(baseUrl, newTimeout);
+    return new RestClient(baseUrl, newTimeout, httpClient, authorization);
+  }
+
+  /** Returns a client that sends {@code header} as Authorization, or no such header if null. */
+  public RestClient withAuthorization(@Nullable String header) {
+    return new RestClient(baseUrl, timeout, httpClient, header);
+  }
+
+  @Override
+  public String toString() {
+    return baseUrl;
   }
 
   public JsonNode get(String path) {
@@ -54,14 +65,18 @@ public record RestClient(String baseUrl, Duration timeout) {
 
   /** Returns the response whatever its status. {@code path} includes the query string. */
   public Response send(String method, String path, @Nullable Object body) {
+    HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(baseUrl + path));
+    if (authorization != null) {
+      builder.header("Authorization", authorization);
+    }
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(baseUrl + path))
+        builder
             .timeout(timeout)
             .header("Content-Type", "application/json")
             .method(method, encodeBody(body))
             .build();
     try {
-      HttpResponse<String> response = HTTP_CLIENT.send(request, BodyHandlers.ofString(UTF_8));
+      HttpResponse<String> response = httpClient.send(request, BodyHandlers.ofString(UTF_8));
       return new Response(response.statusCode(), response.body());
     } catch (IOException e) {
       throw new UncheckedIOException(method + " " + request.uri() + " failed: " + e, e);

@@ -22,7 +22,9 @@ final class Installation {
   }
 
   static String getStoreClassPath() {
-    return findRoot().resolve("local-store/target/lib") + "/*";
+    Path root = findRoot();
+    boolean isReleaseArchive = Files.isDirectory(root.resolve("lib"));
+    return root.resolve(isReleaseArchive ? "lib/local-store" : "local-store/target/lib") + "/*";
   }
 
   private static Path findRoot() {
