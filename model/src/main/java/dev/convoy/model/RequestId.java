@@ -7,4 +7,7 @@ package dev.convoy.model;
  * @param sessionId the coordinating node's {@code NodeInfo.session_id}
  * @param number increases with every request of that session
  */
-public record RequestId(long sessionId, long number) {}
+public record RequestId(long sessionId, long number) {
+  /** For records that no coordinator retries. Sessions start at 1. */
+  public static final RequestId INTERNAL = new RequestId(0, 0);
+}

@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * checked the syntax of ids and options.
  */
 public final class PrimaryWriter implements ShardWriter {
-  /** Sessions start at 1, so no retry matches this id. */
-  private static final RequestId NO_REQUEST = new RequestId(0, 0);
 
   private static final Failure ROLLED_OVER =
       new Failure(new ConvoyException(503, ROLLED_OVER_ERROR, "the backing index was rolled over"));
@@ -118,7 +116,7 @@ public final class PrimaryWriter implements ShardWriter {
     }
     return hasFailure
         ? new Prepared(null, results)
-        : finishPlan(plan, NO_REQUEST, results, new byte[0]);
+        : finishPlan(plan, RequestId.INTERNAL, results, new byte[0]);
   }
 
   @Override

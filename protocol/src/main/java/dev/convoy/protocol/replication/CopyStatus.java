@@ -10,6 +10,10 @@ public final class CopyStatus {
   private volatile boolean stale;
   private volatile boolean activePrimary;
 
+  // The last term in which this copy became the active primary, and its log end at that time.
+  private long activatedTerm;
+  private long inheritedEnd;
+
   // Writes acknowledged before freshAtNanos are applied. Those acknowledged before pendingAtNanos
   // are below pendingEnd.
   private long freshAtNanos = NEVER;
@@ -29,6 +33,14 @@ public final class CopyStatus {
   /** Returns whether this copy is the primary and has committed in its term. */
   public boolean isActivePrimary() {
     return activePrimary;
+  }
+
+  /**
+   * Returns whether this copy is the active primary of {@code term} and has applied what it
+   * inherited.
+   */
+  public synchronized boolean isSettledPrimary(long term, long appliedEnd) {
+    return activePrimary && activatedTerm == term && appliedEnd >= inheritedEnd;
   }
 
   public long getKnownCommittedEnd() {
@@ -63,6 +75,13 @@ public final class CopyStatus {
 
   synchronized void allowReadsFrom(long end) {
     readableEnd = Math.min(readableEnd, end);
+  }
+
+  synchronized void recordActivation(long term, long logEnd) {
+    if (term != activatedTerm) {
+      activatedTerm = term;
+      inheritedEnd = logEnd;
+    }
   }
 
   synchronized void refuseReads() {

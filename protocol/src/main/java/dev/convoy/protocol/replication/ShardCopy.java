@@ -123,6 +123,9 @@ final class ShardCopy {
     }
     boolean active = primary != null && primary.isActive();
     status.setActivePrimary(active);
+    if (active) {
+      status.recordActivation(placement.getTerm(), log.getEnd());
+    }
     if (active && !index.hasFollow()) {
       status.setStale(false);
     }

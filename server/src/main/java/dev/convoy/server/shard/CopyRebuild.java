@@ -9,6 +9,7 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.server.reconcile.PrefixRollback;
 import dev.convoy.server.store.CommitStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,20 +37,36 @@ final class CopyRebuild {
     this.directory = context.directory.getRebuildDirectory(shardId);
   }
 
-  static CopyRebuild start(ShardContext context, ShardId shardId, RebuildRequest request) {
+  static CopyRebuild start(
+      ShardContext context, ShardId shardId, ShardIndex index, RebuildRequest request) {
     LOGGER.info(
         "rebuilding shard {} from the stored commit at end {}: {}",
         shardId,
         request.commit().getEnd(),
         request.diverged() ? "its history diverged" : "the history that it needs is not retained");
     var rebuild = new CopyRebuild(context, shardId);
-    rebuild.runAfter(rebuild.adoptUpstreamCommit(request), rebuild::download);
+    CompletableFuture<Boolean> rollback = rebuild.storeSharedPrefix(index, request);
+    rebuild.runAfter(
+        rollback,
+        () ->
+            rebuild.runAfter(
+                rollback.join() ? rollback : rebuild.adoptUpstreamCommit(request),
+                rebuild::download));
     return rebuild;
   }
 
   void cancel() {
     cancelled = true;
     currentStep.cancel(false);
+  }
+
+  private CompletableFuture<Boolean> storeSharedPrefix(ShardIndex index, RebuildRequest request) {
+    if (!request.diverged() || request.remoteCluster() == null || context.commitStore == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return new PrefixRollback(
+            context.transport, context.commitStore, context.directory.getScratchDirectory())
+        .storeSharedPrefix(shardId, index, request);
   }
 
   private CompletableFuture<?> adoptUpstreamCommit(RebuildRequest request) {

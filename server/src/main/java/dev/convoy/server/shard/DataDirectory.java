@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * wal/                    the write-ahead log
  * shards/SHARD.COPY_ID/   a copy's commit
  * rebuilds/               replacements that are not installed yet
+ * scratch/                temporary files, deleted at every start
  * damaged/SHARD, wal      files that failed their checks
  * </pre>
  */
@@ -40,10 +41,15 @@ final class DataDirectory implements Closeable {
     this.root = root;
     lockDirectory = FSDirectory.open(root);
     lock = lockDirectory.obtainLock("shards.lock");
-    for (String name : List.of(LOG_NAME, "shards", "rebuilds", "damaged")) {
+    IOUtils.rm(getScratchDirectory());
+    for (String name : List.of(LOG_NAME, "shards", "rebuilds", "scratch", "damaged")) {
       Files.createDirectories(root.resolve(name));
     }
     IOUtils.fsync(root, true);
+  }
+
+  Path getScratchDirectory() {
+    return root.resolve("scratch");
   }
 
   Path getLogDirectory() {

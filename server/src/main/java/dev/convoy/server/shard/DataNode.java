@@ -57,7 +57,8 @@ public final class DataNode implements ShardService, Closeable {
     var loop = new ProtocolLoop(this::tick, this::flush);
     var directory = new DataDirectory(config.dataDir());
     this.transport = transport;
-    this.context = new ShardContext(config.nodeName(), directory, metadata, commitStore, loop);
+    this.context =
+        new ShardContext(config.nodeName(), directory, transport, metadata, commitStore, loop);
     this.bootRecord = readBootRecord(directory);
     this.recovery = new DiskRecovery(directory, new LogListener());
     this.flushScheduler = new FlushScheduler(context, recovery.getLog());
@@ -175,7 +176,11 @@ public final class DataNode implements ShardService, Closeable {
     if (writes == null) {
       responder.accept(new ShardWriteResponse.Retry(false));
     } else {
-      writes.submit(write, responder, 0);
+      writes.submit(
+          write,
+          (writer, index) -> writer.prepare(write.requestId(), write.items(), index),
+          responder,
+          0);
     }
   }
 

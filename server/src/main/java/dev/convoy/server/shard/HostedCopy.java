@@ -3,6 +3,7 @@ package dev.convoy.server.shard;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.CopyHost;
@@ -10,6 +11,7 @@ import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.replication.RebuildRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +83,28 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   @Override
   public boolean isActivePrimary() {
     return status.isActivePrimary();
+  }
+
+  @Override
+  public boolean isSettledPrimary(long term) {
+    return status.isSettledPrimary(term, index.getAppliedEnd());
+  }
+
+  @Override
+  public CompletableFuture<ShardWriteResponse> runOnWriter(long term, WriterTask task) {
+    PrimaryWrites currentWrites = writes;
+    if (currentWrites == null) {
+      return CompletableFuture.completedFuture(new ShardWriteResponse.Retry(false));
+    }
+    var write =
+        new ShardWrite(shardId, term, RequestId.INTERNAL, ShardWrite.FIRST_ATTEMPT, List.of());
+    var response = new CompletableFuture<ShardWriteResponse>();
+    context.workers.execute(
+        () -> {
+          currentWrites.submit(write, task, response::complete, 0);
+          context.loop.wakeUp();
+        });
+    return response;
   }
 
   @Override
@@ -176,7 +200,7 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   @Override
   public void startRebuild(RebuildRequest request) {
-    rebuild = CopyRebuild.start(context, shardId, request);
+    rebuild = CopyRebuild.start(context, shardId, index, request);
   }
 
   @Override

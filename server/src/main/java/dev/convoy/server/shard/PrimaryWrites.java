@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardWriter;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.WriteResult;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -59,13 +61,16 @@ final class PrimaryWrites {
   }
 
   /** Runs on a worker. The caller wakes the protocol loop afterwards. */
-  void submit(ShardWrite write, Consumer<ShardWriteResponse> responder, int mappingUpdateCount) {
-    IndexInfo index = context.metadata.getState().indices().get(write.shardId().indexUuid());
-    if (index == null || write.term() != term || !hasWriteLease()) {
+  void submit(
+      ShardWrite write,
+      WriterTask task,
+      Consumer<ShardWriteResponse> responder,
+      int mappingUpdateCount) {
+    if (write.term() != term || !hasWriteLease()) {
       responder.accept(new ShardWriteResponse.Retry(false));
     } else if (copy.getAppliedEnd() < inheritedEnd) {
       // Validation must see the inherited records.
-      resubmitAfter(copy.waitUntilApplied(inheritedEnd, APPLY_TIMEOUT), write, responder, 0);
+      resubmitAfter(copy.waitUntilApplied(inheritedEnd, APPLY_TIMEOUT), write, task, responder, 0);
     } else if (context.isOverloaded() || uncommittedBytes.get() > MAX_UNCOMMITTED_BYTES) {
       // A 429 tells the client that nothing was stored, which a retry cannot promise.
       responder.accept(
@@ -77,7 +82,7 @@ final class PrimaryWrites {
     } else {
       copy.applier.lock.lock();
       try {
-        prepare(write, index, responder, mappingUpdateCount);
+        prepare(write, task, responder, mappingUpdateCount);
       } catch (ConvoyException refusal) {
         responder.accept(new ShardWriteResponse.Failed(refusal));
       } catch (IOException | RuntimeException failure) {
@@ -115,13 +120,23 @@ final class PrimaryWrites {
 
   private void prepare(
       ShardWrite write,
-      IndexInfo index,
+      WriterTask task,
       Consumer<ShardWriteResponse> responder,
       int mappingUpdateCount)
       throws IOException {
     // Checked under the lock: once stopped, the index may apply another primary's records.
     if (stopped || copy.applier.isStopped() || retryDetector.isOvertakenByRetry(write)) {
       responder.accept(new ShardWriteResponse.Retry(true));
+      return;
+    }
+    // Read under the lock, so that no write misses a rollover that an earlier one has seen. A state
+    // with this term precedes the next term, so the next primary knows that rollover too.
+    ClusterState state = context.metadata.getState();
+    IndexInfo index = state.indices().get(write.shardId().indexUuid());
+    if (index == null
+        || (index.getRolledOverMillis() != 0
+            && Objects.requireNonNull(state.shards().get(write.shardId())).getTerm() != term)) {
+      responder.accept(new ShardWriteResponse.Retry(false));
       return;
     }
     if (writer == null) {
@@ -133,7 +148,7 @@ final class PrimaryWrites {
       enqueue(new PendingWrite(null, writer.getPreparedEnd(), results, responder));
       return;
     }
-    switch (writer.prepare(write.requestId(), write.items(), index)) {
+    switch (task.prepare(writer, index)) {
       case ShardWriter.Prepared prepared ->
           enqueue(
               new PendingWrite(
@@ -142,6 +157,7 @@ final class PrimaryWrites {
           resubmitAfter(
               updateMapping(index, mappingJson, mappingUpdateCount),
               write,
+              task,
               responder,
               mappingUpdateCount + 1);
     }
@@ -184,13 +200,14 @@ final class PrimaryWrites {
   private void resubmitAfter(
       CompletableFuture<?> precondition,
       ShardWrite write,
+      WriterTask task,
       Consumer<ShardWriteResponse> responder,
       int mappingUpdateCount) {
     var _ =
         precondition.whenCompleteAsync(
             (_, failure) -> {
               if (failure == null) {
-                submit(write, responder, mappingUpdateCount);
+                submit(write, task, responder, mappingUpdateCount);
                 context.loop.wakeUp();
                 return;
               }

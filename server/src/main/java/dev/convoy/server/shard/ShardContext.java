@@ -5,6 +5,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.protocol.replication.ReplicationNode;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.store.CommitStore;
+import dev.convoy.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class ShardContext {
 
   final String nodeName;
   final DataDirectory directory;
+  final Transport transport;
   final MetadataService metadata;
   final @Nullable CommitStore commitStore;
   final ProtocolLoop loop;
@@ -54,11 +56,13 @@ final class ShardContext {
   ShardContext(
       String nodeName,
       DataDirectory directory,
+      Transport transport,
       MetadataService metadata,
       @Nullable CommitStore commitStore,
       ProtocolLoop loop) {
     this.nodeName = nodeName;
     this.directory = directory;
+    this.transport = transport;
     this.metadata = metadata;
     this.commitStore = commitStore;
     this.loop = loop;

@@ -30,6 +30,15 @@ public interface ShardService {
     boolean isActivePrimary();
 
     /**
+     * Returns whether this copy is the active primary of {@code term} and has applied all that it
+     * inherited.
+     */
+    boolean isSettledPrimary(long term);
+
+    /** Runs {@code task} on the primary of {@code term} and commits its record like a write's. */
+    CompletableFuture<ShardWriteResponse> runOnWriter(long term, WriterTask task);
+
+    /**
      * Returns an upper bound on the age of the oldest acknowledged write that a snapshot acquired
      * after this call lacks, or {@link Long#MAX_VALUE} if nobody has vouched for this copy.
      */

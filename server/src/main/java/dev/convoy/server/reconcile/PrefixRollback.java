@@ -1,0 +1,89 @@
+package dev.convoy.server.reconcile;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.index.ShardIndex;
+import dev.convoy.index.document.LogLineage;
+import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ForkRequest;
+import dev.convoy.model.proto.ForkResponse;
+import dev.convoy.protocol.replication.RebuildRequest;
+import dev.convoy.server.store.CommitStore;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * Rolls a follower region back to the prefix that it shares with its leader, so that only the
+ * difference crosses regions. The follower primary indexes that prefix from its own history and
+ * makes it the region's stored commit; every copy then rebuilds from there as usual.
+ *
+ * <p>A shard has an upstream only once the leader has recovered its tail, so nothing is lost.
+ */
+public record PrefixRollback(Transport transport, CommitStore store, Path scratchDirectory) {
+  /** Each rebuild holds a memory tail and uses a core. */
+  private static final Semaphore INDEXING_PERMITS = new Semaphore(4, true);
+
+  /** Completes with false, having changed nothing, if the logs share no verifiable prefix. */
+  public CompletableFuture<Boolean> storeSharedPrefix(
+      ShardId shardId, ShardIndex index, RebuildRequest request) {
+    return Blocking.callAsync(
+        () -> {
+          ForkResponse fork = fetchFork(shardId, index, request.sourceAddress());
+          HistorySlice own = index.readHistory(fork.getEnd(), 0);
+          if (fork.getEnd() == 0 || own == null || own.digestBefore() != fork.getDigest()) {
+            return false;
+          }
+          Path directory = Files.createTempDirectory(scratchDirectory, "rollback");
+          INDEXING_PERMITS.acquireUninterruptibly();
+          try (ShardIndex prefix = ShardEngine.open(directory, shardId)) {
+            copyPrefix(index, prefix, fork.getEnd());
+            store.upload(shardId, request.term(), prefix).join();
+          } finally {
+            INDEXING_PERMITS.release();
+            IOUtils.rm(directory);
+          }
+          return true;
+        });
+  }
+
+  /** Answers a follower's request from the upstream's index. */
+  static ForkResponse findFork(ShardIndex index, ForkRequest request) throws IOException {
+    long end = index.getLineage().findFork(LogLineage.parse(request.getLineage().toByteArray()));
+    HistorySlice slice = index.readHistory(end, 0);
+    return slice == null
+        ? ForkResponse.getDefaultInstance()
+        : ForkResponse.newBuilder().setEnd(end).setDigest(slice.digestBefore()).build();
+  }
+
+  /** Extends {@code target}, a prefix of {@code source}, to the record boundary {@code end}. */
+  static void copyPrefix(ShardIndex source, ShardIndex target, long end) throws IOException {
+    while (target.getAppliedEnd() < end) {
+      RecordBatch page =
+          HistoryReads.readPage(source, target.getAppliedEnd(), HistoryReads.COPY_PAGE_BYTES)
+              .batch();
+      target.apply(page.slice(page.firstSeqNo(), Math.min(page.end(), end)));
+      if (target.shouldFlush() || target.getAppliedEnd() == end) {
+        target.flush();
+        target.merge();
+      }
+    }
+  }
+
+  private ForkResponse fetchFork(ShardId shardId, ShardIndex index, String address)
+      throws IOException {
+    ByteString lineage = ByteString.copyFrom(index.getLineage().toBytes());
+    var request = ForkRequest.newBuilder().setKey(shardId.toKey()).setLineage(lineage).build();
+    return ForkResponse.parseFrom(
+        transport
+            .request(address, Action.FORK_FETCH, request.toByteArray(), Blocking.REQUEST_TIMEOUT)
+            .join());
+  }
+}

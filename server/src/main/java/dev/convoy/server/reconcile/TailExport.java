@@ -1,0 +1,64 @@
+package dev.convoy.server.reconcile;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.index.ShardIndex;
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.LogLineage;
+import dev.convoy.index.document.Operation;
+import dev.convoy.index.document.Origin;
+import dev.convoy.index.write.ForeignOperation;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
+import dev.convoy.model.proto.TailRequest;
+import dev.convoy.model.proto.TailResponse;
+import java.io.IOException;
+import java.util.Objects;
+
+/** Reads the part of a log that a new leader lacks. */
+final class TailExport {
+  private TailExport() {}
+
+  static TailResponse readTail(ShardIndex index, TailRequest request) throws IOException {
+    LogLineage requester = LogLineage.parse(request.getLineage().toByteArray());
+    LogLineage own = index.getLineage();
+    long fork = own.findFork(requester);
+    TailResponse.Builder response = TailResponse.newBuilder();
+    RecordBatch page;
+    if (fork == requester.getEnd()) {
+      HistorySlice slice = HistoryReads.readPage(index, fork, HistoryReads.COPY_PAGE_BYTES);
+      if (slice.digestBefore() != request.getDigest()) {
+        throw new IllegalStateException(
+            "two logs of equal lineage have different digests at seqNo " + fork);
+      }
+      page = slice.batch();
+      response.setRecords(ByteString.copyFrom(page.bytes()));
+    } else {
+      long start = Math.max(fork, request.getScannedEnd());
+      page = HistoryReads.readPage(index, start, HistoryReads.PAGE_BYTES).batch();
+      response.setOperations(exportOperations(index, page, requester));
+    }
+    return response.setScannedEnd(page.end()).setHasMore(page.end() < own.getEnd()).build();
+  }
+
+  private static ByteString exportOperations(
+      ShardIndex index, RecordBatch page, LogLineage requester) throws IOException {
+    var output = new ByteWriter(page.bytes().length);
+    var operation = new Operation();
+    try (ShardSnapshot snapshot = index.acquireSnapshot()) {
+      for (RecordCursor record = page.openCursor(); record.next(); ) {
+        int offset = record.bodyOffset();
+        for (long seqNo = record.firstSeqNo(); seqNo < record.end(); seqNo++) {
+          offset = operation.readAt(record.array(), offset, seqNo).endOffset();
+          Origin origin =
+              Objects.requireNonNullElse(operation.origin(), new Origin(record.epoch(), seqNo));
+          if (!requester.contains(origin)) {
+            ForeignOperation.export(origin, operation, snapshot).writeTo(output);
+          }
+        }
+      }
+    }
+    return ByteString.copyFrom(output.array(), 0, output.length());
+  }
+}

@@ -1,0 +1,103 @@
+package dev.convoy.server.reconcile;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.index.document.LogLineage;
+import dev.convoy.index.document.Origin;
+import dev.convoy.index.write.ForeignOperation;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.TailRequest;
+import dev.convoy.model.proto.TailResponse;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Commits on a new leader's primary every operation of one other cluster's log. An interrupted
+ * import can be repeated, because the log itself records the progress. At most one runs per shard.
+ */
+final class TailImport {
+  private final PrimaryAccess primary;
+  private final Effects effects;
+
+  /** What an import needs outside its shard. Each method blocks and throws on failure. */
+  interface Effects {
+    TailResponse fetchTail(TailRequest.Builder request) throws IOException;
+
+    /** Called before operations are appended at or after {@code seqNo}. */
+    void recordStart(long seqNo);
+
+    void recordConflicts(List<Conflict> conflicts);
+  }
+
+  TailImport(PrimaryAccess primary, Effects effects) {
+    this.primary = primary;
+    this.effects = effects;
+  }
+
+  void importTail() throws IOException {
+    // The applied lineage must include whatever an interrupted attempt prepared.
+    primary.runAndApply((_, _) -> PrimaryAccess.NOTHING_PREPARED);
+    long scannedEnd = 0;
+    boolean hasMore = true;
+    while (hasMore) {
+      LogLineage lineage = primary.getIndex().getLineage();
+      long end = lineage.getEnd();
+      TailResponse page =
+          effects.fetchTail(
+              TailRequest.newBuilder()
+                  .setLineage(ByteString.copyFrom(lineage.toBytes()))
+                  .setDigest(HistoryReads.readDigest(primary.getIndex(), end))
+                  .setScannedEnd(scannedEnd));
+      if (page.getRecords().isEmpty()) {
+        reapplyOperations(end, page.getOperations());
+        scannedEnd = page.getScannedEnd();
+        hasMore = page.getHasMore();
+      } else {
+        // A client's write may take the position first; the next request then finds the fork.
+        effects.recordStart(end);
+        int operationCount = Math.toIntExact(page.getScannedEnd() - end);
+        var records = new RecordBatch(end, operationCount, page.getRecords().toByteArray());
+        primary.runAndApply((writer, _) -> writer.prepareFastForward(records));
+      }
+    }
+  }
+
+  private void reapplyOperations(long logEnd, ByteString encoded) {
+    if (encoded.isEmpty()) {
+      return;
+    }
+    effects.recordStart(logEnd);
+    var operations = new ArrayList<ForeignOperation>();
+    for (var input = new ByteReader(encoded.toByteArray()); input.remaining() > 0; ) {
+      operations.add(ForeignOperation.readFrom(input));
+    }
+    // A conflict is durable in the conflict stream before the high-water mark passes it.
+    Set<Origin> recorded = new HashSet<>();
+    while (true) {
+      List<WriteResult> results =
+          primary.runAndApply(
+              (writer, index) -> writer.prepareReapply(operations, recorded, index));
+      var conflicts = new ArrayList<Conflict>();
+      for (int index = 0; index < operations.size(); index++) {
+        if (results.get(index) instanceof WriteResult.Failure failure) {
+          conflicts.add(describeConflict(operations.get(index), failure.error().getReason()));
+          recorded.add(operations.get(index).origin());
+        }
+      }
+      if (conflicts.isEmpty()) {
+        return;
+      }
+      effects.recordConflicts(conflicts);
+    }
+  }
+
+  private Conflict describeConflict(ForeignOperation operation, String reason) {
+    String key = operation.origin().epoch() + "-" + operation.origin().seqNo();
+    return new Conflict(
+        primary.copy().getShardId(), key, operation.id(), operation.source(), reason);
+  }
+}

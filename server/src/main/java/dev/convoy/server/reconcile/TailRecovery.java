@@ -1,0 +1,91 @@
+package dev.convoy.server.reconcile;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.ShardReports;
+import dev.convoy.model.proto.TailRequest;
+import dev.convoy.model.proto.TailResponse;
+import dev.convoy.transport.Action;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Recovers one cluster's tail of one shard in one term, then releases that cluster to follow. */
+final class TailRecovery implements TailImport.Effects {
+  private final NodeServices node;
+  private final Task task;
+  private boolean isImported;
+  private @Nullable DuplicateRemoval duplicateRemoval;
+
+  record Task(ShardId shardId, long epoch, long term, String cluster, String address) {}
+
+  TailRecovery(NodeServices node, Task task) {
+    this.node = node;
+    this.task = task;
+  }
+
+  /** Continues where an earlier call failed. */
+  void recoverTail() throws IOException {
+    PrimaryAccess primary = PrimaryAccess.open(node.shards(), task.shardId, task.term);
+    if (!isImported) {
+      new TailImport(primary, this).importTail();
+      RemoteShard source = getSource();
+      if (source.hasRecoveryStart()) {
+        duplicateRemoval =
+            new DuplicateRemoval(node, task.shardId.indexUuid(), source.getRecoveryStart());
+      }
+      isImported = true;
+    }
+    if (duplicateRemoval != null) {
+      duplicateRemoval.removeDuplicates(primary);
+    }
+    submitReport(ShardReport.newBuilder().setTailRecovered(task.cluster));
+  }
+
+  @Override
+  public TailResponse fetchTail(TailRequest.Builder request) throws IOException {
+    request.setKey(task.shardId.toKey()).setEpoch(task.epoch);
+    return TailResponse.parseFrom(node.sendRequest(task.address, Action.TAIL_FETCH, request));
+  }
+
+  /** A later primary needs the position to finish the removal of duplicates in a stream. */
+  @Override
+  public void recordStart(long seqNo) {
+    IndexInfo index = node.metadata().getState().indices().get(task.shardId.indexUuid());
+    if (index != null && !index.getStream().isEmpty() && !getSource().hasRecoveryStart()) {
+      var start = RemoteShard.newBuilder().setCluster(task.cluster).setRecoveryStart(seqNo);
+      submitReport(ShardReport.newBuilder().setTailRecoveryStarted(start));
+      if (!getSource().hasRecoveryStart()) {
+        throw new IllegalStateException("the controller ignored the recovery start of " + task);
+      }
+    }
+  }
+
+  @Override
+  public void recordConflicts(List<Conflict> conflicts) {
+    ConflictStream.recordConflicts(node, conflicts);
+  }
+
+  private RemoteShard getSource() {
+    ClusterState state = node.metadata().getState();
+    ShardPlacement placement =
+        state.shards().getOrDefault(task.shardId, ShardPlacement.getDefaultInstance());
+    return placement.getTailSourcesList().stream()
+        .filter(
+            source -> placement.getTerm() == task.term && source.getCluster().equals(task.cluster))
+        .findFirst()
+        .orElseThrow(() -> ConvoyException.shardUnavailable(task + " is outdated"));
+  }
+
+  private void submitReport(ShardReport.Builder report) {
+    report.setKey(task.shardId.toKey()).setTerm(task.term);
+    node.submitCommand(
+        Command.newBuilder().setReportShards(ShardReports.newBuilder().addReports(report)));
+  }
+}
