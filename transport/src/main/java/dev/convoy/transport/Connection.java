@@ -187,7 +187,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     if (closed) {
       sendQueue.clear();
     }
-    if (peer == null) {
+    if (closed || peer == null) {
       return;
     }
     List<Frame> batch = new ArrayList<>();

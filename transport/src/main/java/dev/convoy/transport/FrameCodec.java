@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * int32   length of the header and the payload
- * byte    header: type, plus 0x80 if the payload is a zstd frame
+ * byte    header: type, plus 0x80 if the payload is compressed
  * byte    header: action code (messages and requests)
  * varint  header: request id (requests, responses and errors)
  * bytes   payload
@@ -29,6 +29,7 @@ final class FrameCodec extends ByteToMessageDecoder {
   private static final int COMPRESSED_FLAG = 0x80;
   private static final List<Frame.Type> TYPES = List.of(Frame.Type.values());
 
+  private final PayloadCompression compression = new PayloadCompression();
   private final CRC32C checksum = new CRC32C();
   private final ByteWriter outgoingHeader = new ByteWriter(MAX_HEADER_BYTES);
   private final byte[] incomingHeader = new byte[MAX_HEADER_BYTES];
@@ -38,11 +39,8 @@ final class FrameCodec extends ByteToMessageDecoder {
     byte[] payload = frame.payload();
     int flags = 0;
     if (allowCompression && payload.length >= MIN_COMPRESSED_PAYLOAD_BYTES) {
-      byte[] compressed = PayloadCompression.compress(payload);
-      if (compressed.length < payload.length) {
-        payload = compressed;
-        flags = COMPRESSED_FLAG;
-      }
+      payload = compression.compress(payload);
+      flags = COMPRESSED_FLAG;
     }
     outgoingHeader.truncate(0);
     outgoingHeader.writeByte(TYPES.indexOf(frame.type()) | flags);
@@ -65,7 +63,8 @@ final class FrameCodec extends ByteToMessageDecoder {
       return;
     }
     int length = input.getInt(input.readerIndex());
-    if (length < 1 || length > maxPayloadBytes + MAX_HEADER_BYTES) {
+    // Compression expands an incompressible payload by less than 1/256.
+    if (length < 1 || length > maxPayloadBytes + maxPayloadBytes / 256 + MAX_HEADER_BYTES) {
       throw new CorruptDataException(
           "frame length "
               + length
@@ -79,6 +78,11 @@ final class FrameCodec extends ByteToMessageDecoder {
       input.skipBytes(length + 2 * Integer.BYTES);
       maxPayloadBytes = NettyTransport.MAX_PAYLOAD_BYTES;
     }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    compression.close();
   }
 
   private Frame decodeFrame(ByteBuf input, int offset, int length) {
@@ -100,7 +104,7 @@ final class FrameCodec extends ByteToMessageDecoder {
       throw new CorruptDataException("checksum mismatch in a frame of " + length + " bytes");
     }
     if ((typeAndFlags & COMPRESSED_FLAG) != 0) {
-      payload = PayloadCompression.decompress(payload, maxPayloadBytes);
+      payload = compression.decompress(payload, maxPayloadBytes);
     }
     return new Frame(type, actionCode, requestId, payload);
   }

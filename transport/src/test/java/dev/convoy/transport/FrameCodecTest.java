@@ -18,7 +18,7 @@ class FrameCodecTest {
     EmbeddedChannel channel = new EmbeddedChannel(new FrameCodec());
     for (int i = 0; i < 500; i++) {
       Frame expected = generateFrame();
-      ByteBuf encoded = encodeFrame(expected);
+      ByteBuf encoded = encodeFrame(channel, expected);
       channel.writeInbound(encoded.readBytes(random.nextInt(encoded.readableBytes())), encoded);
       Frame actual = channel.readInbound();
       assertThat(actual.requestId()).isEqualTo(expected.requestId());
@@ -30,10 +30,10 @@ class FrameCodecTest {
   @Test
   void neverDeliversACorruptFrame() {
     for (int i = 0; i < 3000; i++) {
-      ByteBuf encoded = encodeFrame(generateFrame());
+      EmbeddedChannel channel = new EmbeddedChannel(new FrameCodec());
+      ByteBuf encoded = encodeFrame(channel, generateFrame());
       int offset = random.nextInt(encoded.readableBytes());
       encoded.setByte(offset, encoded.getByte(offset) ^ random.nextInt(1, 256));
-      EmbeddedChannel channel = new EmbeddedChannel(new FrameCodec());
       Throwable failure = catchThrowable(() -> channel.writeInbound(encoded));
       assertThat(channel.inboundMessages()).isEmpty();
       if (failure != null) {
@@ -50,9 +50,9 @@ class FrameCodecTest {
     return new Frame(Frame.Type.REQUEST, random.nextInt(256), random.nextLong(), payload);
   }
 
-  private ByteBuf encodeFrame(Frame frame) {
+  private ByteBuf encodeFrame(EmbeddedChannel channel, Frame frame) {
     ByteBuf encoded = Unpooled.buffer();
-    new FrameCodec().encode(frame, random.nextBoolean(), encoded);
+    channel.pipeline().get(FrameCodec.class).encode(frame, random.nextBoolean(), encoded);
     return encoded;
   }
 }

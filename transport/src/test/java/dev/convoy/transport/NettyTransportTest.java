@@ -45,7 +45,7 @@ class NettyTransportTest {
   @Test
   void echoesPayloadsOfEverySize() {
     Random random = new Random(1);
-    for (int size : new int[] {0, 1, 255, 256, 70_000, 20 << 20}) {
+    for (int size : new int[] {0, 1, 255, 256, 65_535, 65_536, 70_000, 131_072, 20 << 20}) {
       byte[] payload = new byte[size];
       assertThat(client.request(address, Action.SEARCH, payload, TIMEOUT).join())
           .isEqualTo(payload);
