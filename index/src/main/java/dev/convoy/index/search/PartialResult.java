@@ -1,0 +1,81 @@
+package dev.convoy.index.search;
+
+import dev.convoy.index.search.aggregation.AggregatedFields;
+import dev.convoy.index.search.common.JsonOutput;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.WireLists;
+import dev.convoy.index.search.hit.HitQueue;
+import dev.convoy.index.search.hit.TopHits;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * The result of a search over some shards.
+ *
+ * @param matchCount exact if it does not exceed the request's count limit
+ * @param shardAggregations one serialized result per shard with a match
+ */
+public record PartialResult(
+    TopHits hits, long matchCount, List<byte[]> shardAggregations, AggregatedFields fields) {
+
+  /** Merges the results of disjoint sets of shards. */
+  public static PartialResult merge(SearchRequest request, List<PartialResult> results) {
+    if (results.size() == 1) {
+      return results.getFirst();
+    }
+    var queue = new HitQueue(request.hits());
+    long matchCount = 0;
+    List<byte[]> shardAggregations = new ArrayList<>();
+    var fields = new AggregatedFields();
+    for (PartialResult result : results) {
+      queue.addAll(result.hits);
+      matchCount += result.matchCount;
+      shardAggregations.addAll(result.shardAggregations);
+      fields.addAll(result.fields);
+    }
+    return new PartialResult(queue.toTopHits(), matchCount, shardAggregations, fields);
+  }
+
+  public static PartialResult readFrom(ByteReader input) {
+    List<byte[]> shardAggregations = WireLists.readList(input, ByteReader::readByteArray);
+    return new PartialResult(
+        TopHits.readFrom(input),
+        input.readVarLong(),
+        shardAggregations,
+        AggregatedFields.readFrom(input));
+  }
+
+  public void writeTo(ByteWriter output) {
+    output.writeVarLong(shardAggregations.size());
+    shardAggregations.forEach(output::writeByteArray);
+    hits.writeTo(output);
+    output.writeVarLong(matchCount);
+    fields.writeTo(output);
+  }
+
+  /** Writes the {@code hits} property of a search response. */
+  public void renderHits(JsonOutput output, SearchRequest request, boolean totalAsInteger) {
+    JsonGenerator json = output.getGenerator();
+    json.writeObjectPropertyStart("hits");
+    if (totalAsInteger) {
+      json.writeNumberProperty("total", request.countLimit() < 0 ? -1 : matchCount);
+    } else if (request.countLimit() >= 0) {
+      TopHits.renderTotal(json, matchCount, request.countLimit());
+    }
+    hits.render(output, request.hits());
+    json.writeEndObject();
+  }
+
+  /** Writes the {@code aggregations} property of a search response, if the request has any. */
+  public void renderAggregations(
+      JsonOutput output, SearchRequest request, SearchBudget budget, boolean typedKeys) {
+    if (!request.aggregations().isEmpty()) {
+      output.getGenerator().writeObjectPropertyStart("aggregations");
+      request.aggregations().render(shardAggregations, fields, budget, typedKeys, output);
+      output.getGenerator().writeEndObject();
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.convoy.index.search;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.aggregation.AggregatedFields;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.index.search.hit.HitQueue;
+import dev.convoy.index.search.hit.TopHits;
+import dev.convoy.model.proto.IndexInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * One search over some of a node's shards, on one thread. The shards share a hit queue and a match
+ * count, so passing the newest shard first lets older ones be skipped.
+ */
+public final class SearchExecution {
+  private final SearchRequest request;
+  private final SearchBudget budget;
+  private final HitQueue queue;
+  private final Map<Mapping, SearchPlan> plans = new HashMap<>();
+  private final Map<ShardName, ShardSnapshot> snapshots = new HashMap<>();
+  private final List<byte[]> shardAggregations = new ArrayList<>();
+  private final AggregatedFields fields = new AggregatedFields();
+  private long matchCount;
+
+  private record ShardName(String indexName, int shard) {}
+
+  public SearchExecution(SearchRequest request, SearchBudget budget) {
+    this.request = request;
+    this.budget = budget;
+    this.queue = new HitQueue(request.hits());
+  }
+
+  /** Searches a shard of {@code index}. The snapshot must stay open until {@link #finish}. */
+  public void searchShard(IndexInfo index, ShardSnapshot snapshot) {
+    budget.checkDeadline();
+    SearchPlan plan =
+        plans.computeIfAbsent(
+            selectMapping(index, snapshot),
+            mapping -> SearchPlan.compile(request, mapping, fields));
+    snapshots.put(new ShardName(index.getName(), snapshot.getShardId().shard()), snapshot);
+    byte[] aggregations;
+    // The shard's buckets are garbage once they are serialized.
+    try (SearchBudget shardBudget = budget.createChild()) {
+      var search = new ShardSearch(request, plan, snapshot, index.getName(), queue, shardBudget);
+      matchCount +=
+          ShardReadException.attributeFailure(
+              snapshot.getShardId(),
+              () -> search.searchSegments(request.countLimit() - matchCount));
+      aggregations = search.finishAggregations();
+    }
+    if (aggregations != null) {
+      budget.reserveBytes(aggregations.length);
+      shardAggregations.add(aggregations);
+    }
+  }
+
+  /** Fetches the documents of the best hits. */
+  public PartialResult finish() {
+    TopHits hits =
+        queue.fetchDocuments(
+            hit ->
+                Objects.requireNonNull(snapshots.get(new ShardName(hit.indexName(), hit.shard()))),
+            budget);
+    return new PartialResult(hits, matchCount, shardAggregations, fields);
+  }
+
+  /** Either the catalog or the shard's history can be ahead. A newer mapping only adds fields. */
+  private static Mapping selectMapping(IndexInfo index, ShardSnapshot snapshot) {
+    ShardSnapshot.LoggedMapping logged = snapshot.getMapping();
+    return Mapping.parse(
+        logged != null && logged.version() > index.getMappingVersion()
+            ? logged.json()
+            : index.getMappingJson());
+  }
+}

@@ -1,0 +1,107 @@
+package dev.convoy.index.search;
+
+import dev.convoy.index.search.aggregation.Aggregations;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.hit.Hit;
+import dev.convoy.index.search.hit.HitRequest;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A parsed search body. The query is compiled later, against each distinct mapping.
+ *
+ * @param body the JSON from which another node parses an equal request
+ * @param nowMillis the value of {@code now} on every shard
+ * @param cursor the last hit of a scroll's previous page
+ * @param countLimit matches are counted exactly up to this number; negative if not at all
+ */
+public record SearchRequest(
+    JsonNode body,
+    long nowMillis,
+    @Nullable Hit cursor,
+    JsonNode query,
+    HitRequest hits,
+    List<JsonNode> searchAfter,
+    long countLimit,
+    Aggregations aggregations) {
+  private static final int DEFAULT_COUNT_LIMIT = 10_000;
+
+  /** Throws a 400 for an invalid or unsupported option. */
+  public static SearchRequest parse(JsonNode body, long nowMillis, @Nullable Hit cursor) {
+    Options options =
+        Options.parse(
+            "search",
+            body,
+            "query",
+            "size",
+            "sort",
+            "aggs",
+            "aggregations",
+            "from",
+            "_source",
+            "track_total_hits",
+            "search_after",
+            "collapse",
+            "track_scores",
+            "version",
+            "seq_no_primary_term",
+            "stored_fields");
+    // No field is stored apart from the source, so "*" selects none.
+    if (!List.of("*").containsAll(options.getStrings("stored_fields"))) {
+      throw Options.createError("[stored_fields] is not supported: use [_source] instead");
+    }
+    HitRequest hits = HitRequest.parse(options, 10, SearchLimits.MAX_RESULT_WINDOW);
+    List<JsonNode> searchAfter = Options.toList(options.get("search_after"));
+    if (options.has("search_after")
+        && (!options.has("sort") || searchAfter.size() != hits.sort().size() || hits.from() > 0)) {
+      throw ConvoyException.illegalArgument(
+          "[search_after] requires one value per element of [sort], and [from] to be 0");
+    }
+    if (hits.collapseField() != null && !searchAfter.isEmpty()) {
+      throw ConvoyException.illegalArgument("[collapse] does not support [search_after]");
+    }
+    return new SearchRequest(
+        body,
+        nowMillis,
+        cursor,
+        options.get("query"),
+        hits,
+        searchAfter,
+        parseCountLimit(options),
+        Aggregations.parse(body, nowMillis));
+  }
+
+  public static SearchRequest readFrom(ByteReader input) {
+    JsonNode body = Json.MAPPER.readTree(input.readByteArray());
+    return parse(body, input.readZigZag(), input.readBoolean() ? Hit.readFrom(input) : null);
+  }
+
+  public void writeTo(ByteWriter output) {
+    output.writeByteArray(Json.MAPPER.writeValueAsBytes(body));
+    output.writeZigZag(nowMillis);
+    output.writeBoolean(cursor != null);
+    if (cursor != null) {
+      cursor.writeTo(output);
+    }
+  }
+
+  /** Returns a request whose response reports the match count as exact. */
+  public SearchRequest withExactCount() {
+    return new SearchRequest(
+        body, nowMillis, cursor, query, hits, searchAfter, Long.MAX_VALUE, aggregations);
+  }
+
+  private static long parseCountLimit(Options options) {
+    return switch (options.getString("track_total_hits", "")) {
+      case "true" -> Long.MAX_VALUE;
+      case "false", "-1" -> -1;
+      default -> options.getCount("track_total_hits", DEFAULT_COUNT_LIMIT);
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Scorable;
+
+/**
+ * One node of a request's aggregation tree.
+ *
+ * <p>Each shard collects its documents into a fresh {@link State} and writes it out. The
+ * coordinator merges what the shards wrote into another fresh state, and renders that.
+ */
+interface Aggregation {
+  /** Throws a 400 unless the aggregation fits {@code mapping}; adds the fields that it reads. */
+  void resolveFields(Mapping mapping, AggregatedFields fields);
+
+  State createState();
+
+  SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+      throws IOException;
+
+  /** Returns the metrics by which a parent can order its buckets. */
+  default List<String> listMetricNames() {
+    return List.of();
+  }
+
+  default boolean needsScores() {
+    return false;
+  }
+
+  /** Receives documents in ascending order, once for each parent bucket that holds them. */
+  @FunctionalInterface
+  interface SegmentCollector {
+    /** {@code state} comes from the same aggregation's {@link #createState}. */
+    void collect(int doc, State state) throws IOException;
+  }
+
+  /** The result for one parent bucket. */
+  interface State {
+    void writeTo(ByteWriter output, ShardContext shard);
+
+    void mergeFrom(ByteReader input, SearchBudget budget);
+
+    /** Writes the result as the property {@code name}. */
+    void render(String name, RenderContext context);
+
+    /** Returns one of {@link #listMetricNames}, or NaN if there are no values. */
+    default double getMetric(String metricName) {
+      throw new IllegalStateException("no metric " + metricName);
+    }
+  }
+}

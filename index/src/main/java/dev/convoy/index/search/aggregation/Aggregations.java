@@ -1,0 +1,174 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.aggregation.Aggregation.SegmentCollector;
+import dev.convoy.index.search.aggregation.Aggregation.State;
+import dev.convoy.index.search.common.JsonOutput;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.query.SnapshotSearcher;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Scorable;
+import tools.jackson.databind.JsonNode;
+
+/** The named aggregations of a request, or those below one bucket aggregation. */
+public final class Aggregations {
+  private static final int STATE_BYTES = 160;
+
+  private final List<String> names = new ArrayList<>();
+  private final List<Aggregation> aggregations = new ArrayList<>();
+  private int descendantCount;
+
+  /** Receives a shard's matching documents, in ascending order per segment. */
+  @FunctionalInterface
+  public interface DocumentCollector {
+    void collect(int doc) throws IOException;
+  }
+
+  private Aggregations() {}
+
+  /** Parses the {@code aggs} or {@code aggregations} property of a request body. */
+  public static Aggregations parse(JsonNode body, long nowMillis) {
+    return parseLevel(body, nowMillis, 1);
+  }
+
+  public boolean isEmpty() {
+    return aggregations.isEmpty();
+  }
+
+  public boolean needsScores() {
+    return !isEmpty() && aggregations.stream().anyMatch(Aggregation::needsScores);
+  }
+
+  /** Throws a 400 unless the aggregations fit {@code mapping}; adds the fields that they read. */
+  public void resolveFields(Mapping mapping, AggregatedFields fields) {
+    aggregations.forEach(aggregation -> aggregation.resolveFields(mapping, fields));
+  }
+
+  public ShardCollector openShard(SnapshotSearcher searcher, Mapping mapping, SearchBudget budget) {
+    return new ShardCollector(new ShardContext(searcher, mapping, budget));
+  }
+
+  /**
+   * Merges the results of {@link ShardCollector#finish} and writes one property per aggregation.
+   */
+  public void render(
+      List<byte[]> shardResults,
+      AggregatedFields fields,
+      SearchBudget budget,
+      boolean typedKeys,
+      JsonOutput output) {
+    Bucket root = createBucket(budget);
+    shardResults.forEach(result -> root.mergeFrom(new ByteReader(result), budget));
+    root.renderChildren(new RenderContext(output, fields, budget, typedKeys));
+  }
+
+  Bucket createBucket(SearchBudget budget) {
+    var states = new State[aggregations.size()];
+    budget.reserveBytes((states.length + 1L) * STATE_BYTES);
+    Arrays.setAll(states, i -> aggregations.get(i).createState());
+    return new Bucket(names, states);
+  }
+
+  SegmentCollector[] openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+      throws IOException {
+    var collectors = new SegmentCollector[aggregations.size()];
+    for (int i = 0; i < collectors.length; i++) {
+      collectors[i] = aggregations.get(i).openSegment(shard, leaf, scorer);
+    }
+    return collectors;
+  }
+
+  /** Returns the accessor of an {@code order} path: {@code name} or {@code name.metric}. */
+  ToDoubleFunction<Bucket> resolveMetric(String path) {
+    for (int i = 0; i < names.size(); i++) {
+      List<String> metricNames = aggregations.get(i).listMetricNames();
+      for (String metricName : metricNames) {
+        if (path.equals(names.get(i) + "." + metricName)
+            || (path.equals(names.get(i)) && metricNames.size() == 1)) {
+          int childIndex = i;
+          return bucket -> bucket.getChild(childIndex).getMetric(metricName);
+        }
+      }
+    }
+    throw Options.createError("[order] path [" + path + "] names no metric of a sub-aggregation");
+  }
+
+  private static Aggregations parseLevel(JsonNode parent, long nowMillis, int depth) {
+    var level = new Aggregations();
+    if (parent.has("aggs") && parent.has("aggregations")) {
+      throw Options.createError("[aggs] must not appear together with [aggregations]");
+    }
+    JsonNode node = parent.path(parent.has("aggs") ? "aggs" : "aggregations");
+    if (node.isMissingNode()) {
+      return level;
+    }
+    SearchLimits.checkLimit("aggregation nesting depth", depth, SearchLimits.MAX_NESTING_DEPTH);
+    for (Map.Entry<String, JsonNode> entry : Options.requireObject("aggs", node).properties()) {
+      Map.Entry<String, JsonNode> definition =
+          Options.getSingleEntry(entry.getKey(), entry.getValue(), "aggs", "aggregations");
+      Aggregations children = parseLevel(entry.getValue(), nowMillis, depth + 1);
+      level.names.add(entry.getKey());
+      level.aggregations.add(
+          parseAggregation(definition.getKey(), definition.getValue(), children, nowMillis));
+      level.descendantCount += 1 + children.descendantCount;
+      SearchLimits.checkLimit(
+          "the number of aggregations", level.descendantCount, SearchLimits.MAX_AGGREGATION_COUNT);
+    }
+    return level;
+  }
+
+  private static Aggregation parseAggregation(
+      String type, JsonNode body, Aggregations children, long nowMillis) {
+    Aggregation aggregation =
+        switch (type) {
+          case "terms" -> new TermsAggregation(body, children, nowMillis);
+          case "histogram", "date_histogram" ->
+              new HistogramAggregation(type, body, children, nowMillis);
+          case "range", "date_range" -> new RangeAggregation(type, body, children, nowMillis);
+          case "filter" -> new FilterAggregation(body, children, nowMillis);
+          case "stats", "min", "max", "sum", "avg", "value_count" ->
+              new StatisticsAggregation(type, body, nowMillis);
+          case "cardinality" -> new CardinalityAggregation(body, nowMillis);
+          case "percentiles" -> new PercentilesAggregation(body, nowMillis);
+          case "top_hits" -> new TopHitsAggregation(body, nowMillis);
+          default -> throw Options.createError("unknown or unsupported aggregation [" + type + "]");
+        };
+    if (!children.isEmpty() && !(aggregation instanceof BucketAggregation)) {
+      throw Options.createError("aggregation [" + type + "] does not accept sub-aggregations");
+    }
+    return aggregation;
+  }
+
+  /** Aggregates one shard. */
+  public final class ShardCollector {
+    private final ShardContext shard;
+    private final Bucket root;
+
+    private ShardCollector(ShardContext shard) {
+      this.shard = shard;
+      this.root = createBucket(shard.budget);
+    }
+
+    public DocumentCollector openSegment(LeafReaderContext leaf, Scorable scorer)
+        throws IOException {
+      SegmentCollector[] collectors = Aggregations.this.openSegment(shard, leaf, scorer);
+      return doc -> root.collect(doc, collectors);
+    }
+
+    public byte[] finish() {
+      var output = new ByteWriter(STATE_BYTES);
+      root.writeTo(output, shard);
+      return output.toByteArray();
+    }
+  }
+}

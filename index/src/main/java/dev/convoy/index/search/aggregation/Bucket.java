@@ -1,0 +1,61 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.List;
+
+/** A document count and the states of the sub-aggregations over those documents. */
+final class Bucket {
+  private final List<String> childNames;
+  private final Aggregation.State[] children;
+  private long documentCount;
+
+  Bucket(List<String> childNames, Aggregation.State[] children) {
+    this.childNames = childNames;
+    this.children = children;
+  }
+
+  long getDocumentCount() {
+    return documentCount;
+  }
+
+  Aggregation.State getChild(int index) {
+    return children[index];
+  }
+
+  void collect(int doc, Aggregation.SegmentCollector[] collectors) throws IOException {
+    documentCount++;
+    for (int i = 0; i < collectors.length; i++) {
+      collectors[i].collect(doc, children[i]);
+    }
+  }
+
+  void writeTo(ByteWriter output, ShardContext shard) {
+    output.writeVarLong(documentCount);
+    for (Aggregation.State child : children) {
+      child.writeTo(output, shard);
+    }
+  }
+
+  void mergeFrom(ByteReader input, SearchBudget budget) {
+    documentCount += input.readVarLong();
+    for (Aggregation.State child : children) {
+      child.mergeFrom(input, budget);
+    }
+  }
+
+  /** Writes the count and the sub-aggregations, and closes the bucket's object. */
+  void renderAndClose(RenderContext context) {
+    context.json.writeNumberProperty("doc_count", documentCount);
+    renderChildren(context);
+    context.json.writeEndObject();
+  }
+
+  void renderChildren(RenderContext context) {
+    for (int i = 0; i < children.length; i++) {
+      children[i].render(childNames.get(i), context);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Scorable;
+import tools.jackson.databind.JsonNode;
+
+/** An aggregation that assigns documents to keyed buckets, each with its own sub-aggregations. */
+abstract class BucketAggregation implements Aggregation {
+  final Aggregations children;
+
+  BucketAggregation(Aggregations children) {
+    this.children = children;
+  }
+
+  abstract void resolveOwnFields(Mapping mapping, AggregatedFields fields);
+
+  /** Returns a collector that passes each distinct key of a document to {@code target}. */
+  abstract SegmentCollector openKeys(
+      ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
+      throws IOException;
+
+  abstract void renderBuckets(String name, Buckets buckets, RenderContext context);
+
+  /** Drops the buckets that a shard need not send. */
+  void trimShardBuckets(Buckets buckets) {}
+
+  @Override
+  public final void resolveFields(Mapping mapping, AggregatedFields fields) {
+    resolveOwnFields(mapping, fields);
+    children.resolveFields(mapping, fields);
+  }
+
+  @Override
+  public final boolean needsScores() {
+    return children.needsScores();
+  }
+
+  @Override
+  public final State createState() {
+    return new Buckets();
+  }
+
+  @Override
+  public final SegmentCollector openSegment(
+      ShardContext shard, LeafReaderContext leaf, Scorable scorer) throws IOException {
+    SegmentCollector[] collectors = children.openSegment(shard, leaf, scorer);
+    return openKeys(
+        shard,
+        leaf,
+        (doc, key, state) ->
+            ((Buckets) state).getOrCreateBucket(key, shard.budget).collect(doc, collectors));
+  }
+
+  /** Parses an {@code order} option. Ties break on the ascending key. */
+  final Comparator<Map.Entry<Object, Bucket>> parseOrder(JsonNode order) {
+    List<JsonNode> criteria = Options.toList(order);
+    SearchLimits.checkLimit("[order] length", criteria.size(), SearchLimits.MAX_SORT_KEY_COUNT);
+    Comparator<Map.Entry<Object, Bucket>> comparator = Map.Entry.comparingByKey(Values::compare);
+    for (JsonNode criterion : criteria.reversed()) {
+      comparator = parseCriterion(criterion).thenComparing(comparator);
+    }
+    return comparator;
+  }
+
+  private Comparator<Map.Entry<Object, Bucket>> parseCriterion(JsonNode criterion) {
+    String path = Options.getSingleEntry("order", criterion).getKey();
+    int sign =
+        Options.wrap("order", criterion).getChoice(path, "asc", "desc").equals("asc") ? 1 : -1;
+    if (path.equals("_key")) {
+      return (left, right) -> sign * Values.compare(left.getKey(), right.getKey());
+    }
+    ToDoubleFunction<Bucket> metric =
+        path.equals("_count")
+            ? bucket -> (double) bucket.getDocumentCount()
+            : children.resolveMetric(path);
+    // A bucket without a value has the metric NaN, which sorts last in both directions.
+    return Comparator.comparingDouble(entry -> sign * metric.applyAsDouble(entry.getValue()));
+  }
+
+  /** The buckets below one parent bucket. */
+  final class Buckets implements State {
+    final Map<Object, Bucket> bucketsByKey = new HashMap<>();
+
+    /** The documents in buckets that shards dropped. */
+    long droppedDocumentCount;
+
+    /** How many documents a bucket may lack because shards dropped it. */
+    long countErrorBound;
+
+    int shardCount;
+
+    Bucket getOrCreateBucket(Object key, SearchBudget budget) {
+      Bucket bucket = bucketsByKey.get(key);
+      if (bucket == null) {
+        if (key instanceof String text) {
+          budget.reserveBytes(2L * text.length());
+        }
+        bucket = children.createBucket(budget);
+        bucketsByKey.put(key, bucket);
+      }
+      return bucket;
+    }
+
+    List<Map.Entry<Object, Bucket>> sortEntries(Comparator<Map.Entry<Object, Bucket>> order) {
+      List<Map.Entry<Object, Bucket>> entries = new ArrayList<>(bucketsByKey.entrySet());
+      entries.sort(order);
+      return entries;
+    }
+
+    long sumDocumentCounts() {
+      return bucketsByKey.values().stream().mapToLong(Bucket::getDocumentCount).sum();
+    }
+
+    @Override
+    public void writeTo(ByteWriter output, ShardContext shard) {
+      trimShardBuckets(this);
+      output.writeVarLong(droppedDocumentCount);
+      output.writeVarLong(countErrorBound);
+      output.writeVarLong(bucketsByKey.size());
+      for (Map.Entry<Object, Bucket> entry : bucketsByKey.entrySet()) {
+        Values.write(output, entry.getKey());
+        entry.getValue().writeTo(output, shard);
+      }
+    }
+
+    @Override
+    public void mergeFrom(ByteReader input, SearchBudget budget) {
+      droppedDocumentCount += input.readVarLong();
+      countErrorBound += input.readVarLong();
+      shardCount++;
+      for (int remaining = input.readCount(); remaining > 0; remaining--) {
+        getOrCreateBucket(Objects.requireNonNull(Values.read(input)), budget)
+            .mergeFrom(input, budget);
+      }
+    }
+
+    @Override
+    public void render(String name, RenderContext context) {
+      renderBuckets(name, this, context);
+    }
+
+    @Override
+    public double getMetric(String metricName) {
+      return (double) sumDocumentCounts();
+    }
+  }
+}

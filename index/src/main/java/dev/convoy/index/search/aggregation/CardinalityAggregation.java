@@ -1,0 +1,119 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.internal.hppc.LongHashSet;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.util.StringHelper;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Counts distinct values by their 64-bit hashes. Above its capacity it keeps only the hashes with
+ * enough trailing zero bits (adaptive sampling), which is a function of the set of values alone.
+ */
+final class CardinalityAggregation implements Aggregation {
+  private static final int MIN_CAPACITY = 8_192;
+  private static final int MAX_CAPACITY = 40_000;
+  private static final int BYTES_PER_HASH = 24;
+
+  private final FieldSource source;
+  private final int capacity;
+
+  CardinalityAggregation(JsonNode body, long nowMillis) {
+    Options options = Options.parse("cardinality", body, "field", "missing", "precision_threshold");
+    source = new FieldSource("cardinality", options, nowMillis, FieldType.KEYWORD);
+    capacity = Math.clamp(options.getCount("precision_threshold", 0), MIN_CAPACITY, MAX_CAPACITY);
+  }
+
+  @Override
+  public List<String> listMetricNames() {
+    return List.of("value");
+  }
+
+  @Override
+  public void resolveFields(Mapping mapping, AggregatedFields fields) {
+    source.resolve(mapping, fields);
+  }
+
+  @Override
+  public State createState() {
+    return new Sample();
+  }
+
+  @Override
+  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+      throws IOException {
+    var buffer = new ByteWriter(Long.BYTES);
+    return source.openValues(
+        shard,
+        leaf,
+        (_, value, state) -> {
+          buffer.truncate(0);
+          Values.write(buffer, value);
+          long hash = StringHelper.murmurhash3_x64_128(buffer.array(), 0, buffer.length(), 0)[0];
+          ((Sample) state).addHash(hash, shard.budget);
+        });
+  }
+
+  private final class Sample implements State {
+    private final LongHashSet hashes = new LongHashSet();
+    private int zeroBitCount;
+
+    void addHash(long hash, SearchBudget budget) {
+      if (Long.numberOfTrailingZeros(hash) >= zeroBitCount && hashes.add(hash)) {
+        budget.reserveBytes(BYTES_PER_HASH);
+        while (hashes.size() > capacity) {
+          resample(zeroBitCount + 1);
+        }
+      }
+    }
+
+    private void resample(int newZeroBitCount) {
+      zeroBitCount = newZeroBitCount;
+      for (long hash : hashes.toArray()) {
+        if (Long.numberOfTrailingZeros(hash) < zeroBitCount) {
+          hashes.remove(hash);
+        }
+      }
+    }
+
+    @Override
+    public void writeTo(ByteWriter output, ShardContext shard) {
+      output.writeVarLong(zeroBitCount);
+      output.writeVarLong(hashes.size());
+      Arrays.stream(hashes.toArray()).forEach(output::writeLong);
+    }
+
+    @Override
+    public void mergeFrom(ByteReader input, SearchBudget budget) {
+      int otherZeroBitCount = input.readVarInt();
+      if (otherZeroBitCount > zeroBitCount) {
+        resample(otherZeroBitCount);
+      }
+      for (int remaining = input.readCount(); remaining > 0; remaining--) {
+        addHash(input.readLong(), budget);
+      }
+    }
+
+    @Override
+    public double getMetric(String metricName) {
+      return Math.scalb((double) hashes.size(), zeroBitCount);
+    }
+
+    @Override
+    public void render(String name, RenderContext context) {
+      context.startResult("cardinality", name);
+      context.json.writeNumberProperty("value", (long) getMetric("value"));
+      context.json.writeEndObject();
+    }
+  }
+}

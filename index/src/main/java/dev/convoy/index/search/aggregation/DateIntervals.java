@@ -1,0 +1,154 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.search.common.DateMath;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Quantities;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
+import java.time.temporal.TemporalUnit;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The intervals of a {@code date_histogram}, identified by their first epoch millisecond. */
+final class DateIntervals implements HistogramAggregation.Intervals {
+  static final List<String> OPTIONS =
+      List.of("calendar_interval", "fixed_interval", "interval", "time_zone", "format");
+
+  /** Far beyond any date, and small enough that adding a length cannot overflow. */
+  private static final double MAX_EPOCH_MILLIS = 0x1p53;
+
+  private final LongUnaryOperator roundDown;
+
+  /** The approximate length of an interval. */
+  private final long lengthMillis;
+
+  private final long offsetMillis;
+
+  /** The last interval found. Consecutive documents mostly fall into the same one. */
+  private volatile Span lastSpan = new Span(0, 0);
+
+  private record Span(long start, long end) {}
+
+  private DateIntervals(LongUnaryOperator roundDown, long lengthMillis, long offsetMillis) {
+    this.roundDown = roundDown;
+    this.lengthMillis = lengthMillis;
+    this.offsetMillis = offsetMillis;
+  }
+
+  static DateIntervals parse(Options options) {
+    List<String> keys =
+        OPTIONS.stream().filter(key -> key.endsWith("interval") && options.has(key)).toList();
+    if (keys.size() != 1) {
+      throw Options.createError(
+          "[date_histogram] requires either [calendar_interval] or [fixed_interval]");
+    }
+    String key = keys.getFirst();
+    String text = options.getString(key);
+    ZoneId zone = options.getTimeZone();
+    long offsetMillis = parseOffset(options.getString("offset", "0"));
+    TemporalUnit unit = key.equals("fixed_interval") ? null : findCalendarUnit(text);
+    if (unit == null && key.equals("calendar_interval")) {
+      throw Options.createError("[calendar_interval] must be a single unit but was [" + text + "]");
+    }
+    long length =
+        (unit == null ? Quantities.parseDuration(key, text) : unit.getDuration()).toMillis();
+    if (length == 0) {
+      throw Options.createError("[%s] must be at least 1ms but was [%s]".formatted(key, text));
+    }
+    return new DateIntervals(
+        unit != null && unit.isDateBased()
+            ? millis -> roundToDate(millis, unit, zone)
+            : millis -> roundToLength(millis, length, zone.getRules()),
+        length,
+        offsetMillis);
+  }
+
+  @Override
+  public long findInterval(double value) {
+    long millis = (long) value;
+    Span span = lastSpan;
+    if (millis < span.start || millis >= span.end) {
+      long start = computeStart(millis);
+      span = new Span(start, findNextInterval(start));
+      lastSpan = span;
+    }
+    return span.start;
+  }
+
+  @Override
+  public long findNextInterval(long interval) {
+    long next = interval;
+    for (long probe = interval + lengthMillis; next <= interval; probe += lengthMillis) {
+      next = computeStart(probe);
+    }
+    // A short month or a change of the zone's offset can put whole intervals before the probe.
+    for (long start = computeStart(next - 1); start > interval; start = computeStart(next - 1)) {
+      next = start;
+    }
+    return next;
+  }
+
+  @Override
+  public Number getKey(long interval) {
+    return interval;
+  }
+
+  private long computeStart(long millis) {
+    if (Math.abs((double) millis) > MAX_EPOCH_MILLIS) {
+      throw ConvoyException.illegalArgument(
+          "[date_histogram] value [" + millis + "] is out of range");
+    }
+    return roundDown.applyAsLong(millis - offsetMillis) + offsetMillis;
+  }
+
+  private static long roundToDate(long millis, TemporalUnit unit, ZoneId zone) {
+    LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(millis), zone);
+    LocalDate first =
+        unit instanceof ChronoUnit chronoUnit
+            ? DateMath.truncateDate(date, chronoUnit)
+            : date.with(IsoFields.DAY_OF_QUARTER, 1);
+    return first.atStartOfDay(zone).toInstant().toEpochMilli();
+  }
+
+  /** Returns the last instant at which local time reached or skipped a multiple of the length. */
+  private static long roundToLength(long millis, long length, ZoneRules rules) {
+    Instant instant = Instant.ofEpochMilli(millis);
+    long zoneOffset = TimeUnit.SECONDS.toMillis(rules.getOffset(instant).getTotalSeconds());
+    long start = millis - Math.floorMod(millis + zoneOffset, length);
+    ZoneOffsetTransition transition = rules.previousTransition(instant.plusMillis(1));
+    if (transition == null || transition.getInstant().toEpochMilli() <= start) {
+      return start;
+    }
+    long transitionMillis = transition.getInstant().toEpochMilli();
+    boolean wasSkipped = start >= transitionMillis - transition.getDuration().toMillis();
+    return wasSkipped ? transitionMillis : roundToLength(transitionMillis - 1, length, rules);
+  }
+
+  private static long parseOffset(String text) {
+    String magnitude = text.startsWith("+") || text.startsWith("-") ? text.substring(1) : text;
+    long millis = Quantities.parseDuration("offset", magnitude).toMillis();
+    return text.startsWith("-") ? -millis : millis;
+  }
+
+  private static @Nullable TemporalUnit findCalendarUnit(String text) {
+    return switch (text) {
+      case "1s", "second" -> ChronoUnit.SECONDS;
+      case "1m", "minute" -> ChronoUnit.MINUTES;
+      case "1h", "hour" -> ChronoUnit.HOURS;
+      case "1d", "day" -> ChronoUnit.DAYS;
+      case "1w", "week" -> ChronoUnit.WEEKS;
+      case "1M", "month" -> ChronoUnit.MONTHS;
+      case "1q", "quarter" -> IsoFields.QUARTER_YEARS;
+      case "1y", "year" -> ChronoUnit.YEARS;
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,145 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.model.ConvoyException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.lucene.index.LeafReaderContext;
+import tools.jackson.databind.JsonNode;
+
+/** One bucket per interval of numbers ({@code histogram}) or time ({@code date_histogram}). */
+final class HistogramAggregation extends BucketAggregation {
+  private static final List<String> COMMON_OPTIONS =
+      List.of("field", "missing", "offset", "min_doc_count", "extended_bounds", "order", "keyed");
+
+  private final String type;
+  private final FieldSource source;
+  private final Intervals intervals;
+  private final int minDocumentCount;
+  private final boolean keyed;
+  private final JsonNode extendedBounds;
+  private final Comparator<Map.Entry<Object, Bucket>> order;
+
+  /** A partition of values into consecutive intervals, each identified by an ascending long. */
+  interface Intervals {
+    long findInterval(double value);
+
+    long findNextInterval(long interval);
+
+    /** Returns the first value of {@code interval}. */
+    Number getKey(long interval);
+  }
+
+  HistogramAggregation(String type, JsonNode body, Aggregations children, long nowMillis) {
+    super(children);
+    boolean isDate = type.equals("date_histogram");
+    List<String> supported = new ArrayList<>(COMMON_OPTIONS);
+    supported.addAll(isDate ? DateIntervals.OPTIONS : List.of("interval"));
+    Options options = Options.parse(type, body, supported.toArray(String[]::new));
+    this.type = type;
+    source = new FieldSource(type, options, nowMillis, isDate ? FieldType.DATE : FieldType.DOUBLE);
+    intervals =
+        isDate
+            ? DateIntervals.parse(options)
+            : new NumericIntervals(options.getDouble("interval"), options.getDouble("offset", 0));
+    minDocumentCount = options.getCount("min_doc_count", 0);
+    keyed = options.getBoolean("keyed", false);
+    extendedBounds = options.get("extended_bounds");
+    order = parseOrder(options.get("order"));
+  }
+
+  @Override
+  void resolveOwnFields(Mapping mapping, AggregatedFields fields) {
+    source.resolve(mapping, fields);
+  }
+
+  @Override
+  SegmentCollector openKeys(
+      ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
+      throws IOException {
+    FieldSource.NumericReader numbers = source.openNumbers(shard, leaf);
+    return FieldSource.mapNumbers(
+        numbers, stored -> intervals.findInterval(numbers.type.decodeDouble(stored)), target);
+  }
+
+  @Override
+  void renderBuckets(String name, Buckets buckets, RenderContext context) {
+    if (minDocumentCount == 0) {
+      addEmptyBuckets(buckets, context);
+    }
+    context.startResult(type, name);
+    context.startContainer("buckets", keyed);
+    for (Map.Entry<Object, Bucket> entry : buckets.sortEntries(order)) {
+      if (entry.getValue().getDocumentCount() >= minDocumentCount) {
+        Number key = intervals.getKey((Long) entry.getKey());
+        context.startBucket(
+            keyed ? Objects.toString(source.formatValue(context, key), key.toString()) : null);
+        source.renderText(context, "key", key);
+        context.json.writeName("key");
+        Values.render(context.json, key);
+        entry.getValue().renderAndClose(context);
+      }
+    }
+    context.endContainerAndResult(keyed);
+  }
+
+  private void addEmptyBuckets(Buckets buckets, RenderContext context) {
+    var span = new LongSummaryStatistics();
+    buckets.bucketsByKey.keySet().forEach(interval -> span.accept((Long) interval));
+    if (!extendedBounds.isMissingNode()) {
+      Options bounds = Options.parse("extended_bounds", extendedBounds, "min", "max");
+      MappedField field = source.getField(context);
+      Stream.of("min", "max")
+          .filter(bounds::has)
+          .mapToDouble(key -> source.parseBound(field, bounds.get(key)))
+          .forEach(bound -> span.accept(intervals.findInterval(bound)));
+    }
+    // One bucket past the limit is enough for rendering to refuse the response.
+    long interval = span.getMin();
+    for (int i = 0; i <= SearchLimits.MAX_BUCKET_COUNT && interval <= span.getMax(); i++) {
+      buckets.getOrCreateBucket(interval, context.budget);
+      interval = intervals.findNextInterval(interval);
+    }
+  }
+
+  private record NumericIntervals(double width, double offset) implements Intervals {
+    private static final double MAX_INTERVAL_NUMBER = 0x1p62;
+
+    NumericIntervals {
+      if (width <= 0) {
+        throw Options.createError("[interval] must be greater than 0 but was [" + width + "]");
+      }
+    }
+
+    @Override
+    public long findInterval(double value) {
+      double interval = Math.floor((value - offset) / width);
+      if (Math.abs(interval) > MAX_INTERVAL_NUMBER) {
+        throw ConvoyException.illegalArgument(
+            "[interval] [%s] is too small for the value [%s]".formatted(width, value));
+      }
+      return (long) interval;
+    }
+
+    @Override
+    public long findNextInterval(long interval) {
+      return interval + 1;
+    }
+
+    @Override
+    public Number getKey(long interval) {
+      return interval * width + offset;
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchLimits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** One bucket per listed range. {@code from} is inclusive and {@code to} is exclusive. */
+final class RangeAggregation extends BucketAggregation {
+  private final String type;
+  private final FieldSource source;
+  private final List<Options> definitions;
+  private final boolean keyed;
+
+  /** {@code index} is the range's position in the request, and the key of its bucket. */
+  private record Range(long index, @Nullable String label, double from, double to) {}
+
+  RangeAggregation(String type, JsonNode body, Aggregations children, long nowMillis) {
+    super(children);
+    Options options =
+        Options.parse(type, body, "field", "ranges", "keyed", "missing", "format", "time_zone");
+    this.type = type;
+    source =
+        new FieldSource(
+            type, options, nowMillis, type.equals("range") ? FieldType.DOUBLE : FieldType.DATE);
+    definitions =
+        Options.toList(options.get("ranges")).stream()
+            .map(range -> Options.parse("ranges", range, "from", "to", "key"))
+            .toList();
+    if (definitions.isEmpty()) {
+      throw Options.createError("[" + type + "] requires at least one element in [ranges]");
+    }
+    SearchLimits.checkLimit("[ranges] length", definitions.size(), SearchLimits.MAX_CLAUSE_COUNT);
+    keyed = options.getBoolean("keyed", false);
+  }
+
+  @Override
+  void resolveOwnFields(Mapping mapping, AggregatedFields fields) {
+    source.resolve(mapping, fields);
+  }
+
+  @Override
+  SegmentCollector openKeys(
+      ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
+      throws IOException {
+    FieldSource.NumericReader numbers = source.openNumbers(shard, leaf);
+    List<Range> ranges = resolveRanges(source.getField(shard));
+    return (doc, state) -> {
+      for (Range range : ranges) {
+        for (int remaining = numbers.advance(doc); remaining > 0; remaining--) {
+          double value = numbers.nextDouble();
+          if (value >= range.from && value < range.to) {
+            target.collect(doc, range.index, state);
+            break;
+          }
+        }
+      }
+    };
+  }
+
+  @Override
+  void renderBuckets(String name, Buckets buckets, RenderContext context) {
+    context.startResult(type, name);
+    context.startContainer("buckets", keyed);
+    for (Range range : resolveRanges(source.getField(context))) {
+      String key =
+          range.label != null
+              ? range.label
+              : formatBound(context, range.from) + "-" + formatBound(context, range.to);
+      context.startBucket(keyed ? key : null);
+      if (!keyed) {
+        context.json.writeStringProperty("key", key);
+      }
+      if (Double.isFinite(range.from)) {
+        source.renderMetric(context, "from", range.from);
+      }
+      if (Double.isFinite(range.to)) {
+        source.renderMetric(context, "to", range.to);
+      }
+      buckets.getOrCreateBucket(range.index, context.budget).renderAndClose(context);
+    }
+    context.endContainerAndResult(keyed);
+  }
+
+  private String formatBound(RenderContext context, double bound) {
+    return Double.isFinite(bound)
+        ? Objects.toString(source.formatValue(context, bound), Double.toString(bound))
+        : "*";
+  }
+
+  private List<Range> resolveRanges(MappedField field) {
+    List<Range> ranges = new ArrayList<>();
+    for (Options range : definitions) {
+      ranges.add(
+          new Range(
+              ranges.size(),
+              range.findString("key"),
+              range.has("from")
+                  ? source.parseBound(field, range.get("from"))
+                  : Double.NEGATIVE_INFINITY,
+              range.has("to")
+                  ? source.parseBound(field, range.get("to"))
+                  : Double.POSITIVE_INFINITY));
+    }
+    ranges.sort(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to));
+    return ranges;
+  }
+}

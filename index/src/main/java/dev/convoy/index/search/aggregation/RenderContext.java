@@ -1,0 +1,69 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.search.common.JsonOutput;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.model.ConvoyException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The output of a response's aggregations, and the count of its buckets. */
+final class RenderContext {
+  private static final int RENDERED_RESULT_BYTES = 128;
+
+  final JsonOutput output;
+  final JsonGenerator json;
+  final AggregatedFields fields;
+  final SearchBudget budget;
+  private final boolean typedKeys;
+  private int bucketCount;
+
+  RenderContext(
+      JsonOutput output, AggregatedFields fields, SearchBudget budget, boolean typedKeys) {
+    this.output = output;
+    this.json = output.getGenerator();
+    this.fields = fields;
+    this.budget = budget;
+    this.typedKeys = typedKeys;
+  }
+
+  /** Opens the object of an aggregation. Typed clients need {@code type} to deserialize it. */
+  void startResult(String type, String name) {
+    budget.reserveBytes(RENDERED_RESULT_BYTES + 2L * name.length());
+    json.writeObjectPropertyStart(typedKeys ? type + "#" + name : name);
+  }
+
+  /** Opens an object if {@code keyed}, and otherwise an array. */
+  void startContainer(String property, boolean keyed) {
+    json.writeName(property);
+    if (keyed) {
+      json.writeStartObject();
+    } else {
+      json.writeStartArray();
+    }
+  }
+
+  /** Opens the object of a bucket, as the property {@code key} unless that is null. */
+  void startBucket(@Nullable String key) {
+    if (++bucketCount > SearchLimits.MAX_BUCKET_COUNT) {
+      throw new ConvoyException(
+          400,
+          "too_many_buckets_exception",
+          "the response would have more than [" + SearchLimits.MAX_BUCKET_COUNT + "] buckets");
+    }
+    if (key != null) {
+      json.writeName(key);
+    }
+    json.writeStartObject();
+  }
+
+  /** Closes what {@link #startContainer} and {@link #startResult} opened. */
+  void endContainerAndResult(boolean keyed) {
+    if (keyed) {
+      json.writeEndObject();
+    } else {
+      json.writeEndArray();
+    }
+    json.writeEndObject();
+  }
+}

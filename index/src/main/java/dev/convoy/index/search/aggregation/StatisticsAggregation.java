@@ -1,0 +1,114 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Scorable;
+import tools.jackson.databind.JsonNode;
+
+/** The {@code stats} aggregation, and those that return one of its five metrics. */
+final class StatisticsAggregation implements Aggregation {
+  private static final String STATS = "stats";
+  private static final String VALUE_COUNT = "value_count";
+  private static final List<String> METRIC_NAMES = List.of("count", "min", "max", "avg", "sum");
+
+  private final String type;
+  private final FieldSource source;
+
+  StatisticsAggregation(String type, JsonNode body, long nowMillis) {
+    Options options = Options.parse(type, body, "field", "missing", "format");
+    FieldType unmappedType = type.equals(VALUE_COUNT) ? FieldType.KEYWORD : FieldType.DOUBLE;
+    this.type = type;
+    this.source = new FieldSource(type, options, nowMillis, unmappedType);
+  }
+
+  @Override
+  public void resolveFields(Mapping mapping, AggregatedFields fields) {
+    source.resolve(mapping, fields);
+  }
+
+  @Override
+  public List<String> listMetricNames() {
+    return type.equals(STATS) ? METRIC_NAMES : List.of("value");
+  }
+
+  @Override
+  public State createState() {
+    return new Statistics();
+  }
+
+  @Override
+  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+      throws IOException {
+    if (source.getField(shard).type() == FieldType.KEYWORD) {
+      return source.openValues(shard, leaf, (_, _, state) -> ((Statistics) state).count++);
+    }
+    FieldSource.NumericReader numbers = source.openNumbers(shard, leaf);
+    return (doc, state) -> {
+      for (int remaining = numbers.advance(doc); remaining > 0; remaining--) {
+        ((Statistics) state).addValue(numbers.nextDouble());
+      }
+    };
+  }
+
+  private final class Statistics implements State {
+    private final ExactSum sum = new ExactSum();
+    private long count;
+    private double min = Double.POSITIVE_INFINITY;
+    private double max = Double.NEGATIVE_INFINITY;
+
+    void addValue(double value) {
+      count++;
+      min = Math.min(min, value);
+      max = Math.max(max, value);
+      sum.add(value);
+    }
+
+    @Override
+    public void writeTo(ByteWriter output, ShardContext shard) {
+      output.writeVarLong(count);
+      Values.writeDouble(output, min);
+      Values.writeDouble(output, max);
+      sum.writeTo(output);
+    }
+
+    @Override
+    public void mergeFrom(ByteReader input, SearchBudget budget) {
+      count += input.readVarLong();
+      min = Math.min(min, Values.readDouble(input));
+      max = Math.max(max, Values.readDouble(input));
+      sum.mergeFrom(input);
+    }
+
+    @Override
+    public double getMetric(String metricName) {
+      return switch (metricName.equals("value") ? type : metricName) {
+        case "min" -> count == 0 ? Double.NaN : min;
+        case "max" -> count == 0 ? Double.NaN : max;
+        case "avg" -> sum.toDouble() / count;
+        case "sum" -> sum.toDouble();
+        default -> (double) count;
+      };
+    }
+
+    @Override
+    public void render(String name, RenderContext context) {
+      context.startResult(type, name);
+      for (String metricName : listMetricNames()) {
+        if (metricName.equals("count") || type.equals(VALUE_COUNT)) {
+          context.json.writeNumberProperty(metricName, count);
+        } else {
+          source.renderMetric(context, metricName, getMetric(metricName));
+        }
+      }
+      context.json.writeEndObject();
+    }
+  }
+}

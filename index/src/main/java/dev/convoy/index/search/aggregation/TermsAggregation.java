@@ -1,0 +1,120 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.model.Json;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.LeafReaderContext;
+import tools.jackson.databind.JsonNode;
+
+/** One bucket per distinct value. Each shard sends its best {@code shard_size} buckets. */
+final class TermsAggregation extends BucketAggregation {
+  /** Results are exact by default for a field with up to this many distinct values per shard. */
+  private static final int MIN_DEFAULT_SHARD_SIZE = 500;
+
+  private static final JsonNode BY_COUNT = Json.MAPPER.createObjectNode().put("_count", "desc");
+
+  private final FieldSource source;
+  private final int size;
+  private final int shardSize;
+  private final int minDocumentCount;
+  private final JsonNode firstCriterion;
+  private final Comparator<Map.Entry<Object, Bucket>> order;
+
+  TermsAggregation(JsonNode body, Aggregations children, long nowMillis) {
+    super(children);
+    // The last two options choose an algorithm in Elasticsearch and never change a result.
+    Options options =
+        Options.parse(
+            "terms",
+            body,
+            "field",
+            "size",
+            "shard_size",
+            "min_doc_count",
+            "order",
+            "missing",
+            "format",
+            "execution_hint",
+            "collect_mode");
+    source = new FieldSource("terms", options, nowMillis, FieldType.KEYWORD);
+    size = options.getCount("size", 10);
+    int defaultShardSize = Math.max(MIN_DEFAULT_SHARD_SIZE, (int) (size * 1.5 + 10));
+    shardSize = Math.max(size, options.getCount("shard_size", defaultShardSize));
+    minDocumentCount = options.getCount("min_doc_count", 1);
+    if (size == 0 || minDocumentCount == 0) {
+      throw Options.createError("[terms] requires [size] and [min_doc_count] to be at least 1");
+    }
+    JsonNode criteria =
+        Options.toList(options.get("order")).isEmpty() ? BY_COUNT : options.get("order");
+    order = parseOrder(criteria);
+    firstCriterion = Options.toList(criteria).getFirst();
+  }
+
+  @Override
+  void resolveOwnFields(Mapping mapping, AggregatedFields fields) {
+    source.resolve(mapping, fields);
+  }
+
+  @Override
+  SegmentCollector openKeys(
+      ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
+      throws IOException {
+    return source.openValues(shard, leaf, target);
+  }
+
+  @Override
+  void trimShardBuckets(Buckets buckets) {
+    if (buckets.bucketsByKey.size() <= shardSize) {
+      return;
+    }
+    List<Map.Entry<Object, Bucket>> sorted = buckets.sortEntries(order);
+    long largestDroppedCount = 0;
+    for (Map.Entry<Object, Bucket> dropped : sorted.subList(shardSize, sorted.size())) {
+      long count = dropped.getValue().getDocumentCount();
+      buckets.droppedDocumentCount += count;
+      largestDroppedCount = Math.max(largestDroppedCount, count);
+      buckets.bucketsByKey.remove(dropped.getKey());
+    }
+    // A key among the first overall is also among the first of each shard that has it.
+    buckets.countErrorBound =
+        firstCriterion.has("_key") && minDocumentCount == 1 ? 0 : largestDroppedCount;
+  }
+
+  @Override
+  void renderBuckets(String name, Buckets buckets, RenderContext context) {
+    List<Map.Entry<Object, Bucket>> shown =
+        buckets.sortEntries(order).stream()
+            .filter(entry -> entry.getValue().getDocumentCount() >= minDocumentCount)
+            .limit(size)
+            .toList();
+    long shownCount = shown.stream().mapToLong(entry -> entry.getValue().getDocumentCount()).sum();
+    FieldType type = source.getField(context).type();
+    String numericType = type.isFloatingPoint() ? "dterms" : "lterms";
+    context.startResult(type == FieldType.KEYWORD ? "sterms" : numericType, name);
+    context.json.writeNumberProperty(
+        "doc_count_error_upper_bound", buckets.shardCount > 1 ? buckets.countErrorBound : 0);
+    context.json.writeNumberProperty(
+        "sum_other_doc_count",
+        buckets.droppedDocumentCount + buckets.sumDocumentCounts() - shownCount);
+    context.startContainer("buckets", false);
+    for (Map.Entry<Object, Bucket> entry : shown) {
+      Object key = entry.getKey();
+      context.startBucket(null);
+      context.json.writeName("key");
+      Values.render(
+          context.json,
+          type.isFloatingPoint() && key instanceof Number number
+              ? (Object) number.doubleValue()
+              : key);
+      source.renderText(context, "key", key);
+      entry.getValue().renderAndClose(context);
+    }
+    context.endContainerAndResult(false);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.convoy.index.search.aggregation;
+
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.hit.HitPlan;
+import dev.convoy.index.search.hit.HitQueue;
+import dev.convoy.index.search.hit.HitRequest;
+import dev.convoy.index.search.hit.TopHits;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Scorable;
+import tools.jackson.databind.JsonNode;
+
+/** The best hits of each parent bucket. */
+final class TopHitsAggregation implements Aggregation {
+  private final HitRequest request;
+  private final long nowMillis;
+
+  TopHitsAggregation(JsonNode body, long nowMillis) {
+    Options options =
+        Options.parse(
+            "top_hits",
+            body,
+            "size",
+            "from",
+            "sort",
+            "_source",
+            "version",
+            "seq_no_primary_term",
+            "track_scores");
+    this.request = HitRequest.parse(options, 3, SearchLimits.MAX_TOP_HITS_WINDOW);
+    this.nowMillis = nowMillis;
+    if (request.size() == 0) {
+      throw Options.createError("[top_hits] requires [size] to be at least 1");
+    }
+  }
+
+  @Override
+  public void resolveFields(Mapping mapping, AggregatedFields fields) {
+    var _ = createPlan(mapping);
+  }
+
+  @Override
+  public boolean needsScores() {
+    return request.needsScores();
+  }
+
+  @Override
+  public State createState() {
+    return new BucketHits();
+  }
+
+  @Override
+  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+      throws IOException {
+    HitPlan.SegmentCollector hits =
+        createPlan(shard.mapping).openSegment(shard.searcher, leaf.reader(), scorer);
+    return (doc, state) -> {
+      var bucket = (BucketHits) state;
+      if (bucket.matchCount++ < request.getWindowSize()) {
+        shard.budget.reserveBytes(HitQueue.HIT_BYTES);
+      }
+      hits.collect(doc, bucket.queue);
+    };
+  }
+
+  private HitPlan createPlan(Mapping mapping) {
+    return new HitPlan(request, mapping, nowMillis, List.of(), null);
+  }
+
+  private final class BucketHits implements State {
+    private final HitQueue queue = new HitQueue(request);
+    private long matchCount;
+
+    @Override
+    public void writeTo(ByteWriter output, ShardContext shard) {
+      output.writeVarLong(matchCount);
+      queue.fetchDocuments(_ -> shard.searcher.getSnapshot(), shard.budget).writeTo(output);
+    }
+
+    @Override
+    public void mergeFrom(ByteReader input, SearchBudget budget) {
+      matchCount += input.readVarLong();
+      queue.addAll(TopHits.readFrom(input));
+    }
+
+    @Override
+    public void render(String name, RenderContext context) {
+      context.startResult("top_hits", name);
+      context.json.writeObjectPropertyStart("hits");
+      TopHits.renderTotal(context.json, matchCount, Long.MAX_VALUE);
+      queue.toTopHits().render(context.output, request);
+      context.json.writeEndObject();
+      context.json.writeEndObject();
+    }
+  }
+}

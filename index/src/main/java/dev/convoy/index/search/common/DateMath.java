@@ -1,0 +1,82 @@
+package dev.convoy.index.search.common;
+
+import dev.convoy.index.mapping.DateFormat;
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Evaluates date expressions such as {@code now-15m/m} and {@code 2027-01-04||+1d}. */
+public final class DateMath {
+  private static final Pattern OPERATION = Pattern.compile("(?:/|([+-])(\\d{0,9}))([yMwdhHms])");
+
+  private DateMath() {}
+
+  /**
+   * Returns epoch milliseconds, or throws a 400.
+   *
+   * @param roundUp whether rounding selects the last millisecond of a unit instead of the first
+   */
+  public static long evaluate(
+      String text, DateFormat format, ZoneId zone, long nowMillis, boolean roundUp) {
+    boolean isRelative = text.startsWith("now");
+    int separator = text.indexOf("||");
+    if (!isRelative && separator < 0) {
+      return format.parseMillis(text, zone, roundUp);
+    }
+    long anchorMillis =
+        isRelative ? nowMillis : format.parseMillis(text.substring(0, separator), zone, false);
+    String operations = text.substring(isRelative ? "now".length() : separator + "||".length());
+    try {
+      ZonedDateTime time = Instant.ofEpochMilli(anchorMillis).atZone(zone);
+      Matcher matcher = OPERATION.matcher(operations);
+      for (int start = 0; start < operations.length(); start = matcher.end()) {
+        if (!matcher.region(start, operations.length()).lookingAt()) {
+          throw Options.createError("invalid date math in [%.256s]".formatted(text));
+        }
+        time = applyOperation(time, matcher, roundUp);
+      }
+      return time.toInstant().toEpochMilli();
+    } catch (DateTimeException | ArithmeticException overflow) {
+      throw Options.createError("date [%.256s] is out of range".formatted(text));
+    }
+  }
+
+  /** Returns the first day of the day, week, month or year that contains {@code date}. */
+  public static LocalDate truncateDate(LocalDate date, ChronoUnit unit) {
+    return switch (unit) {
+      case YEARS -> date.withDayOfYear(1);
+      case MONTHS -> date.withDayOfMonth(1);
+      case WEEKS -> date.with(DayOfWeek.MONDAY);
+      default -> date;
+    };
+  }
+
+  private static ZonedDateTime applyOperation(
+      ZonedDateTime time, Matcher operation, boolean roundUp) {
+    ChronoUnit unit =
+        switch (operation.group(3)) {
+          case "y" -> ChronoUnit.YEARS;
+          case "M" -> ChronoUnit.MONTHS;
+          case "w" -> ChronoUnit.WEEKS;
+          case "d" -> ChronoUnit.DAYS;
+          case "m" -> ChronoUnit.MINUTES;
+          case "s" -> ChronoUnit.SECONDS;
+          default -> ChronoUnit.HOURS;
+        };
+    if (operation.group(1) != null) {
+      long amount = operation.group(2).isEmpty() ? 1 : Long.parseLong(operation.group(2));
+      return time.plus(operation.group(1).equals("-") ? -amount : amount, unit);
+    }
+    ZonedDateTime start =
+        unit.isDateBased()
+            ? truncateDate(time.toLocalDate(), unit).atStartOfDay(time.getZone())
+            : time.truncatedTo(unit);
+    return roundUp ? start.plus(1, unit).minus(1, ChronoUnit.MILLIS) : start;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.convoy.index.search.common;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.mapping.Analyzers;
+import dev.convoy.index.mapping.DateFormat;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ConvoyException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Field lookups that include the {@code _seq_no} metadata field. */
+public final class Fields {
+  private static final MappedField SEQ_NO = createField(ShardSnapshot.SEQ_NO_FIELD, FieldType.LONG);
+
+  private Fields() {}
+
+  public static @Nullable MappedField findField(Mapping mapping, String name) {
+    return name.equals(SEQ_NO.name()) ? SEQ_NO : mapping.findField(name);
+  }
+
+  /** Returns a field to sort or aggregate on, or null if it is unmapped. */
+  public static @Nullable MappedField findDocValuesField(Mapping mapping, String name) {
+    MappedField field = findField(mapping, name);
+    if (field == null ? Mapping.isMetadataField(name) : !hasDocValues(field)) {
+      throw ConvoyException.illegalArgument(
+          "field [%s] has no doc values to sort or aggregate on; use a keyword field instead"
+              .formatted(name));
+    }
+    return field;
+  }
+
+  public static boolean hasDocValues(MappedField field) {
+    return field.type() != FieldType.TEXT && field.hasDocValues();
+  }
+
+  /** Numbers and points are searched through their doc values, so they need no index. */
+  public static boolean isSearchable(MappedField field) {
+    return field.indexed() || (hasDocValues(field) && field.type() != FieldType.KEYWORD);
+  }
+
+  /** Returns a field with default parameters that belongs to no mapping. */
+  public static MappedField createField(String name, FieldType type) {
+    return createField(name, type, DateFormat.DEFAULT);
+  }
+
+  public static MappedField createField(String name, FieldType type, DateFormat format) {
+    return new MappedField(
+        name,
+        -1,
+        type,
+        true,
+        true,
+        Integer.MAX_VALUE,
+        format,
+        Analyzers.STANDARD,
+        Analyzers.STANDARD,
+        true,
+        false,
+        null,
+        List.of());
+  }
+
+  /** Returns the 400 for a query, sort or aggregation that cannot use this type of field. */
+  public static ConvoyException createTypeError(MappedField field, String operation) {
+    return ConvoyException.illegalArgument(
+        "field [%s] of type [%s] does not support [%s]"
+            .formatted(field.name(), field.type().getJsonName(), operation));
+  }
+}

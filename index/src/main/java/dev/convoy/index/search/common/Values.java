@@ -1,0 +1,117 @@
+package dev.convoy.index.search.common;
+
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.CorruptDataException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Sort values and bucket keys: a {@link Long}, {@link Float}, {@link Double} or {@link String}. */
+public final class Values {
+  private static final int NULL_TAG = 0;
+  private static final int LONG_TAG = 1;
+  private static final int FLOAT_TAG = 2;
+  private static final int DOUBLE_TAG = 3;
+  private static final int STRING_TAG = 4;
+
+  private Values() {}
+
+  /** Returns the value that a numeric doc value of this type represents. */
+  public static Number decode(FieldType type, long storedValue) {
+    if (type == FieldType.FLOAT) {
+      return (float) type.decodeDouble(storedValue);
+    }
+    if (type == FieldType.DOUBLE) {
+      return type.decodeDouble(storedValue);
+    }
+    return storedValue;
+  }
+
+  /** Like {@link #decode}, but equal numbers of different types become equal objects. */
+  public static Number decodeKey(FieldType type, long storedValue) {
+    if (!type.isFloatingPoint()) {
+      return storedValue;
+    }
+    double value = type.decodeDouble(storedValue);
+    if (value == (double) (long) value) {
+      return (long) value;
+    }
+    return value;
+  }
+
+  /** Orders numbers by value and strings by code point. A mix of the two throws a 400. */
+  public static int compare(Object left, Object right) {
+    if (left instanceof Long first && right instanceof Long second) {
+      return Long.compare(first, second);
+    }
+    if (left instanceof Number first && right instanceof Number second) {
+      return Double.compare(first.doubleValue(), second.doubleValue());
+    }
+    if (left instanceof String first && right instanceof String second) {
+      return compareCodePoints(first, second);
+    }
+    throw ConvoyException.illegalArgument(
+        "cannot compare [%s] with [%s]: the field has incompatible types in the searched indices"
+            .formatted(left, right));
+  }
+
+  public static void write(ByteWriter output, @Nullable Object value) {
+    switch (value) {
+      case null -> output.writeByte(NULL_TAG);
+      case Long number -> {
+        output.writeByte(LONG_TAG);
+        output.writeZigZag(number);
+      }
+      case Number number -> {
+        output.writeByte(number instanceof Float ? FLOAT_TAG : DOUBLE_TAG);
+        writeDouble(output, number.doubleValue());
+      }
+      default -> {
+        output.writeByte(STRING_TAG);
+        output.writeString((String) value);
+      }
+    }
+  }
+
+  public static @Nullable Object read(ByteReader input) {
+    int tag = input.readByte();
+    return switch (tag) {
+      case NULL_TAG -> null;
+      case LONG_TAG -> input.readZigZag();
+      case FLOAT_TAG -> (float) readDouble(input);
+      case DOUBLE_TAG -> readDouble(input);
+      case STRING_TAG -> input.readString();
+      default -> throw new CorruptDataException("unknown value tag " + tag);
+    };
+  }
+
+  public static void writeDouble(ByteWriter output, double value) {
+    output.writeLong(Double.doubleToLongBits(value));
+  }
+
+  public static double readDouble(ByteReader input) {
+    return Double.longBitsToDouble(input.readLong());
+  }
+
+  public static void render(JsonGenerator json, @Nullable Object value) {
+    switch (value) {
+      case null -> json.writeNull();
+      case Long number -> json.writeNumber(number.longValue());
+      case Float number -> json.writeNumber(number.floatValue());
+      case Double number -> json.writeNumber(number.doubleValue());
+      default -> json.writeString((String) value);
+    }
+  }
+
+  private static int compareCodePoints(String left, String right) {
+    int commonLength = Math.min(left.length(), right.length());
+    for (int i = 0; i < commonLength; i++) {
+      if (left.charAt(i) != right.charAt(i)) {
+        return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+      }
+    }
+    return Integer.compare(left.length(), right.length());
+  }
+}

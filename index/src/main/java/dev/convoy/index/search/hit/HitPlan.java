@@ -1,0 +1,190 @@
+package dev.convoy.index.search.hit;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Fields;
+import dev.convoy.index.search.common.KeywordReader;
+import dev.convoy.index.search.common.ValueParser;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.index.search.hit.SortSource.ValueReader;
+import dev.convoy.index.search.query.SnapshotSearcher;
+import dev.convoy.model.ConvoyException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.search.Scorable;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A {@link HitRequest} resolved against one mapping: turns matching documents into hits. */
+public final class HitPlan {
+  private final HitRequest request;
+  private final List<SortSource> sources = new ArrayList<>();
+  private final @Nullable MappedField collapseField;
+  private final @Nullable Object[] afterValues;
+  private final @Nullable Hit cursor;
+  private final boolean isNewestFirst;
+
+  /**
+   * Throws a 400 if the request does not fit the mapping.
+   *
+   * @param searchAfter empty, or one value per sort key that hits must follow
+   * @param cursor a hit that hits must follow
+   */
+  public HitPlan(
+      HitRequest request,
+      Mapping mapping,
+      long nowMillis,
+      List<JsonNode> searchAfter,
+      @Nullable Hit cursor) {
+    this.request = request;
+    this.cursor = cursor;
+    for (SortKey key : request.sort()) {
+      sources.add(new SortSource(key, mapping, new ValueParser(nowMillis)));
+    }
+    afterValues = cursor != null ? cursor.sortValues() : new @Nullable Object[searchAfter.size()];
+    for (int i = 0; i < searchAfter.size(); i++) {
+      afterValues[i] = sources.get(i).parseValue(searchAfter.get(i));
+    }
+    String collapseName = request.collapseField();
+    collapseField = collapseName == null ? null : resolveCollapseField(mapping, collapseName);
+    SortKey first = request.sort().getFirst();
+    MappedField firstField = mapping.findField(first.field());
+    isNewestFirst =
+        first.descending()
+            && first.field().equals(Mapping.TIMESTAMP_FIELD)
+            && firstField != null
+            && firstField.type() == FieldType.DATE;
+  }
+
+  /** Returns whether the first sort key is the date {@code @timestamp}, descending. */
+  public boolean isNewestFirst() {
+    return isNewestFirst;
+  }
+
+  /** Returns the timestamp above which paging has already returned every document. */
+  public long getMaxTimestamp() {
+    return isNewestFirst && afterValues.length > 0 && afterValues[0] instanceof Long timestamp
+        ? timestamp
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns the timestamp below which no document can enter {@code queue}. */
+  public long getMinTimestamp(HitQueue queue) {
+    Hit threshold = queue.getThreshold();
+    return isNewestFirst && threshold != null && threshold.sortValues()[0] instanceof Long timestamp
+        ? timestamp
+        : Long.MIN_VALUE;
+  }
+
+  public SegmentCollector openSegment(SnapshotSearcher searcher, LeafReader reader, Scorable scorer)
+      throws IOException {
+    return new SegmentCollector(searcher, reader, scorer);
+  }
+
+  static long readSeqNo(NumericDocValues seqNos, int doc) throws IOException {
+    if (!seqNos.advanceExact(doc)) {
+      throw new IllegalStateException("document " + doc + " has no sequence number");
+    }
+    return seqNos.longValue();
+  }
+
+  private static MappedField resolveCollapseField(Mapping mapping, String name) {
+    MappedField field = Fields.findDocValuesField(mapping, name);
+    if (field == null) {
+      throw ConvoyException.illegalArgument(
+          "no mapping found for [" + name + "] in order to collapse on");
+    }
+    FieldType type = field.type();
+    if (type != FieldType.KEYWORD && !type.isIntegral() && !type.isFloatingPoint()) {
+      throw Fields.createTypeError(field, "collapse");
+    }
+    return field;
+  }
+
+  private ValueReader openCollapseReader(LeafReader reader) throws IOException {
+    MappedField field = collapseField;
+    if (field == null) {
+      return _ -> null;
+    }
+    if (field.type() == FieldType.KEYWORD) {
+      var keywords = new KeywordReader(reader, field.name());
+      return doc -> keywords.readExtreme(doc, false);
+    }
+    SortedNumericDocValues numbers = DocValues.getSortedNumeric(reader, field.name());
+    return doc ->
+        numbers.advanceExact(doc) ? Values.decode(field.type(), numbers.nextValue()) : null;
+  }
+
+  /** Collects the documents of one segment, in ascending order. */
+  public final class SegmentCollector {
+    private final SnapshotSearcher searcher;
+    private final Scorable scorer;
+    private final SortKey firstKey = request.sort().getFirst();
+    private final ValueReader[] sortReaders = new ValueReader[sources.size()];
+    private final ValueReader collapseReader;
+    private final NumericDocValues seqNos;
+
+    private SegmentCollector(SnapshotSearcher searcher, LeafReader reader, Scorable scorer)
+        throws IOException {
+      this.searcher = searcher;
+      this.scorer = scorer;
+      for (int i = 0; i < sortReaders.length; i++) {
+        sortReaders[i] = sources.get(i).openReader(searcher, reader, scorer);
+      }
+      collapseReader = openCollapseReader(reader);
+      seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
+    }
+
+    /** Returns false if the first sort key alone keeps {@code doc} out of {@code queue}. */
+    public boolean collect(int doc, HitQueue queue) throws IOException {
+      float score = Float.NaN;
+      if (request.needsScores()) {
+        score = scorer.score();
+        queue.recordScore(score);
+      }
+      Object firstValue = sortReaders[0].read(doc);
+      Hit threshold = queue.getThreshold();
+      if (threshold != null && firstKey.compare(firstValue, threshold.sortValues()[0]) > 0) {
+        return false;
+      }
+      if (afterValues.length == 0 || firstKey.compare(firstValue, afterValues[0]) >= 0) {
+        Hit hit = readHit(doc, score, firstValue);
+        if (followsPreviousPage(hit)) {
+          queue.add(hit);
+        }
+      }
+      return true;
+    }
+
+    private boolean followsPreviousPage(Hit hit) {
+      if (cursor != null) {
+        return request.compare(hit, cursor) > 0;
+      }
+      return afterValues.length == 0
+          || request.compareSortValues(hit.sortValues(), afterValues) > 0;
+    }
+
+    private Hit readHit(int doc, float score, @Nullable Object firstValue) throws IOException {
+      @Nullable Object[] values = new @Nullable Object[sortReaders.length];
+      values[0] = firstValue;
+      for (int i = 1; i < values.length; i++) {
+        values[i] = sortReaders[i].read(doc);
+      }
+      return new Hit(
+          searcher.getIndexName(),
+          searcher.getSnapshot().getShardId().shard(),
+          readSeqNo(seqNos, doc),
+          score,
+          values,
+          collapseReader.read(doc),
+          null);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.convoy.index.search.hit;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.ShardSnapshot.StoredDocument;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.ShardReadException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The best hits seen so far, at most one per collapse key. The insertion order has no effect. */
+public final class HitQueue {
+  /** The heap of a hit, its tree node and its boxed sort values. */
+  public static final int HIT_BYTES = 160;
+
+  private final HitRequest request;
+  private final TreeSet<Hit> hits;
+  private final Map<@Nullable Object, Hit> hitsByCollapseKey = new HashMap<>();
+  private @Nullable Hit threshold;
+  private float maxScore = Float.NEGATIVE_INFINITY;
+
+  public HitQueue(HitRequest request) {
+    this.request = request;
+    this.hits = new TreeSet<>(request);
+  }
+
+  /** Returns the hit that a new one must precede, or null while the queue is not full. */
+  public @Nullable Hit getThreshold() {
+    return threshold;
+  }
+
+  public void add(Hit hit) {
+    if (threshold != null && request.compare(hit, threshold) >= 0) {
+      return;
+    }
+    if (request.collapseField() != null) {
+      Hit previous = hitsByCollapseKey.get(hit.collapseKey());
+      if (previous != null) {
+        if (request.compare(hit, previous) >= 0) {
+          return;
+        }
+        hits.remove(previous);
+      }
+      hitsByCollapseKey.put(hit.collapseKey(), hit);
+    }
+    hits.add(hit);
+    if (hits.size() > request.getWindowSize()) {
+      hitsByCollapseKey.remove(hits.removeLast().collapseKey());
+    }
+    if (hits.size() == request.getWindowSize()) {
+      threshold = hits.last();
+    }
+  }
+
+  /** Returns the hits in order with their documents, which {@code snapshots} must hold. */
+  public TopHits fetchDocuments(Function<Hit, ShardSnapshot> snapshots, SearchBudget budget) {
+    List<Hit> fetched = new ArrayList<>(hits.size());
+    for (Hit hit : hits) {
+      ShardSnapshot snapshot = snapshots.apply(hit);
+      StoredDocument document =
+          request
+              .source()
+              .apply(
+                  ShardReadException.attributeFailure(
+                      snapshot.getShardId(), () -> snapshot.readDocument(hit.seqNo())));
+      // The source is copied once more, into a response.
+      budget.reserveBytes(HIT_BYTES + 2L * document.source().length);
+      fetched.add(hit.withDocument(document));
+    }
+    return new TopHits(fetched, maxScore);
+  }
+
+  public void addAll(TopHits other) {
+    other.hits().forEach(this::add);
+    recordScore(other.maxScore());
+  }
+
+  public TopHits toTopHits() {
+    return new TopHits(List.copyOf(hits), maxScore);
+  }
+
+  void recordScore(float score) {
+    maxScore = Math.max(maxScore, score);
+  }
+}

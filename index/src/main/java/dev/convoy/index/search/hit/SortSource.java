@@ -1,0 +1,183 @@
+package dev.convoy.index.search.hit;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.GeoPoint;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Fields;
+import dev.convoy.index.search.common.KeywordReader;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.ValueParser;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.index.search.query.SnapshotSearcher;
+import dev.convoy.model.ConvoyException;
+import java.io.IOException;
+import java.util.DoubleSummaryStatistics;
+import java.util.HexFormat;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.util.SloppyMath;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A {@link SortKey} resolved against one mapping: reads the key's value of each document. */
+final class SortSource {
+  private final SortKey key;
+  private final MappedField field;
+  private final ValueParser parser;
+  private final @Nullable Object missingValue;
+
+  /** Reads values in ascending document order. */
+  @FunctionalInterface
+  interface ValueReader {
+    @Nullable Object read(int doc) throws IOException;
+  }
+
+  SortSource(SortKey key, Mapping mapping, ValueParser parser) {
+    this.key = key;
+    this.field = resolveField(key, mapping);
+    this.parser = parser;
+    FieldType type = field.type();
+    boolean isArithmetic = key.mode() == SortKey.Mode.SUM || key.mode() == SortKey.Mode.AVG;
+    if ((type == FieldType.GEO_POINT) != (key.origin() != null)
+        || (isArithmetic && type == FieldType.KEYWORD)) {
+      throw Fields.createTypeError(field, "this sort");
+    }
+    this.missingValue = computeMissingValue();
+  }
+
+  /** Converts an element of {@code search_after}. */
+  @Nullable Object parseValue(JsonNode node) {
+    if (node.isNull()) {
+      return missingValue;
+    }
+    // Hits show dates as epoch milliseconds, whatever the field's format is.
+    if (field.type() == FieldType.DATE && node.isIntegralNumber() && node.canConvertToLong()) {
+      return node.longValue();
+    }
+    return parseText(Options.toText("search_after", node));
+  }
+
+  ValueReader openReader(SnapshotSearcher searcher, LeafReader reader, Scorable scorer)
+      throws IOException {
+    return switch (key.field()) {
+      case SortKey.SCORE -> _ -> scorer.score();
+      case "_index" -> _ -> searcher.getIndexName();
+      case "_doc", "_id", "_shard_doc" -> {
+        NumericDocValues seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
+        yield doc -> deriveFromSeqNo(searcher, HitPlan.readSeqNo(seqNos, doc));
+      }
+      default ->
+          field.type() == FieldType.KEYWORD ? openKeywordReader(reader) : openNumericReader(reader);
+    };
+  }
+
+  private Object deriveFromSeqNo(SnapshotSearcher searcher, long seqNo) throws IOException {
+    ShardSnapshot snapshot = searcher.getSnapshot();
+    return switch (key.field()) {
+      case "_id" -> snapshot.readDocument(seqNo).id();
+      case "_shard_doc" -> snapshot.getShardId() + "-" + HexFormat.of().toHexDigits(seqNo);
+      default -> seqNo;
+    };
+  }
+
+  private ValueReader openKeywordReader(LeafReader reader) throws IOException {
+    var values = new KeywordReader(reader, field.name());
+    return doc -> {
+      String selected = values.readExtreme(doc, key.mode() == SortKey.Mode.MAX);
+      return selected == null ? missingValue : selected;
+    };
+  }
+
+  private ValueReader openNumericReader(LeafReader reader) throws IOException {
+    SortedNumericDocValues values = DocValues.getSortedNumeric(reader, field.name());
+    return doc -> values.advanceExact(doc) ? reduceValues(values) : missingValue;
+  }
+
+  private Object reduceValues(SortedNumericDocValues values) throws IOException {
+    FieldType type = field.type();
+    int count = values.docValueCount();
+    if (key.origin() == null && (count == 1 || key.mode() == SortKey.Mode.MIN)) {
+      return Values.decode(type, values.nextValue());
+    }
+    var statistics = new DoubleSummaryStatistics();
+    long lastValue = 0;
+    for (int i = 0; i < count; i++) {
+      lastValue = values.nextValue();
+      statistics.accept(decodeDouble(lastValue));
+    }
+    double reduced =
+        switch (key.mode()) {
+          case MIN -> statistics.getMin();
+          case MAX -> statistics.getMax();
+          case SUM -> statistics.getSum();
+          case AVG -> statistics.getAverage();
+        };
+    if (key.origin() != null) {
+      return reduced;
+    }
+    if (key.mode() == SortKey.Mode.MAX) {
+      return Values.decode(type, lastValue);
+    }
+    return Values.decode(
+        type, type.isFloatingPoint() ? type.encodeDouble(reduced) : Math.round(reduced));
+  }
+
+  private double decodeDouble(long storedValue) {
+    GeoPoint origin = key.origin();
+    if (origin == null) {
+      return field.type().decodeDouble(storedValue);
+    }
+    double latitude = GeoEncodingUtils.decodeLatitude((int) (storedValue >> Integer.SIZE));
+    double longitude = GeoEncodingUtils.decodeLongitude((int) storedValue);
+    return SloppyMath.haversinMeters(origin.latitude(), origin.longitude(), latitude, longitude)
+        / key.unitMeters();
+  }
+
+  /** A missing number sorts as the extreme value of its type, which is also what hits show. */
+  private @Nullable Object computeMissingValue() {
+    if (!key.missing().equals(SortKey.FIRST) && !key.missing().equals(SortKey.LAST)) {
+      return parseText(key.missing());
+    }
+    boolean isLargest = key.missing().equals(SortKey.LAST) != key.descending();
+    return switch (field.type()) {
+      case KEYWORD, TEXT -> null;
+      case GEO_POINT -> Double.POSITIVE_INFINITY;
+      case FLOAT, DOUBLE -> isLargest ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+      case LONG, DATE -> isLargest ? Long.MAX_VALUE : Long.MIN_VALUE;
+      default -> (long) (isLargest ? Integer.MAX_VALUE : Integer.MIN_VALUE);
+    };
+  }
+
+  private Object parseText(String text) {
+    return switch (field.type()) {
+      case KEYWORD, TEXT -> text;
+      case GEO_POINT -> ValueParser.parseDouble(field.name(), text);
+      default -> Values.decode(field.type(), parser.parseStoredValue(field, text));
+    };
+  }
+
+  private static MappedField resolveField(SortKey key, Mapping mapping) {
+    String name = key.field();
+    MappedField field =
+        switch (name) {
+          case SortKey.SCORE -> Fields.createField(name, FieldType.FLOAT);
+          case "_doc" -> Fields.createField(name, FieldType.LONG);
+          case "_id", "_index", "_shard_doc" -> Fields.createField(name, FieldType.KEYWORD);
+          default -> Fields.findDocValuesField(mapping, name);
+        };
+    if (field != null) {
+      return field;
+    }
+    if (key.unmappedType() == null) {
+      throw new ConvoyException(
+          400, "query_shard_exception", "No mapping found for [" + name + "] in order to sort on");
+    }
+    return Fields.createField(name, key.unmappedType());
+  }
+}

@@ -1,0 +1,95 @@
+package dev.convoy.index.search.hit;
+
+import dev.convoy.index.ShardSnapshot.StoredDocument;
+import dev.convoy.index.search.common.JsonOutput;
+import dev.convoy.index.search.common.Values;
+import dev.convoy.index.search.common.WireLists;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * The best fetched hits of some shards, in order.
+ *
+ * @param maxScore negative infinity if no document was scored
+ */
+public record TopHits(List<Hit> hits, float maxScore) {
+  public static final TopHits EMPTY = new TopHits(List.of(), Float.NEGATIVE_INFINITY);
+
+  private static final int HIT_METADATA_BYTES = 192;
+
+  public static TopHits readFrom(ByteReader input) {
+    return new TopHits(WireLists.readList(input, Hit::readFrom), (float) Values.readDouble(input));
+  }
+
+  public void writeTo(ByteWriter output) {
+    WireLists.writeList(output, hits, Hit::writeTo);
+    Values.writeDouble(output, maxScore);
+  }
+
+  /** Returns the approximate size of these hits in a response. */
+  public int estimateBytes() {
+    long byteCount = 0;
+    for (Hit hit : hits) {
+      byteCount += HIT_METADATA_BYTES + hit.getFetchedDocument().source().length;
+    }
+    return Math.toIntExact(byteCount);
+  }
+
+  /** Writes the {@code total} property of a {@code hits} object. */
+  public static void renderTotal(JsonGenerator json, long count, long limit) {
+    json.writeObjectPropertyStart("total");
+    json.writeNumberProperty("value", Math.min(count, limit));
+    json.writeStringProperty("relation", count > limit ? "gte" : "eq");
+    json.writeEndObject();
+  }
+
+  /** Writes the {@code max_score} and {@code hits} properties of a {@code hits} object. */
+  public void render(JsonOutput output, HitRequest request) {
+    JsonGenerator json = output.getGenerator();
+    renderScore(json, "max_score", maxScore);
+    json.writeArrayPropertyStart("hits");
+    for (int i = request.from(); i < hits.size(); i++) {
+      renderHit(output, request, hits.get(i));
+    }
+    json.writeEndArray();
+  }
+
+  private static void renderHit(JsonOutput output, HitRequest request, Hit hit) {
+    JsonGenerator json = output.getGenerator();
+    StoredDocument document = hit.getFetchedDocument();
+    json.writeStartObject();
+    json.writeStringProperty("_index", hit.indexName());
+    json.writeStringProperty("_id", document.id());
+    if (request.showsVersion()) {
+      json.writeNumberProperty("_version", document.version());
+    }
+    if (request.showsSeqNo()) {
+      json.writeNumberProperty("_seq_no", document.seqNo());
+      json.writeNumberProperty("_primary_term", document.primaryTerm());
+    }
+    renderScore(json, "_score", hit.score());
+    request.source().render(output, document);
+    if (request.collapseField() != null && hit.collapseKey() != null) {
+      json.writeObjectPropertyStart("fields");
+      json.writeArrayPropertyStart(request.collapseField());
+      Values.render(json, hit.collapseKey());
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+    if (request.showsSortValues()) {
+      json.writeArrayPropertyStart("sort");
+      for (Object value : hit.sortValues()) {
+        Values.render(json, value);
+      }
+      json.writeEndArray();
+    }
+    json.writeEndObject();
+  }
+
+  private static void renderScore(JsonGenerator json, String name, float score) {
+    json.writeName(name);
+    Values.render(json, score >= 0 ? score : null);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.convoy.index.search.query;
+
+import dev.convoy.index.document.GeoPoint;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Fields;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.model.ConvoyException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.document.LatLonDocValuesField;
+import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.geo.Rectangle;
+import org.apache.lucene.search.IndexOrDocValuesQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import tools.jackson.databind.JsonNode;
+
+/** Queries on {@code geo_point} fields. */
+public final class GeoQueries {
+  private static final Pattern DISTANCE = Pattern.compile("([0-9.eE+-]+) ?([a-zA-Z]*)");
+
+  private GeoQueries() {}
+
+  /** Returns the length of a distance unit such as {@code km}. */
+  public static double getUnitMeters(String unit) {
+    return switch (unit) {
+      case "mm", "millimeters" -> 0.001;
+      case "cm", "centimeters" -> 0.01;
+      case "", "m", "meters" -> 1;
+      case "km", "kilometers" -> 1_000;
+      case "in", "inch" -> 0.0254;
+      case "ft", "feet" -> 0.3048;
+      case "yd", "yards" -> 0.9144;
+      case "mi", "miles" -> 1_609.344;
+      case "NM", "nmi", "nauticalmiles" -> 1_852;
+      default -> throw Options.createError("unknown distance unit [" + unit + "]");
+    };
+  }
+
+  static Query compileBoundingBox(JsonNode body, Mapping mapping) {
+    String type = "geo_bounding_box";
+    FieldClause clause = parseClause(type, body);
+    String name = clause.field();
+    Rectangle box = parseBox(clause.options().require(name));
+    return combineQueries(
+        type,
+        clause,
+        mapping,
+        LatLonPoint.newBoxQuery(name, box.minLat, box.maxLat, box.minLon, box.maxLon),
+        LatLonDocValuesField.newSlowBoxQuery(name, box.minLat, box.maxLat, box.minLon, box.maxLon));
+  }
+
+  static Query compileDistance(JsonNode body, Mapping mapping) {
+    String type = "geo_distance";
+    FieldClause clause = parseClause(type, body, "distance", "distance_type");
+    String name = clause.field();
+    clause.options().getChoice("distance_type", "arc", "plane");
+    GeoPoint center = GeoPoint.parse(clause.options().require(name));
+    double meters = parseMeters(clause.options().getString("distance"));
+    return combineQueries(
+        type,
+        clause,
+        mapping,
+        LatLonPoint.newDistanceQuery(name, center.latitude(), center.longitude(), meters),
+        LatLonDocValuesField.newSlowDistanceQuery(
+            name, center.latitude(), center.longitude(), meters));
+  }
+
+  private static FieldClause parseClause(String type, JsonNode body, String... specificKeys) {
+    List<String> keys = new ArrayList<>(List.of("boost", "ignore_unmapped", "validation_method"));
+    keys.addAll(List.of(specificKeys));
+    String name = Options.getSingleEntry(type, body, keys.toArray(String[]::new)).getKey();
+    Options options = Options.wrap(type, body);
+    options.getChoice("validation_method", "strict");
+    return new FieldClause(name, options);
+  }
+
+  private static double parseMeters(String text) {
+    Matcher matcher = DISTANCE.matcher(text.strip());
+    double meters =
+        matcher.matches()
+            ? Options.parseDecimal("distance", matcher.group(1)).doubleValue()
+                * getUnitMeters(matcher.group(2))
+            : 0;
+    if (meters <= 0) {
+      throw Options.createError("[distance] must be a positive length but was [" + text + "]");
+    }
+    return meters;
+  }
+
+  private static Rectangle parseBox(JsonNode node) {
+    String type = "geo_bounding_box";
+    if (node.has("top")) {
+      Options edges = Options.parse(type, node, "top", "bottom", "left", "right");
+      return createBox(
+          edges.getDouble("bottom"), edges.getDouble("top"),
+          edges.getDouble("left"), edges.getDouble("right"));
+    }
+    boolean startsLeft = !node.has("top_right");
+    String topKey = startsLeft ? "top_left" : "top_right";
+    String bottomKey = startsLeft ? "bottom_right" : "bottom_left";
+    Options corners = Options.parse(type, node, topKey, bottomKey);
+    GeoPoint top = GeoPoint.parse(corners.require(topKey));
+    GeoPoint bottom = GeoPoint.parse(corners.require(bottomKey));
+    return createBox(
+        bottom.latitude(),
+        top.latitude(),
+        (startsLeft ? top : bottom).longitude(),
+        (startsLeft ? bottom : top).longitude());
+  }
+
+  private static Rectangle createBox(double bottom, double top, double left, double right) {
+    if (top < bottom) {
+      throw ConvoyException.illegalArgument(
+          "[geo_bounding_box] top [%s] is below bottom [%s]".formatted(top, bottom));
+    }
+    return new Rectangle(bottom, top, left, right);
+  }
+
+  private static Query combineQueries(
+      String type, FieldClause clause, Mapping mapping, Query pointQuery, Query docValuesQuery) {
+    String name = clause.field();
+    MappedField field = mapping.findField(name);
+    if (field == null) {
+      if (clause.options().getBoolean("ignore_unmapped", false)) {
+        return MatchNoDocsQuery.INSTANCE;
+      }
+      throw new ConvoyException(
+          400, "query_shard_exception", "failed to find geo field [" + name + "]");
+    }
+    if (field.type() != FieldType.GEO_POINT) {
+      throw Fields.createTypeError(field, type);
+    }
+    // The memory tail has doc values but no points.
+    var indexed = new IndexOrDocValuesQuery(pointQuery, docValuesQuery);
+    var query =
+        new DeferredQuery(
+            name, _ -> reader -> reader.getPointValues(name) == null ? docValuesQuery : indexed);
+    return QueryCompiler.applyBoost(query, clause.options());
+  }
+}

@@ -1,0 +1,140 @@
+package dev.convoy.index.search.query;
+
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.common.ValueParser;
+import dev.convoy.model.ConvoyException;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import tools.jackson.databind.JsonNode;
+
+/** Compiles one query of the DSL against a mapping. Invalid input throws a 400. */
+public final class QueryCompiler {
+  private static final Map<String, Occur> OCCURRENCES =
+      new TreeMap<>(
+          Map.of(
+              "must",
+              Occur.MUST,
+              "filter",
+              Occur.FILTER,
+              "should",
+              Occur.SHOULD,
+              "must_not",
+              Occur.MUST_NOT));
+
+  private final Mapping mapping;
+  private final TermQueries termQueries;
+  private final TextQueries textQueries;
+  private int clauseCount;
+
+  private QueryCompiler(Mapping mapping, long nowMillis) {
+    this.mapping = mapping;
+    this.termQueries = new TermQueries(mapping, new ValueParser(nowMillis));
+    this.textQueries = new TextQueries(termQueries);
+  }
+
+  /** Compiles {@code query}. A missing node matches every document. */
+  public static Query compile(JsonNode query, Mapping mapping, long nowMillis) {
+    try {
+      return query.isMissingNode()
+          ? MatchAllDocsQuery.INSTANCE
+          : new QueryCompiler(mapping, nowMillis).compileClause(query, 1);
+    } catch (IndexSearcher.TooManyClauses tooMany) {
+      throw createClauseLimitError();
+    } catch (IllegalArgumentException | TooComplexToDeterminizeException rejected) {
+      throw new ConvoyException(
+          400, "query_shard_exception", "failed to create query: " + rejected.getMessage());
+    }
+  }
+
+  static ConvoyException createClauseLimitError() {
+    return new ConvoyException(
+        400,
+        "too_many_clauses",
+        "the query has more than [" + SearchLimits.MAX_CLAUSE_COUNT + "] clauses");
+  }
+
+  static Query applyBoost(Query query, Options options) {
+    return applyBoost(query, (float) options.getDouble("boost", 1));
+  }
+
+  static Query applyBoost(Query query, float boost) {
+    return boost == 1 ? query : new BoostQuery(query, boost);
+  }
+
+  private Query compileClause(JsonNode clause, int depth) {
+    SearchLimits.checkLimit("query nesting depth", depth, SearchLimits.MAX_NESTING_DEPTH);
+    if (clauseCount++ > SearchLimits.MAX_CLAUSE_COUNT) {
+      throw createClauseLimitError();
+    }
+    Map.Entry<String, JsonNode> entry = Options.getSingleEntry("query", clause);
+    String type = entry.getKey();
+    JsonNode body = entry.getValue();
+    return switch (type) {
+      case "match_all" ->
+          applyBoost(MatchAllDocsQuery.INSTANCE, Options.parse(type, body, "boost"));
+      case "match_none" ->
+          applyBoost(MatchNoDocsQuery.INSTANCE, Options.parse(type, body, "boost"));
+      case "bool" -> compileBool(body, depth);
+      case "constant_score" -> {
+        Options options = Options.parse(type, body, "filter", "boost");
+        Query filter = compileClause(options.require("filter"), depth + 1);
+        yield applyBoost(new ConstantScoreQuery(filter), options);
+      }
+      case "term" -> termQueries.compileTerm(body);
+      case "terms" -> termQueries.compileTerms(body);
+      case "ids" -> termQueries.compileIds(body);
+      case "range" -> termQueries.compileRange(body);
+      case "exists" -> termQueries.compileExists(body);
+      case "prefix", "wildcard" -> termQueries.compilePattern(type, body);
+      case "match" -> textQueries.compileMatch(body);
+      case "match_phrase" -> textQueries.compileMatchPhrase(body);
+      case "multi_match" -> textQueries.compileMultiMatch(body);
+      case "query_string" -> QueryStringCompiler.compile(body, termQueries);
+      case "geo_bounding_box" -> GeoQueries.compileBoundingBox(body, mapping);
+      case "geo_distance" -> GeoQueries.compileDistance(body, mapping);
+      default -> throw Options.createError("unknown or unsupported query [" + type + "]");
+    };
+  }
+
+  private Query compileBool(JsonNode body, int depth) {
+    Options options =
+        Options.parse(
+            "bool",
+            body,
+            "filter",
+            "must",
+            "should",
+            "must_not",
+            "minimum_should_match",
+            "adjust_pure_negative",
+            "boost");
+    var builder = new BooleanQuery.Builder();
+    boolean isEmpty = true;
+    boolean isPureNegative = true;
+    for (Map.Entry<String, Occur> occurrence : OCCURRENCES.entrySet()) {
+      for (JsonNode clause : Options.toList(options.get(occurrence.getKey()))) {
+        builder.add(compileClause(clause, depth + 1), occurrence.getValue());
+        isEmpty = false;
+        isPureNegative &= occurrence.getValue() == Occur.MUST_NOT;
+      }
+    }
+    if (isEmpty) {
+      return applyBoost(MatchAllDocsQuery.INSTANCE, options);
+    }
+    if (isPureNegative && options.getBoolean("adjust_pure_negative", true)) {
+      builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+    }
+    return applyBoost(MinimumShouldMatch.apply(builder.build(), options), options);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.convoy.index.search.query;
+
+import dev.convoy.index.mapping.Analyzers;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.query.TermQueries.Bound;
+import dev.convoy.index.search.query.TextQueries.MatchMode;
+import dev.convoy.model.ConvoyException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.lucene.queryparser.classic.ParseException;
+import org.apache.lucene.queryparser.classic.QueryParser;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The {@code query_string} query: Lucene's classic syntax, with leaves built from the mapping. */
+final class QueryStringCompiler extends QueryParser {
+  /** The field that the parser reports for a term without one. No mapped field is blank. */
+  private static final String DEFAULT_FIELD = "";
+
+  private final TermQueries terms;
+  private final TextQueries texts;
+  private final Map<String, Float> defaultFields;
+  private final boolean searchesAllFields;
+  private final MatchMode mode;
+  private final float tieBreaker;
+  private int leafCount;
+
+  private QueryStringCompiler(Options options, TermQueries terms) {
+    super(DEFAULT_FIELD, Analyzers.getByName(Analyzers.KEYWORD));
+    List<String> listed = options.getStrings("fields");
+    List<String> patterns =
+        listed.isEmpty() ? List.of(options.getString("default_field", "*")) : listed;
+    this.terms = terms;
+    this.texts = new TextQueries(terms);
+    this.defaultFields = texts.expandFields(patterns);
+    this.searchesAllFields = patterns.contains("*");
+    this.mode = MatchMode.parse(options, "default_operator", searchesAllFields);
+    this.tieBreaker = (float) options.getDouble("tie_breaker", 0);
+    setDefaultOperator(mode.operator() == Occur.MUST ? Operator.AND : Operator.OR);
+    setSplitOnWhitespace(false);
+  }
+
+  static Query compile(JsonNode body, TermQueries terms) {
+    // The built-in analyzers only normalize a wildcard term, with or without analyze_wildcard.
+    Options options =
+        Options.parse(
+            "query_string",
+            body,
+            "query",
+            "default_field",
+            "fields",
+            "default_operator",
+            "analyzer",
+            "analyze_wildcard",
+            "lenient",
+            "minimum_should_match",
+            "tie_breaker",
+            "time_zone",
+            "boost");
+    String text = TextQueries.getQueryText(options);
+    // The parser recurses once per open parenthesis.
+    SearchLimits.checkLimit(
+        "the number of parentheses in [query_string]",
+        text.chars().filter(character -> character == '(').count(),
+        SearchLimits.MAX_PARENTHESIS_COUNT);
+    try {
+      var parser = new QueryStringCompiler(options, terms.withDateOptions(options));
+      Query query = text.isBlank() ? MatchNoDocsQuery.INSTANCE : parser.parse(text);
+      return QueryCompiler.applyBoost(MinimumShouldMatch.apply(query, options), options);
+    } catch (ParseException malformed) {
+      String reason = String.valueOf(malformed.getMessage()).lines().findFirst().orElseThrow();
+      throw new ConvoyException(400, "query_shard_exception", reason);
+    }
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(String field, String text, boolean quoted) {
+    if (field.equals("_exists_")) {
+      return terms.createExists(text);
+    }
+    if (quoted) {
+      return getFieldQuery(field, text, 0);
+    }
+    return text.length() > 1 && (text.startsWith(">") || text.startsWith("<"))
+        ? getComparisonQuery(field, text)
+        : combineFields(field, name -> texts.createMatch(name, text, mode));
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(String field, String text, int slop) {
+    return combineFields(field, name -> texts.createMatch(name, text, mode.toPhrase(slop)));
+  }
+
+  @Override
+  protected @Nullable Query getRangeQuery(
+      String field,
+      @Nullable String lower,
+      @Nullable String upper,
+      boolean includesLower,
+      boolean includesUpper) {
+    return combineLenientFields(
+        field,
+        name ->
+            terms.createRange(
+                name,
+                new Bound(lower == null ? null : normalizeTerm(name, lower), includesLower),
+                new Bound(upper == null ? null : normalizeTerm(name, upper), includesUpper)));
+  }
+
+  @Override
+  protected @Nullable Query getPrefixQuery(String field, String prefix) {
+    return getWildcardQuery(field, TermQueries.escapeWildcards(prefix) + "*");
+  }
+
+  @Override
+  protected @Nullable Query getWildcardQuery(String field, String pattern) {
+    if (!pattern.equals("*")) {
+      return combineLenientFields(
+          field, name -> terms.createWildcard(name, normalizeTerm(name, pattern), false));
+    }
+    boolean coversAllFields =
+        field.equals("*") || (field.equals(DEFAULT_FIELD) && searchesAllFields);
+    return coversAllFields ? MatchAllDocsQuery.INSTANCE : combineFields(field, terms::createExists);
+  }
+
+  @Override
+  protected Query getFuzzyQuery(String field, String text, float similarity) {
+    throw Options.createError("[query_string] does not support the fuzzy term [" + text + "~]");
+  }
+
+  @Override
+  protected Query getRegexpQuery(String field, String text) {
+    throw Options.createError("[query_string] does not support the regexp [/" + text + "/]");
+  }
+
+  @Override
+  protected @Nullable Query getBooleanQuery(List<BooleanClause> clauses) {
+    if (clauses.isEmpty()) {
+      return null;
+    }
+    var builder = new BooleanQuery.Builder().add(clauses);
+    if (clauses.stream().allMatch(BooleanClause::isProhibited)) {
+      builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+    }
+    return builder.build();
+  }
+
+  /** Compiles a term such as {@code >=10}. */
+  private @Nullable Query getComparisonQuery(String field, String text) {
+    boolean inclusive = text.length() > 2 && text.charAt(1) == '=';
+    String value = text.substring(inclusive ? 2 : 1);
+    return text.startsWith(">")
+        ? getRangeQuery(field, value, null, inclusive, true)
+        : getRangeQuery(field, null, value, true, inclusive);
+  }
+
+  private @Nullable Query combineLenientFields(String field, Function<String, Query> factory) {
+    return combineFields(field, name -> mode.applyLeniency(() -> factory.apply(name)));
+  }
+
+  private @Nullable Query combineFields(String field, Function<String, @Nullable Query> factory) {
+    Map<String, Float> boosts =
+        field.equals(DEFAULT_FIELD) ? defaultFields : texts.expandFields(List.of(field));
+    leafCount += boosts.size();
+    if (leafCount > SearchLimits.MAX_CLAUSE_COUNT) {
+      throw QueryCompiler.createClauseLimitError();
+    }
+    return TextQueries.combineFields(boosts, tieBreaker, factory);
+  }
+
+  private String normalizeTerm(String name, String text) {
+    MappedField mapped = terms.mapping().findField(name);
+    return mapped == null || mapped.type() != FieldType.TEXT
+        ? text
+        : mode.selectAnalyzer(mapped).normalize(name, text).utf8ToString();
+  }
+}

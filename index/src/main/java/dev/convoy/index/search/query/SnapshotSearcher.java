@@ -1,0 +1,126 @@
+package dev.convoy.index.search.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.column.ColumnSet;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.SmallFloat;
+
+/**
+ * A searcher whose scoring statistics count live documents only. Lucene's own include deleted
+ * documents until a merge drops them, which would make scores differ between copies.
+ */
+public final class SnapshotSearcher extends IndexSearcher {
+  /** The lengths of segments without deletions, by field. */
+  private static final Cache<ColumnSet, Map<String, FieldLengths>> LENGTH_CACHE =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+
+  private final ShardSnapshot snapshot;
+  private final String indexName;
+
+  public SnapshotSearcher(ShardSnapshot snapshot, String indexName) {
+    super(snapshot.getReader());
+    this.snapshot = snapshot;
+    this.indexName = indexName;
+    setQueryCache(null);
+  }
+
+  public ShardSnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  public String getIndexName() {
+    return indexName;
+  }
+
+  /** Rewrites {@code query} and returns its weight. */
+  public Weight prepareWeight(Query query, boolean needsScores) throws IOException {
+    try {
+      ScoreMode mode = needsScores ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
+      return createWeight(rewrite(needsScores ? query : new ConstantScoreQuery(query)), mode, 1);
+    } catch (TooManyClauses tooMany) {
+      throw QueryCompiler.createClauseLimitError();
+    }
+  }
+
+  @Override
+  public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq)
+      throws IOException {
+    long liveCount = docFreq;
+    for (LeafReaderContext leaf : leafContexts) {
+      Bits liveDocs = leaf.reader().getLiveDocs();
+      if (liveDocs == null) {
+        continue;
+      }
+      PostingsEnum postings = leaf.reader().postings(term, PostingsEnum.NONE);
+      while (postings != null && postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+        liveCount -= liveDocs.get(postings.docID()) ? 0 : 1;
+      }
+    }
+    // Lucene requires positive counts. BM25 does not read the total frequency.
+    long count = Math.max(1, liveCount);
+    return new TermStatistics(term.bytes(), count, count);
+  }
+
+  @Override
+  public CollectionStatistics collectionStatistics(String field) throws IOException {
+    long documentCount = 0;
+    long tokenCount = 0;
+    for (LeafReaderContext leaf : leafContexts) {
+      FieldLengths lengths = getFieldLengths(leaf.reader(), field);
+      documentCount += lengths.documentCount;
+      tokenCount += lengths.tokenCount;
+    }
+    long count = Math.max(1, documentCount);
+    return new CollectionStatistics(field, count, count, Math.max(count, tokenCount), count);
+  }
+
+  private static FieldLengths getFieldLengths(LeafReader reader, String field) throws IOException {
+    if (reader.hasDeletions()) {
+      return sumFieldLengths(reader, field);
+    }
+    Map<String, FieldLengths> cached =
+        LENGTH_CACHE.get(((ColumnLeafReader) reader).getColumns(), _ -> new ConcurrentHashMap<>());
+    FieldLengths all = cached.get(field);
+    if (all == null) {
+      all = sumFieldLengths(reader, field);
+      cached.put(field, all);
+    }
+    return all;
+  }
+
+  /** Norms are the only per-document record of a length. They are exact up to 40 tokens. */
+  private static FieldLengths sumFieldLengths(LeafReader reader, String field) throws IOException {
+    NumericDocValues norms = reader.getNormValues(field);
+    Bits liveDocs = reader.getLiveDocs();
+    long documentCount = 0;
+    long tokenCount = 0;
+    while (norms != null && norms.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+      if (norms.longValue() != 0 && (liveDocs == null || liveDocs.get(norms.docID()))) {
+        documentCount++;
+        tokenCount += SmallFloat.byte4ToInt((byte) norms.longValue());
+      }
+    }
+    return new FieldLengths(documentCount, tokenCount);
+  }
+
+  private record FieldLengths(long documentCount, long tokenCount) {}
+}

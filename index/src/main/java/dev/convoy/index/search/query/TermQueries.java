@@ -1,0 +1,317 @@
+package dev.convoy.index.search.query;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Fields;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.common.ValueParser;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Wildcards;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.Automata;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Queries on values that are not analyzed. An unmapped field matches nothing. */
+record TermQueries(Mapping mapping, ValueParser parser) {
+  private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
+  private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
+
+  /** One end of a range. A null {@code text} is unbounded. */
+  record Bound(@Nullable String text, boolean inclusive) {}
+
+  /** Returns an instance that applies the {@code time_zone} and {@code format} options. */
+  TermQueries withDateOptions(Options options) {
+    return new TermQueries(mapping, new ValueParser(parser.nowMillis(), options));
+  }
+
+  Query compileTerm(JsonNode body) {
+    var clause = FieldClause.parse("term", body, "value", "boost", "case_insensitive");
+    String value = clause.options().getString("value");
+    Query query =
+        clause.options().getBoolean("case_insensitive", false)
+            ? createWildcard(clause.field(), escapeWildcards(value), true)
+            : createTerm(clause.field(), value);
+    return QueryCompiler.applyBoost(query, clause.options());
+  }
+
+  Query compileTerms(JsonNode body) {
+    String name = Options.getSingleEntry("terms", body, "boost").getKey();
+    Options options = Options.parse("terms", body, name, "boost");
+    if (!options.get(name).isArray()) {
+      throw Options.createError("[terms] requires an array of values for field [" + name + "]");
+    }
+    return QueryCompiler.applyBoost(createTerms(name, options.getStrings(name)), options);
+  }
+
+  Query compileIds(JsonNode body) {
+    Options options = Options.parse("ids", body, "values", "boost");
+    return QueryCompiler.applyBoost(createTerms("_id", options.getStrings("values")), options);
+  }
+
+  Query compileRange(JsonNode body) {
+    Map.Entry<String, JsonNode> entry = Options.getSingleEntry("range", body);
+    Options options =
+        Options.parse(
+            "range",
+            entry.getValue(),
+            "gte",
+            "gt",
+            "lte",
+            "lt",
+            "from",
+            "to",
+            "include_lower",
+            "include_upper",
+            "format",
+            "time_zone",
+            "boost");
+    Bound lower = readBound(options, "gt", "gte", "from", "include_lower");
+    Bound upper = readBound(options, "lt", "lte", "to", "include_upper");
+    Query query = withDateOptions(options).createRange(entry.getKey(), lower, upper);
+    return QueryCompiler.applyBoost(query, options);
+  }
+
+  Query compileExists(JsonNode body) {
+    Options options = Options.parse("exists", body, "field", "boost");
+    return QueryCompiler.applyBoost(createExists(options.getString("field")), options);
+  }
+
+  /** Compiles a {@code prefix} or {@code wildcard} query. */
+  Query compilePattern(String type, JsonNode body) {
+    var clause = FieldClause.parse(type, body, "value", type, "boost", "case_insensitive");
+    Options options = clause.options();
+    String value = options.getString(options.has(type) ? type : "value");
+    String pattern = type.equals("prefix") ? escapeWildcards(value) + "*" : value;
+    boolean ignoreCase = options.getBoolean("case_insensitive", false);
+    return QueryCompiler.applyBoost(createWildcard(clause.field(), pattern, ignoreCase), options);
+  }
+
+  @Nullable MappedField findSearchableField(String name) {
+    MappedField field = Fields.findField(mapping, name);
+    if (field == null ? Mapping.isMetadataField(name) : !Fields.isSearchable(field)) {
+      throw ConvoyException.illegalArgument(
+          "this query cannot search field [" + name + "] because it is not indexed");
+    }
+    return field;
+  }
+
+  Query createTerm(String name, String text) {
+    if (name.equals("_id") || name.equals("_index")) {
+      return createTerms(name, List.of(text));
+    }
+    MappedField field = findSearchableField(name);
+    if (field == null) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    return switch (field.type()) {
+      case TEXT -> new TermQuery(new Term(name, text));
+      case KEYWORD -> new ConstantScoreQuery(new TermQuery(new Term(name, text)));
+      case GEO_POINT -> throw Fields.createTypeError(field, "term");
+      default -> createNumericRange(field, new Bound(text, true), new Bound(text, true));
+    };
+  }
+
+  Query createRange(String name, Bound lower, Bound upper) {
+    MappedField field = findSearchableField(name);
+    if (field == null) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    return switch (field.type()) {
+      case TEXT, KEYWORD ->
+          TermRangeQuery.newStringRange(
+              name, lower.text, upper.text, lower.inclusive, upper.inclusive);
+      case GEO_POINT -> throw Fields.createTypeError(field, "range");
+      default -> createNumericRange(field, lower, upper);
+    };
+  }
+
+  /** {@code pattern} names fields or objects and may contain wildcards. */
+  Query createExists(String pattern) {
+    var builder = new BooleanQuery.Builder();
+    boolean isLeaf = mapping.findField(pattern) != null;
+    for (String name : isLeaf ? List.of(pattern) : mapping.listFieldNames()) {
+      if (Wildcards.matches(pattern, name) || Wildcards.matches(pattern + ".*", name)) {
+        builder.add(new DeferredQuery(name, _ -> _ -> new FieldExistsQuery(name)), Occur.SHOULD);
+      }
+    }
+    return Set.of("_id", "_index", ShardSnapshot.SEQ_NO_FIELD).contains(pattern)
+        ? MatchAllDocsQuery.INSTANCE
+        : new ConstantScoreQuery(builder.build());
+  }
+
+  Query createWildcard(String name, String pattern, boolean ignoreCase) {
+    SearchLimits.checkLimit("pattern length", pattern.length(), SearchLimits.MAX_PATTERN_LENGTH);
+    if (name.equals("_index")) {
+      return createIndexFilter(List.of(pattern));
+    }
+    MappedField field = findSearchableField(name);
+    if (field == null) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    if (field.type() != FieldType.KEYWORD && field.type() != FieldType.TEXT) {
+      throw Fields.createTypeError(field, "prefix, wildcard or case_insensitive");
+    }
+    return new AutomatonQuery(new Term(name, pattern), compileAutomaton(pattern, ignoreCase));
+  }
+
+  static String escapeWildcards(String text) {
+    return text.replace("\\", "\\\\").replace("*", "\\*").replace("?", "\\?");
+  }
+
+  private static Automaton compileAutomaton(String pattern, boolean ignoreCase) {
+    List<Automaton> parts = new ArrayList<>(List.of(Automata.makeEmptyString()));
+    int[] codePoints = pattern.codePoints().toArray();
+    for (int i = 0; i < codePoints.length; i++) {
+      switch (codePoints[i]) {
+        case '*' -> parts.add(Automata.makeAnyString());
+        case '?' -> parts.add(Automata.makeAnyChar());
+        default -> {
+          boolean isEscape = codePoints[i] == '\\' && i + 1 < codePoints.length;
+          int literal = codePoints[isEscape ? ++i : i];
+          parts.add(
+              ignoreCase ? Automata.makeCaseInsensitiveChar(literal) : Automata.makeChar(literal));
+        }
+      }
+    }
+    return Operations.determinize(
+        Operations.concatenate(parts), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+  }
+
+  private Query createTerms(String name, List<String> values) {
+    SearchLimits.checkLimit("the number of terms", values.size(), SearchLimits.MAX_TERM_COUNT);
+    if (name.equals("_id")) {
+      return createIdFilter(values);
+    }
+    if (name.equals("_index")) {
+      return createIndexFilter(values);
+    }
+    MappedField field = findSearchableField(name);
+    if (field == null || values.isEmpty()) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    return switch (field.type()) {
+      case TEXT, KEYWORD -> createTermSet(name, values);
+      case GEO_POINT -> throw Fields.createTypeError(field, "terms");
+      default -> createNumericSet(name, values);
+    };
+  }
+
+  /** A few exact lookups spare the memory tail from sorting its terms. */
+  private static Query createTermSet(String name, List<String> values) {
+    int maxLookupCount = 16;
+    if (values.size() > maxLookupCount) {
+      return new TermInSetQuery(name, values.stream().map(BytesRef::new).toList());
+    }
+    var builder = new BooleanQuery.Builder();
+    values.forEach(value -> builder.add(new TermQuery(new Term(name, value)), Occur.SHOULD));
+    return new ConstantScoreQuery(builder.build());
+  }
+
+  /** A date without a time of day is a range; every other value is one doc value. */
+  private Query createNumericSet(String name, List<String> values) {
+    var builder = new BooleanQuery.Builder();
+    LongStream.Builder exactValues = LongStream.builder();
+    for (String value : values) {
+      if (createTerm(name, value) instanceof LongRangeQuery range) {
+        if (range.min == range.max) {
+          exactValues.add(range.min);
+        } else {
+          builder.add(range, Occur.SHOULD);
+        }
+      }
+    }
+    Query set = SortedNumericDocValuesField.newSlowSetQuery(name, exactValues.build().toArray());
+    builder.add(new DeferredQuery(name, _ -> _ -> set), Occur.SHOULD);
+    return new ConstantScoreQuery(builder.build());
+  }
+
+  private static Query createIdFilter(List<String> ids) {
+    return new DeferredQuery(
+        "_id",
+        searcher -> {
+          LongStream.Builder seqNos = LongStream.builder();
+          for (String id : ids) {
+            seqNos.add(searcher.getSnapshot().findSeqNo(id));
+          }
+          long[] found = seqNos.build().filter(seqNo -> seqNo >= 0).toArray();
+          Query query =
+              found.length == 0
+                  ? MatchNoDocsQuery.INSTANCE
+                  : NumericDocValuesField.newSlowSetQuery(ShardSnapshot.SEQ_NO_FIELD, found);
+          return _ -> query;
+        });
+  }
+
+  private static Query createIndexFilter(List<String> patterns) {
+    return new DeferredQuery(
+        "_index",
+        searcher -> {
+          boolean matches =
+              patterns.stream().anyMatch(name -> Wildcards.matches(name, searcher.getIndexName()));
+          return _ -> matches ? MatchAllDocsQuery.INSTANCE : MatchNoDocsQuery.INSTANCE;
+        });
+  }
+
+  private Query createNumericRange(MappedField field, Bound lower, Bound upper) {
+    BigDecimal min = MIN_LONG;
+    BigDecimal max = MAX_LONG;
+    if (lower.text != null) {
+      BigDecimal position = parser.parsePosition(field, lower.text, !lower.inclusive);
+      min = min.max(findFirstInteger(position, lower.inclusive));
+    }
+    if (upper.text != null) {
+      BigDecimal position = parser.parsePosition(field, upper.text, upper.inclusive);
+      max = max.min(findFirstInteger(position.negate(), upper.inclusive).negate());
+    }
+    return min.compareTo(max) > 0
+        ? MatchNoDocsQuery.INSTANCE
+        : new LongRangeQuery(field.name(), min.longValue(), max.longValue());
+  }
+
+  private static BigDecimal findFirstInteger(BigDecimal lowerBound, boolean inclusive) {
+    return inclusive
+        ? lowerBound.setScale(0, RoundingMode.CEILING)
+        : lowerBound.setScale(0, RoundingMode.FLOOR).add(BigDecimal.ONE);
+  }
+
+  private static Bound readBound(
+      Options options, String exclusiveKey, String inclusiveKey, String legacyKey, String flagKey) {
+    if (options.has(exclusiveKey) && options.has(inclusiveKey)) {
+      throw Options.createError(
+          "[range] does not support [%s] together with [%s]".formatted(exclusiveKey, inclusiveKey));
+    }
+    if (options.has(exclusiveKey)) {
+      return new Bound(options.getString(exclusiveKey), false);
+    }
+    return options.has(inclusiveKey)
+        ? new Bound(options.getString(inclusiveKey), true)
+        : new Bound(options.findString(legacyKey), options.getBoolean(flagKey, true));
+  }
+}

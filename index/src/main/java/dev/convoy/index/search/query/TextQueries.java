@@ -1,0 +1,188 @@
+package dev.convoy.index.search.query;
+
+import dev.convoy.index.mapping.Analyzers;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Wildcards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.QueryBuilder;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Queries whose text is analyzed. On a field of another type than text they are term queries. */
+record TextQueries(TermQueries terms) {
+  /**
+   * How text is matched against a field.
+   *
+   * @param analyzer overrides the search analyzer of the field
+   * @param lenient whether text that is invalid for the field matches nothing instead of failing
+   */
+  record MatchMode(
+      boolean isPhrase, int slop, Occur operator, @Nullable Analyzer analyzer, boolean lenient) {
+    static MatchMode parse(Options options, String operatorKey, boolean lenientByDefault) {
+      String analyzerName = options.findString("analyzer");
+      return new MatchMode(
+          false,
+          0,
+          options.getChoice(operatorKey, "or", "and").equals("or") ? Occur.SHOULD : Occur.MUST,
+          analyzerName == null ? null : Analyzers.getByName(analyzerName),
+          options.getBoolean("lenient", lenientByDefault));
+    }
+
+    MatchMode toPhrase(int phraseSlop) {
+      return new MatchMode(true, phraseSlop, operator, analyzer, lenient);
+    }
+
+    Analyzer selectAnalyzer(MappedField field) {
+      return analyzer == null ? field.getSearchAnalyzer() : analyzer;
+    }
+
+    Query applyLeniency(Supplier<Query> factory) {
+      try {
+        return factory.get();
+      } catch (ConvoyException invalidValue) {
+        if (lenient) {
+          return MatchNoDocsQuery.INSTANCE;
+        }
+        throw invalidValue;
+      }
+    }
+  }
+
+  Query compileMatch(JsonNode body) {
+    var clause =
+        FieldClause.parse(
+            "match",
+            body,
+            "query",
+            "operator",
+            "minimum_should_match",
+            "analyzer",
+            "lenient",
+            "zero_terms_query",
+            "boost");
+    var mode = MatchMode.parse(clause.options(), "operator", false);
+    return compileFields(Map.of(clause.field(), 1f), clause.options(), mode, 0);
+  }
+
+  Query compileMatchPhrase(JsonNode body) {
+    var clause =
+        FieldClause.parse(
+            "match_phrase", body, "query", "slop", "analyzer", "zero_terms_query", "boost");
+    Options options = clause.options();
+    var mode = MatchMode.parse(options, "operator", false).toPhrase(options.getCount("slop", 0));
+    return compileFields(Map.of(clause.field(), 1f), options, mode, 0);
+  }
+
+  Query compileMultiMatch(JsonNode body) {
+    Options options =
+        Options.parse(
+            "multi_match",
+            body,
+            "query",
+            "fields",
+            "type",
+            "operator",
+            "minimum_should_match",
+            "analyzer",
+            "lenient",
+            "slop",
+            "tie_breaker",
+            "zero_terms_query",
+            "boost");
+    String type = options.getChoice("type", "best_fields", "most_fields", "phrase");
+    List<String> listed = options.getStrings("fields");
+    List<String> patterns = listed.isEmpty() ? List.of("*") : listed;
+    var mode = MatchMode.parse(options, "operator", patterns.contains("*"));
+    return compileFields(
+        expandFields(patterns),
+        options,
+        type.equals("phrase") ? mode.toPhrase(options.getCount("slop", 0)) : mode,
+        (float) options.getDouble("tie_breaker", type.equals("most_fields") ? 1 : 0));
+  }
+
+  /** Returns the boost of each field that a pattern such as {@code sensor.*^2} names. */
+  Map<String, Float> expandFields(List<String> patterns) {
+    SearchLimits.checkLimit("the number of fields", patterns.size(), SearchLimits.MAX_CLAUSE_COUNT);
+    Map<String, Float> boosts = new TreeMap<>();
+    for (String boostedPattern : patterns) {
+      String[] parts = boostedPattern.split("\\^", 2);
+      float boost = parts.length == 1 ? 1 : Options.parseDecimal("boost", parts[1]).floatValue();
+      String pattern = parts[0];
+      for (String name :
+          pattern.contains("*") ? terms.mapping().listFieldNames() : List.of(pattern)) {
+        if (Wildcards.matches(pattern, name)) {
+          boosts.merge(name, boost, (first, second) -> first * second);
+        }
+      }
+    }
+    return boosts;
+  }
+
+  /** Scores by the best field. Returns null if {@code factory} does so for every field. */
+  static @Nullable Query combineFields(
+      Map<String, Float> boosts, float tieBreaker, Function<String, @Nullable Query> factory) {
+    List<Query> queries = new ArrayList<>();
+    for (Map.Entry<String, Float> boost : boosts.entrySet()) {
+      Query query = factory.apply(boost.getKey());
+      if (query != null) {
+        queries.add(QueryCompiler.applyBoost(query, boost.getValue()));
+      }
+    }
+    if (queries.isEmpty()) {
+      return boosts.isEmpty() ? MatchNoDocsQuery.INSTANCE : null;
+    }
+    return queries.size() == 1 ? queries.getFirst() : new DisjunctionMaxQuery(queries, tieBreaker);
+  }
+
+  /** Returns null if {@code text} has no tokens. */
+  @Nullable Query createMatch(String name, String text, MatchMode mode) {
+    MappedField field = terms.mapping().findField(name);
+    if (field == null || field.type() != FieldType.TEXT || !field.indexed()) {
+      return mode.applyLeniency(() -> terms.createTerm(name, text));
+    }
+    var builder = new QueryBuilder(mode.selectAnalyzer(field));
+    return mode.isPhrase
+        ? builder.createPhraseQuery(name, text, mode.slop)
+        : builder.createBooleanQuery(name, text, mode.operator);
+  }
+
+  /** Returns the {@code query} option. Its length bounds the tokens that analysis buffers. */
+  static String getQueryText(Options options) {
+    String text = options.getString("query");
+    SearchLimits.checkLimit("[query] length", text.length(), SearchLimits.MAX_QUERY_TEXT_LENGTH);
+    return text;
+  }
+
+  private Query compileFields(
+      Map<String, Float> boosts, Options options, MatchMode mode, float tieBreaker) {
+    String text = getQueryText(options);
+    boolean emptyMatchesAll = options.getChoice("zero_terms_query", "none", "all").equals("all");
+    Query query =
+        combineFields(
+            boosts,
+            tieBreaker,
+            name -> {
+              Query match = createMatch(name, text, mode);
+              if (match == null) {
+                return emptyMatchesAll ? MatchAllDocsQuery.INSTANCE : null;
+              }
+              return MinimumShouldMatch.apply(match, options);
+            });
+    return QueryCompiler.applyBoost(query == null ? MatchNoDocsQuery.INSTANCE : query, options);
+  }
+}
