@@ -20,6 +20,9 @@ public enum Action {
 
   SEARCH(20, Purpose.SEARCH, false),
   GET(21, Purpose.SEARCH, false),
+  PIN_SNAPSHOTS(22, Purpose.SEARCH, false),
+  RELEASE_SNAPSHOTS(23, Purpose.SEARCH, false),
+  SCROLL_POSITION(24, Purpose.SEARCH, false),
 
   NODE_STATISTICS(30, Purpose.ADMINISTRATION, false);
 

@@ -1,0 +1,91 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.server.http.RestErrors;
+import java.util.List;
+import java.util.Objects;
+import tools.jackson.core.JsonGenerator;
+
+/** The final outcome of a read over {@code shardCount} shards of {@code state}. */
+record CompletedRead<R>(
+    ClusterState state,
+    int shardCount,
+    List<R> results,
+    Freshness freshness,
+    List<ShardFailure> failures,
+    SearchBudget budget) {
+
+  /** Returns this outcome with the nodes' results replaced by their combination. */
+  CompletedRead<R> withResult(R merged) {
+    return new CompletedRead<>(state, shardCount, List.of(merged), freshness, failures, budget);
+  }
+
+  /** Returns the argument of {@link #withResult}. */
+  R getResult() {
+    return results.getFirst();
+  }
+
+  void requireAllShards() {
+    if (!failures.isEmpty()) {
+      throw describeFailure(failures.getFirst());
+    }
+  }
+
+  /**
+   * Throws unless the failures are allowed. Partial results never excuse a broken freshness
+   * promise.
+   */
+  void checkFailures(ReadOptions options) {
+    for (ShardFailure failure : failures) {
+      boolean isPromised =
+          options.requirements().limitsStaleness() || failure.target().minEnd() > 0;
+      if (!options.allowsPartialResults() || isPromised || results.isEmpty()) {
+        throw describeFailure(failure);
+      }
+    }
+  }
+
+  /** Returns the failure's error with the name of its shard. */
+  ConvoyException describeFailure(ShardFailure failure) {
+    ConvoyException error = failure.error();
+    ShardId shardId = failure.target().shardId();
+    return new ConvoyException(
+        error.getStatus(),
+        error.getType(),
+        "shard [%s][%d] cannot answer: %s"
+            .formatted(getIndexName(shardId), shardId.shard(), error.getReason()));
+  }
+
+  boolean hasTimedOut() {
+    return !failures.isEmpty() && budget.getRemainingNanos() <= 0;
+  }
+
+  /** Writes the {@code _shards} and {@code _freshness} properties. */
+  void renderSummary(JsonGenerator json) {
+    json.writeObjectPropertyStart("_shards");
+    json.writeNumberProperty("total", shardCount);
+    json.writeNumberProperty("successful", shardCount - failures.size());
+    json.writeNumberProperty("skipped", 0);
+    json.writeNumberProperty("failed", failures.size());
+    if (!failures.isEmpty()) {
+      json.writeArrayPropertyStart("failures");
+      for (ShardFailure failure : failures) {
+        json.writeStartObject();
+        json.writeNumberProperty("shard", failure.target().shardId().shard());
+        json.writeStringProperty("index", getIndexName(failure.target().shardId()));
+        json.writePOJOProperty("reason", RestErrors.formatCause(failure.error()));
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }
+    json.writeEndObject();
+    freshness.render(json);
+  }
+
+  private String getIndexName(ShardId shardId) {
+    return Objects.requireNonNull(state.indices().get(shardId.indexUuid())).getName();
+  }
+}

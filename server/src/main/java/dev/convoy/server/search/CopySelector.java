@@ -1,0 +1,79 @@
+package dev.convoy.server.search;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.internal.hppc.BitMixer;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the copy that a shard is read from: responsive first, then nearest. Thread-safe. */
+final class CopySelector {
+  private static final int OTHER_NODE_PENALTY = 1;
+  private static final int OTHER_ZONE_PENALTY = 2;
+  private static final int LEARNER_PENALTY = 4;
+  private static final int OVERDUE_PENALTY = 8;
+  private static final int NOT_ALIVE_PENALTY = 16;
+
+  private final String nodeName;
+  private final String zone;
+
+  /** By node, the unanswered requests that are older than their hedging delay. */
+  private final Map<String, Integer> overdueCounts = new ConcurrentHashMap<>();
+
+  CopySelector(String nodeName, String zone) {
+    this.nodeName = nodeName;
+    this.zone = zone;
+  }
+
+  /** Returns the best node outside {@code excludedNodes}, or null if there is none. */
+  @Nullable String selectNode(
+      ClusterState state, ShardTarget target, Preference preference, Set<String> excludedNodes) {
+    ShardPlacement placement = state.shards().get(target.shardId());
+    if (placement == null) {
+      return null;
+    }
+    String bestNode = null;
+    long bestRank = Long.MAX_VALUE;
+    List<String> candidates =
+        target.requiresPrimary()
+            ? List.of(placement.getPrimary())
+            : preference.candidates().apply(placement);
+    for (String name : candidates) {
+      NodeInfo node = state.nodes().get(name);
+      if (node != null && !excludedNodes.contains(name)) {
+        int tiebreak = BitMixer.mix32(name.hashCode() ^ preference.seed());
+        long rank = ((long) computePenalty(node, placement, preference) << Integer.SIZE) + tiebreak;
+        if (rank < bestRank) {
+          bestRank = rank;
+          bestNode = name;
+        }
+      }
+    }
+    return bestNode;
+  }
+
+  /** Avoids {@code node} until {@code request} completes. */
+  void recordOverdueRequest(String node, CompletableFuture<?> request) {
+    overdueCounts.merge(node, 1, Integer::sum);
+    var _ =
+        request.whenComplete(
+            (_, _) ->
+                overdueCounts.computeIfPresent(node, (_, count) -> count == 1 ? null : count - 1));
+  }
+
+  private int computePenalty(NodeInfo node, ShardPlacement placement, Preference preference) {
+    int penalty = node.getAlive() ? 0 : NOT_ALIVE_PENALTY;
+    penalty += overdueCounts.containsKey(node.getName()) ? OVERDUE_PENALTY : 0;
+    penalty += placement.getLearnersList().contains(node.getName()) ? LEARNER_PENALTY : 0;
+    if (preference.prefersNearby()) {
+      penalty += node.getZone().equals(zone) ? 0 : OTHER_ZONE_PENALTY;
+      penalty += node.getName().equals(nodeName) ? 0 : OTHER_NODE_PENALTY;
+    }
+    return penalty;
+  }
+}

@@ -1,0 +1,139 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Fields;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.model.Json;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.rest.TargetResolver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code _field_caps}: the types of fields across indices, from the catalog. */
+record FieldCapabilitiesEndpoint(MetadataService metadata) {
+  private static final Capability UNMAPPED = new Capability("unmapped", false, false);
+  private static final Map<String, Capability> METADATA_FIELDS =
+      Map.of(
+          "_id", new Capability("_id", true, false),
+          "_index", new Capability("_index", true, false),
+          "_seq_no", new Capability("_seq_no", true, true),
+          "_source", new Capability("_source", false, false));
+
+  private record Capability(String type, boolean searchable, boolean aggregatable) {}
+
+  /** Indices with the same mapping, and the capabilities of their requested fields. */
+  private record IndexGroup(List<String> indexNames, Map<String, Capability> capabilities) {
+    Capability getCapability(String fieldName) {
+      return capabilities.getOrDefault(fieldName, UNMAPPED);
+    }
+  }
+
+  void registerRoutes(ReadRoutes routes) {
+    routes.add(
+        "GET|POST",
+        "/_field_caps|/{target}/_field_caps",
+        Route.addParameters(TargetResolver.PARAMETERS, "fields", "include_unmapped"),
+        request -> CompletableFuture.completedFuture(handle(request)));
+  }
+
+  private RestResponse handle(RestRequest request) {
+    List<String> patterns = new ArrayList<>(request.getList("fields"));
+    patterns.addAll(
+        Options.parse("_field_caps", request.parseBody(), "fields").getStrings("fields"));
+    ReadRoutes.checkItemCount("fields", patterns.size());
+    Map<String, List<String>> indicesByMapping = new HashMap<>();
+    for (IndexInfo index : TargetResolver.resolveIndices(metadata.getState(), request)) {
+      indicesByMapping
+          .computeIfAbsent(index.getMappingJson(), _ -> new ArrayList<>())
+          .add(index.getName());
+    }
+    List<IndexGroup> groups = new ArrayList<>();
+    Set<String> fieldNames = new TreeSet<>();
+    indicesByMapping.forEach(
+        (mappingJson, indexNames) -> {
+          groups.add(
+              new IndexGroup(indexNames, listCapabilities(Mapping.parse(mappingJson), patterns)));
+          fieldNames.addAll(groups.getLast().capabilities.keySet());
+        });
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    addIndexNames(response, "indices", groups);
+    ObjectNode fields = response.putObject("fields");
+    boolean includesUnmapped = request.getBoolean("include_unmapped", false);
+    fieldNames.forEach(
+        name -> describeField(fields.putObject(name), name, groups, includesUnmapped));
+    return RestResponse.ofJson(response);
+  }
+
+  private static Map<String, Capability> listCapabilities(Mapping mapping, List<String> patterns) {
+    Map<String, Capability> capabilities = new HashMap<>(METADATA_FIELDS);
+    for (MappedField field : mapping.listFields()) {
+      capabilities.put(
+          field.name(),
+          new Capability(
+              field.type().getJsonName(), Fields.isSearchable(field), Fields.hasDocValues(field)));
+    }
+    capabilities
+        .keySet()
+        .removeIf(name -> patterns.stream().noneMatch(pattern -> Wildcards.matches(pattern, name)));
+    for (String name : List.copyOf(capabilities.keySet())) {
+      for (int dot = name.indexOf('.'); dot > 0; dot = name.indexOf('.', dot + 1)) {
+        if (mapping.findObject(name.substring(0, dot)) != null) {
+          capabilities.put(name.substring(0, dot), new Capability("object", false, false));
+        }
+      }
+    }
+    return capabilities;
+  }
+
+  private static void describeField(
+      ObjectNode output, String name, List<IndexGroup> groups, boolean includesUnmapped) {
+    Map<String, List<IndexGroup>> groupsByType =
+        new TreeMap<>(
+            groups.stream()
+                .collect(Collectors.groupingBy(group -> group.getCapability(name).type)));
+    if (!includesUnmapped) {
+      groupsByType.remove(UNMAPPED.type);
+    }
+    groupsByType.forEach(
+        (type, typeGroups) -> {
+          ObjectNode entry = output.putObject(type).put("type", type);
+          addFlag(entry, "searchable", typeGroups, group -> group.getCapability(name).searchable);
+          addFlag(
+              entry, "aggregatable", typeGroups, group -> group.getCapability(name).aggregatable);
+          if (groupsByType.size() > 1) {
+            addIndexNames(entry, "indices", typeGroups);
+          }
+        });
+  }
+
+  private static void addFlag(
+      ObjectNode entry, String flag, List<IndexGroup> groups, Predicate<IndexGroup> hasFlag) {
+    List<IndexGroup> lacking = groups.stream().filter(hasFlag.negate()).toList();
+    entry.put(flag, lacking.isEmpty());
+    if (!lacking.isEmpty() && lacking.size() < groups.size()) {
+      addIndexNames(entry, "non_" + flag + "_indices", lacking);
+    }
+  }
+
+  private static void addIndexNames(ObjectNode parent, String property, List<IndexGroup> groups) {
+    groups.stream()
+        .flatMap(group -> group.indexNames.stream())
+        .sorted()
+        .forEach(parent.putArray(property)::add);
+  }
+}

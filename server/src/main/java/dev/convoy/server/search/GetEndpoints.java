@@ -1,0 +1,215 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.ShardSnapshot.StoredDocument;
+import dev.convoy.index.search.common.JsonOutput;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.hit.SourceFilter;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.DocumentRouting;
+import dev.convoy.model.Json;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.rest.TargetResolver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** Reads documents by id: {@code _doc}, {@code _source} and {@code _mget}. */
+record GetEndpoints(ReadCoordinator coordinator) {
+  /** Committed writes are always visible, so {@code refresh} has nothing to do. */
+  private static final Set<String> PARAMETERS =
+      Route.addParameters(
+          Route.addParameters(ReadOptions.PARAMETERS, "realtime", "refresh"),
+          SearchParameters.SOURCE_PARAMETERS.toArray(String[]::new));
+
+  /** One requested document. Each attempt resolves it again. */
+  private static final class Item {
+    final String indexName;
+    final String id;
+    final SourceFilter source;
+    GetRead.@Nullable Key key;
+    @Nullable StoredDocument document;
+    @Nullable ConvoyException error;
+
+    Item(String indexName, String id, SourceFilter source) {
+      this.indexName = indexName;
+      this.id = id;
+      this.source = source;
+    }
+  }
+
+  void registerRoutes(ReadRoutes routes) {
+    routes.add(
+        "GET",
+        "/{target}/_doc/{id}",
+        PARAMETERS,
+        request -> getOne(request, GetEndpoints::renderDocument));
+    routes.add(
+        "GET",
+        "/{target}/_source/{id}",
+        PARAMETERS,
+        request -> getOne(request, GetEndpoints::renderSource));
+    routes.add("GET|POST", "/_mget|/{target}/_mget", PARAMETERS, this::getMany);
+  }
+
+  private CompletableFuture<RestResponse> getOne(
+      RestRequest request, Function<Item, RestResponse> renderer) {
+    SourceFilter source = SourceFilter.parse(SearchParameters.buildSourceOption(request));
+    var item = new Item(request.getParameter("target"), request.getParameter("id"), source);
+    return readItems(
+        request,
+        List.of(item),
+        () -> item.error == null ? renderer.apply(item) : RestResponse.ofError(item.error));
+  }
+
+  private CompletableFuture<RestResponse> getMany(RestRequest request) {
+    List<Item> items = parseItems(request);
+    Consumer<JsonOutput> writer =
+        output -> {
+          output.getGenerator().writeArrayPropertyStart("docs");
+          for (Item item : items) {
+            output.getGenerator().writeStartObject();
+            writeProperties(output, item);
+            output.getGenerator().writeEndObject();
+          }
+          output.getGenerator().writeEndArray();
+        };
+    return readItems(request, items, () -> ReadRoutes.renderObject(200, 0, writer));
+  }
+
+  private static List<Item> parseItems(RestRequest request) {
+    Options body = Options.parse("_mget", request.parseBody(), "docs", "ids");
+    SourceFilter defaultSource = SourceFilter.parse(SearchParameters.buildSourceOption(request));
+    List<JsonNode> documents = new ArrayList<>(Options.toList(body.get("docs")));
+    ReadRoutes.checkItemCount("docs", documents.size() + body.get("ids").size());
+    body.get("ids").forEach(id -> documents.add(Json.MAPPER.createObjectNode().set("_id", id)));
+    String target = request.findParameter("target");
+    List<Item> items = new ArrayList<>();
+    for (JsonNode node : documents) {
+      Options document = Options.parse("docs", node, "_index", "_id", "_source");
+      items.add(
+          new Item(
+              target == null ? document.getString("_index") : document.getString("_index", target),
+              document.getString("_id"),
+              document.has("_source")
+                  ? SourceFilter.parse(document.get("_source"))
+                  : defaultSource));
+    }
+    return items;
+  }
+
+  private CompletableFuture<RestResponse> readItems(
+      RestRequest request, List<Item> items, Supplier<RestResponse> renderer) {
+    return coordinator.read(
+        ReadOptions.parse(request, request.getBoolean("realtime", true)),
+        state -> planRead(state, request, items),
+        read -> {
+          assignResults(read, items);
+          return renderer.get();
+        });
+  }
+
+  private static ReadCoordinator.Plan<List<GetRead.Found>> planRead(
+      ClusterState state, RestRequest request, List<Item> items) {
+    Set<GetRead.Key> keys = new HashSet<>();
+    Set<ShardId> shardIds = new HashSet<>();
+    for (Item item : items) {
+      item.key = null;
+      item.error = null;
+      try {
+        ShardId shardId =
+            DocumentRouting.selectShard(resolveIndex(state, request, item.indexName), item.id);
+        item.key = new GetRead.Key(shardId, item.id);
+        keys.add(item.key);
+        shardIds.add(shardId);
+      } catch (ConvoyException unresolved) {
+        item.error = unresolved;
+      }
+    }
+    return new ReadCoordinator.Plan<>(new GetRead(keys), shardIds);
+  }
+
+  private static IndexInfo resolveIndex(ClusterState state, RestRequest request, String name) {
+    IndexInfo index = state.indicesByName().get(name);
+    request.checkAccess(index == null ? name : TargetResolver.getAccessName(index));
+    if (index != null) {
+      return index;
+    }
+    throw state.streams().containsKey(name)
+        ? ConvoyException.illegalArgument(
+            "["
+                + name
+                + "] is a data stream: get from a backing index, or search with an [ids] query")
+        : ConvoyException.indexNotFound(name);
+  }
+
+  private static void assignResults(CompletedRead<List<GetRead.Found>> read, List<Item> items) {
+    Map<GetRead.Key, StoredDocument> documents = new HashMap<>();
+    read.results()
+        .forEach(result -> result.forEach(found -> documents.put(found.key(), found.document())));
+    Map<ShardId, ConvoyException> errors = new HashMap<>();
+    read.failures()
+        .forEach(failure -> errors.put(failure.target().shardId(), read.describeFailure(failure)));
+    for (Item item : items) {
+      if (item.key != null) {
+        item.error = errors.get(item.key.shardId());
+        StoredDocument document = documents.get(item.key);
+        if (document != null) {
+          read.budget().reserveBytes(2L * document.source().length);
+          item.document = item.source.apply(document);
+        }
+      }
+    }
+  }
+
+  private static RestResponse renderDocument(Item item) {
+    return ReadRoutes.renderObject(
+        item.document == null ? 404 : 200, 0, output -> writeProperties(output, item));
+  }
+
+  private static RestResponse renderSource(Item item) {
+    if (!item.source.enabled()) {
+      throw ConvoyException.illegalArgument("parameter [_source] must not be [false] here");
+    }
+    if (item.document == null) {
+      throw new ConvoyException(
+          404,
+          "resource_not_found_exception",
+          "Document not found [%s]/[%s]".formatted(item.indexName, item.id));
+    }
+    return RestResponse.ofJson(200, item.document.source());
+  }
+
+  private static void writeProperties(JsonOutput output, Item item) {
+    JsonGenerator json = output.getGenerator();
+    StoredDocument document = item.document;
+    json.writeStringProperty("_index", item.indexName);
+    json.writeStringProperty("_id", item.id);
+    if (item.error != null) {
+      json.writePOJOProperty("error", RestErrors.formatResponse(item.error).get("error"));
+      return;
+    }
+    json.writeBooleanProperty("found", document != null);
+    if (document != null) {
+      json.writeNumberProperty("_version", document.version());
+      json.writeNumberProperty("_seq_no", document.seqNo());
+      json.writeNumberProperty("_primary_term", document.primaryTerm());
+      item.source.render(output, document);
+    }
+  }
+}

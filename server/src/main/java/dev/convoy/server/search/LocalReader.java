@@ -1,0 +1,132 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.shard.ShardService;
+import dev.convoy.server.shard.ShardService.LocalCopy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs reads on this node's copies, after checking that each copy may answer. */
+record LocalReader(
+    String nodeName,
+    MetadataService metadata,
+    ShardService shards,
+    PinnedSnapshots pins,
+    ReadExecutor executor) {
+  /** After this time another copy is tried, and then this one again. */
+  private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
+
+  /** Must be called on a search thread. Runs on it unless a copy first has to catch up. */
+  <R> CompletableFuture<ReadOutcome<R>> read(NodeRequest<R> request, SearchBudget budget) {
+    List<CompletableFuture<?>> waits = new ArrayList<>();
+    List<ShardTarget> targets = new ArrayList<>(request.targets());
+    targets.replaceAll(this::raiseToCommittedEnd);
+    for (ShardTarget target : targets) {
+      LocalCopy copy = target.minEnd() > 0 ? shards.findCopy(target.shardId()) : null;
+      if (copy != null && copy.getState() == ShardService.State.STARTED) {
+
+        // Half of the remaining time is left for answering with the cause.
+        long timeoutNanos =
+            Math.clamp(budget.getRemainingNanos() / 2, 1, MAX_CHECKPOINT_WAIT.toNanos());
+        waits.add(copy.waitUntilApplied(target.minEnd(), Duration.ofNanos(timeoutNanos)));
+      }
+    }
+    var caughtUp = CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new));
+    return caughtUp.handleAsync(
+        (_, _) -> readSnapshots(request.withTargets(targets), budget),
+        caughtUp.isDone() ? Runnable::run : executor);
+  }
+
+  /** A primary may acknowledge a write before applying it, and a realtime read must see it. */
+  private ShardTarget raiseToCommittedEnd(ShardTarget target) {
+    LocalCopy copy = target.requiresPrimary() ? shards.findCopy(target.shardId()) : null;
+    return copy == null
+        ? target
+        : new ShardTarget(
+            target.shardId(), Math.max(target.minEnd(), copy.getKnownCommittedEnd()), true);
+  }
+
+  private <R> ReadOutcome<R> readSnapshots(NodeRequest<R> request, SearchBudget budget) {
+    List<OpenShard> opened = new ArrayList<>(request.targets().size());
+    List<ShardFailure> failures = new ArrayList<>();
+    try {
+      for (ShardTarget target : request.targets()) {
+        ShardFailure failure = openShard(target, request.requirements(), opened);
+        if (failure != null) {
+          failures.add(failure);
+        }
+      }
+      if (opened.isEmpty()) {
+        return ReadOutcome.ofFailures(failures);
+      }
+      Freshness freshness = Freshness.CURRENT;
+      for (OpenShard shard : opened) {
+        freshness = freshness.combine(shard.freshness());
+      }
+      return new ReadOutcome<>(
+          List.of(request.read().execute(opened, budget)), freshness, failures);
+    } catch (ShardReadException e) {
+      throw e;
+    } finally {
+      opened.forEach(shard -> shard.shared().release());
+    }
+  }
+
+  /** Adds the shard to {@code opened}, or returns why its copy on this node may not answer. */
+  private @Nullable ShardFailure openShard(
+      ShardTarget target, ReadRequirements requirements, List<OpenShard> opened) {
+    ShardId shardId = target.shardId();
+    if (requirements.pin() != null) {
+      opened.add(pins.acquireShard(requirements.pin(), shardId));
+      return null;
+    }
+    IndexInfo index = metadata.getState().indices().get(shardId.indexUuid());
+    LocalCopy copy = shards.findCopy(shardId);
+    ShardService.State state = copy == null ? ShardService.State.RECOVERING : copy.getState();
+    if (index == null || copy == null || state == ShardService.State.RECOVERING) {
+      return createUnavailableFailure(target, "has not started");
+    }
+    if (target.requiresPrimary() && !copy.isActivePrimary()) {
+      return createUnavailableFailure(target, "is not the active primary");
+    }
+    // The staleness bound holds only for a snapshot that is acquired after it was read.
+    var freshness =
+        new Freshness(
+            copy.getStalenessNanos(), state == ShardService.State.STALE, index.getIncomplete());
+    String violation = freshness.findViolation(requirements);
+    if (violation != null) {
+      return createStaleFailure(target, violation, freshness.isLikelyToImprove());
+    }
+    var shared =
+        new SharedSnapshot(
+            ShardReadException.attributeFailure(shardId, copy.getIndex()::acquireSnapshot));
+    if (shared.getSnapshot().getEnd() < target.minEnd()) {
+      shared.release();
+      return createStaleFailure(target, "has not reached [min_checkpoint]", !freshness.stale());
+    }
+    opened.add(new OpenShard(index, shared, freshness));
+    return null;
+  }
+
+  private ShardFailure createUnavailableFailure(ShardTarget target, String condition) {
+    return new ShardFailure(
+        target, ConvoyException.shardUnavailable(describeCopy(condition)), true);
+  }
+
+  private ShardFailure createStaleFailure(
+      ShardTarget target, String condition, boolean isTransient) {
+    return new ShardFailure(target, Freshness.createError(describeCopy(condition)), isTransient);
+  }
+
+  private String describeCopy(String condition) {
+    return "the copy on node [" + nodeName + "] " + condition;
+  }
+}

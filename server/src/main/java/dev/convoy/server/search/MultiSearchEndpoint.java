@@ -1,0 +1,142 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code _msearch}: pairs of a header line and a search line. Each search fails alone. */
+record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
+  private static final int MAX_CONCURRENT_SEARCHES = 8;
+  private static final Set<String> PARAMETERS =
+      Route.addParameters(
+          SearchParameters.TARGET_PARAMETERS,
+          SearchParameters.RESPONSE_PARAMETERS.toArray(String[]::new));
+
+  private static final Set<String> HEADER_KEYS = Route.addParameters(PARAMETERS, "index");
+
+  private record Item(Map<String, String> parameters, ObjectNode body) {}
+
+  void registerRoutes(ReadRoutes routes) {
+    routes.add(
+        "GET|POST",
+        "/_msearch|/{target}/_msearch",
+        Route.addParameters(PARAMETERS, "max_concurrent_searches"),
+        this::handle);
+  }
+
+  private CompletableFuture<RestResponse> handle(RestRequest request) {
+    List<Item> items = parseItems(request.body());
+    int concurrency =
+        Math.clamp(
+            request.getInt("max_concurrent_searches", MAX_CONCURRENT_SEARCHES),
+            1,
+            MAX_CONCURRENT_SEARCHES);
+    var budget = ReadOptions.parse(request, false).createBudget();
+    List<CompletableFuture<RestResponse>> responses = new ArrayList<>();
+    for (Item item : items) {
+      CompletableFuture<?> predecessor =
+          responses.size() < concurrency
+              ? CompletableFuture.completedFuture(item)
+              : responses.get(responses.size() - concurrency);
+      responses.add(
+          predecessor
+              .thenComposeAsync(_ -> runItem(request, item, budget), executor)
+              .exceptionally(RestResponse::ofError));
+    }
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> renderResponses(request, responses.stream().map(CompletableFuture::join).toList()))
+        .whenComplete((_, _) -> budget.close());
+  }
+
+  private CompletableFuture<RestResponse> runItem(
+      RestRequest request, Item item, SearchBudget budget) {
+    RestRequest itemRequest =
+        ReadRoutes.deriveRequest(request, item.parameters, request.receivedNanos());
+    return endpoints
+        .search(itemRequest, item.body, Map.of("status", 200))
+        .thenApply(
+            response -> {
+              budget.reserveBytes(2L * response.length());
+              return response;
+            });
+  }
+
+  private static RestResponse renderResponses(RestRequest request, List<RestResponse> responses) {
+    return ReadRoutes.renderObject(
+        200,
+        Math.toIntExact(responses.stream().mapToLong(response -> response.length() + 1L).sum()),
+        output -> {
+          JsonGenerator json = output.getGenerator();
+          json.writeNumberProperty("took", ReadRoutes.getElapsedMillis(request));
+          json.writeArrayPropertyStart("responses");
+          responses.forEach(response -> output.writeRawValue(response.buffer(), response.length()));
+          json.writeEndArray();
+        });
+  }
+
+  /** A blank line in place of a header is an empty header only if a search follows it. */
+  private static List<Item> parseItems(byte[] body) {
+    List<Item> items = new ArrayList<>();
+    Map<String, String> header = null;
+    boolean followsBlankLine = false;
+    int end;
+    for (int start = 0; start < body.length; start = end + 1) {
+      end = findLineEnd(body, start);
+      JsonNode line = Json.MAPPER.readTree(body, start, end - start);
+      if (!line.isMissingNode()) {
+        var object = (ObjectNode) Options.requireObject("_msearch line", line);
+        if (header == null && (!followsBlankLine || isHeader(object))) {
+          header = parseHeader(object);
+        } else {
+          items.add(new Item(header == null ? Map.of() : header, object));
+          ReadRoutes.checkItemCount("searches", items.size());
+          header = null;
+        }
+      }
+      followsBlankLine = line.isMissingNode();
+    }
+    if (header != null) {
+      throw ConvoyException.illegalArgument("the last [_msearch] header has no search line");
+    }
+    ReadRoutes.checkItemCount("searches", items.size());
+    return items;
+  }
+
+  private static int findLineEnd(byte[] body, int start) {
+    int end = start;
+    while (end < body.length && body[end] != '\n') {
+      end++;
+    }
+    return end;
+  }
+
+  private static boolean isHeader(ObjectNode line) {
+    return HEADER_KEYS.containsAll(line.propertyNames());
+  }
+
+  private static Map<String, String> parseHeader(ObjectNode line) {
+    Options header = Options.parse("_msearch header", line, HEADER_KEYS.toArray(String[]::new));
+    Map<String, String> parameters = new HashMap<>();
+    for (String key : line.propertyNames()) {
+      List<String> values = header.getStrings(key);
+      if (!values.isEmpty()) {
+        parameters.put(key.equals("index") ? "target" : key, String.join(",", values));
+      }
+    }
+    return parameters;
+  }
+}

@@ -1,0 +1,11 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.model.proto.IndexInfo;
+
+/** A snapshot that is being read, and how fresh it was when it was acquired. */
+record OpenShard(IndexInfo index, SharedSnapshot shared, Freshness freshness) {
+  ShardSnapshot getSnapshot() {
+    return shared.getSnapshot();
+  }
+}

@@ -1,0 +1,39 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+import java.time.Duration;
+import java.util.UUID;
+
+/**
+ * Identifies the snapshots that a point in time holds on each node.
+ *
+ * @param keepAlive how long they stay from now on; zero repeats the previous duration
+ */
+record Pin(UUID id, Duration keepAlive) {
+  private static final Duration MAX_KEEP_ALIVE = Duration.ofHours(24);
+
+  Pin {
+    SearchLimits.checkLimit("[keep_alive] in ms", keepAlive.toMillis(), MAX_KEEP_ALIVE.toMillis());
+  }
+
+  static Pin readFrom(ByteReader input) {
+    return new Pin(
+        new UUID(input.readLong(), input.readLong()), Duration.ofMillis(input.readVarLong()));
+  }
+
+  void writeTo(ByteWriter output) {
+    output.writeLong(id.getMostSignificantBits());
+    output.writeLong(id.getLeastSignificantBits());
+    output.writeVarLong(keepAlive.toMillis());
+  }
+
+  static ConvoyException createMissingError() {
+    return new ConvoyException(
+        404,
+        "search_context_missing_exception",
+        "the scroll or point in time has expired, was closed, or was lost in a restart");
+  }
+}

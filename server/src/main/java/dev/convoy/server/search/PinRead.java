@@ -1,0 +1,53 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ShardId;
+import dev.convoy.transport.Action;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Pins the snapshots that it reads. A node's result lists its shards.
+ *
+ * @param catalogStalenessNanos the staleness of the catalog that listed the shards
+ */
+record PinRead(LocalReader node, Pin pin, long catalogStalenessNanos)
+    implements ShardRead<PointInTime> {
+  @Override
+  public Action getAction() {
+    return Action.PIN_SNAPSHOTS;
+  }
+
+  @Override
+  public void writeTo(ByteWriter output) {
+    pin.writeTo(output);
+    output.writeVarLong(catalogStalenessNanos);
+  }
+
+  @Override
+  public PointInTime execute(List<OpenShard> shards, SearchBudget budget) {
+    var catalog = new Freshness(catalogStalenessNanos, false, false);
+    Map<ShardId, String> nodesByShard = new LinkedHashMap<>();
+    for (OpenShard shard : shards) {
+      node.pins()
+          .addShard(
+              pin,
+              new OpenShard(shard.index(), shard.shared(), shard.freshness().combine(catalog)));
+      nodesByShard.put(shard.getSnapshot().getShardId(), node.nodeName());
+    }
+    return new PointInTime(pin.id(), nodesByShard);
+  }
+
+  @Override
+  public void writeResult(PointInTime result, ByteWriter output) {
+    result.writeTo(output);
+  }
+
+  @Override
+  public PointInTime readResult(ByteReader input) {
+    return PointInTime.readFrom(input);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.common.Options;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.rest.TargetResolver;
+import dev.convoy.transport.Action;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Opens and closes points in time. */
+record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader) {
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
+
+  void registerActions() {
+    LocalReader localReader = remoteReader.localReader();
+    remoteReader.registerRead(
+        Action.PIN_SNAPSHOTS,
+        input -> new PinRead(localReader, Pin.readFrom(input), input.readVarLong()));
+    remoteReader.registerHandler(
+        Action.RELEASE_SNAPSHOTS,
+        input -> {
+          boolean released = localReader.pins().release(Pin.readFrom(input).id());
+          return CompletableFuture.completedFuture(new byte[] {(byte) (released ? 1 : 0)});
+        });
+  }
+
+  /** Adds the OpenSearch and the Elasticsearch paths. Each response has the fields of both. */
+  void registerRoutes(ReadRoutes routes) {
+    routes.add(
+        "POST",
+        "/{target}/_search/point_in_time|/{target}/_pit",
+        Route.addParameters(SearchParameters.TARGET_PARAMETERS, "keep_alive"),
+        this::handleOpen);
+    routes.add("DELETE", "/_search/point_in_time|/_pit", Set.of(), this::handleClose);
+  }
+
+  /** Pins every shard of the request's target, or fails. See {@link ReadOptions#isRealtime}. */
+  CompletableFuture<CompletedRead<PointInTime>> open(
+      RestRequest request, Duration keepAlive, boolean isRealtime) {
+    if (keepAlive.toMillis() == 0) {
+      throw ConvoyException.illegalArgument("[keep_alive] or [scroll] must be at least 1ms");
+    }
+    ReadOptions options = ReadOptions.parse(request, isRealtime);
+    long freshAtNanos = coordinator.metadata().getCatalogFreshAtNanos();
+    var pin = new Pin(UUID.randomUUID(), keepAlive);
+    return coordinator.read(
+        options,
+        state ->
+            ReadCoordinator.Plan.ofIndices(
+                new PinRead(
+                    remoteReader.localReader(), pin, Math.max(0, System.nanoTime() - freshAtNanos)),
+                TargetResolver.resolveIndices(state, request)),
+        read -> {
+          Map<ShardId, String> nodesByShard = new LinkedHashMap<>();
+          read.results().forEach(part -> nodesByShard.putAll(part.nodesByShard()));
+          var pointInTime = new PointInTime(pin.id(), nodesByShard);
+          if (!read.failures().isEmpty()) {
+            var _ = release(pointInTime);
+          }
+          read.requireAllShards();
+          return read.withResult(pointInTime);
+        });
+  }
+
+  /** Completes with whether any node held a snapshot. Those of an unreachable node expire. */
+  CompletableFuture<Boolean> release(PointInTime pointInTime) {
+    CompletableFuture<Boolean> anyReleased = CompletableFuture.completedFuture(false);
+    var pin = new Pin(pointInTime.id(), Duration.ZERO);
+    for (String name : Set.copyOf(pointInTime.nodesByShard().values())) {
+      NodeInfo node = coordinator.metadata().getState().nodes().get(name);
+      if (node != null) {
+        CompletableFuture<Boolean> released =
+            remoteReader
+                .sendRequest(node, Action.RELEASE_SNAPSHOTS, RELEASE_TIMEOUT, pin::writeTo)
+                .handle((response, _) -> response != null && response[0] != 0);
+        anyReleased = anyReleased.thenCombine(released, Boolean::logicalOr);
+      }
+    }
+    return anyReleased;
+  }
+
+  /** Answers a request that closes scrolls or points in time, once every release has completed. */
+  static CompletableFuture<RestResponse> summarizeReleases(
+      List<CompletableFuture<Boolean>> releases, ObjectNode response) {
+    return CompletableFuture.allOf(releases.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              long freedCount = releases.stream().filter(CompletableFuture::join).count();
+              response.put("succeeded", true).put("num_freed", freedCount);
+              return RestResponse.ofJson(freedCount > 0 ? 200 : 404, response);
+            });
+  }
+
+  private CompletableFuture<RestResponse> handleOpen(RestRequest request) {
+    Options.parse("point in time", request.parseBody());
+    return open(request, request.getDuration("keep_alive", Duration.ZERO), false)
+        .thenApply(
+            read ->
+                ReadRoutes.renderObject(
+                    200,
+                    0,
+                    output -> {
+                      JsonGenerator json = output.getGenerator();
+                      String id = read.getResult().toString();
+                      json.writeStringProperty("pit_id", id);
+                      json.writeStringProperty("id", id);
+                      json.writeNumberProperty("creation_time", System.currentTimeMillis());
+                      read.renderSummary(json);
+                    }));
+  }
+
+  private CompletableFuture<RestResponse> handleClose(RestRequest request) {
+    Options body = Options.parse("point in time", request.parseBody(), "pit_id", "id");
+    List<String> ids = body.getStrings(body.has("id") ? "id" : "pit_id");
+    ReadRoutes.checkItemCount("pit_id", ids.size());
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    ids.forEach(
+        id ->
+            response
+                .withArrayProperty("pits")
+                .addObject()
+                .put("successful", true)
+                .put("pit_id", id));
+    return summarizeReleases(
+        ids.stream().map(PointInTime::parse).map(this::release).toList(), response);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.convoy.server.search;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.ShardPlacement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The {@code preference} parameter: which copies may answer, and in which order they are tried.
+ *
+ * @param prefersNearby whether this node comes first, and then its zone
+ * @param seed orders copies of equal rank. All shards use the same order, so few nodes are asked.
+ */
+record Preference(
+    Function<ShardPlacement, List<String>> candidates, boolean prefersNearby, int seed) {
+  private static final String ONLY_NODES = "_only_nodes:";
+
+  static Preference parse(String text) {
+    int randomSeed = ThreadLocalRandom.current().nextInt();
+    if (text.isEmpty() || text.equals("_local")) {
+      return new Preference(Preference::listCopies, true, randomSeed);
+    }
+    if (text.equals("_primary")) {
+      return new Preference(placement -> List.of(placement.getPrimary()), true, randomSeed);
+    }
+    if (text.startsWith(ONLY_NODES)) {
+      List<String> patterns = List.of(text.substring(ONLY_NODES.length()).split(",", -1));
+      Predicate<String> isListed =
+          node -> patterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, node));
+      return new Preference(
+          placement -> listCopies(placement).stream().filter(isListed).toList(), true, randomSeed);
+    }
+    if (text.startsWith("_")) {
+      throw ConvoyException.illegalArgument("unsupported [preference] value [" + text + "]");
+    }
+    return new Preference(Preference::listCopies, false, text.hashCode());
+  }
+
+  static Preference forPointInTime(PointInTime pointInTime) {
+    return new Preference(
+        placement ->
+            List.of(
+                pointInTime.nodesByShard().getOrDefault(ShardId.fromKey(placement.getKey()), "")),
+        false,
+        0);
+  }
+
+  private static List<String> listCopies(ShardPlacement placement) {
+    List<String> nodes = new ArrayList<>(placement.getVotersList());
+    nodes.addAll(placement.getSearchReplicasList());
+    nodes.addAll(placement.getOutgoingVotersList());
+    nodes.addAll(placement.getLearnersList());
+    return nodes;
+  }
+}

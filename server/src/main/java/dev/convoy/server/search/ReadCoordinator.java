@@ -1,0 +1,149 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.server.metadata.MetadataService;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Runs a read against the catalog: checks that the catalog is fresh enough, resolves the shards,
+ * and starts over for a short time while a copy is starting or an index has just been deleted.
+ */
+record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, ReadExecutor executor) {
+  private static final long RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long PARTIAL_RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** An operation and the shards that it reads, in the order in which a node should read them. */
+  record Plan<R>(ShardRead<R> read, Collection<ShardId> shardIds) {
+    /** Reads every shard of {@code indices}, the last index first. */
+    static <R> Plan<R> ofIndices(ShardRead<R> read, List<IndexInfo> indices) {
+      List<ShardId> shardIds = new ArrayList<>(indices.size());
+      for (IndexInfo index : indices.reversed()) {
+        for (int shard = 0; shard < index.getShardCount(); shard++) {
+          shardIds.add(new ShardId(index.getUuid(), shard));
+        }
+      }
+      return new Plan<>(read, shardIds);
+    }
+  }
+
+  /**
+   * Must be called on a search thread. {@code planner} runs once per attempt, and {@code finisher}
+   * once, on a search thread, while the results still count toward the memory limit.
+   */
+  <R, T> CompletableFuture<T> read(
+      ReadOptions options,
+      Function<ClusterState, Plan<R>> planner,
+      Function<CompletedRead<R>, T> finisher) {
+    SearchBudget budget = options.createBudget();
+    return CompletableFuture.completedFuture(budget)
+        .thenCompose(_ -> runAttempt(options, planner, budget))
+        .thenApply(finisher)
+        .whenComplete((_, _) -> budget.close());
+  }
+
+  private <R> CompletableFuture<CompletedRead<R>> runAttempt(
+      ReadOptions options, Function<ClusterState, Plan<R>> planner, SearchBudget budget) {
+    // The catalog's freshness holds only for a state that is read afterwards.
+    long freshAtNanos = metadata.getCatalogFreshAtNanos();
+    ClusterState state = metadata.getState();
+    long nowNanos = System.nanoTime();
+    var catalog = new Freshness(Math.max(0, nowNanos - freshAtNanos), false, false);
+    ReadRequirements requirements =
+        options.requirements().addElapsedTime(nowNanos - options.receivedNanos());
+    String violation = catalog.findViolation(requirements);
+    boolean isTransient = violation == null || catalog.isLikelyToImprove();
+    if (violation == null
+        && freshAtNanos - options.receivedNanos() < 0
+        && lacksIndex(state, options)) {
+      violation = "does not yet hold every index of [min_checkpoint]";
+    }
+    if (state.version() == 0) {
+      throw ConvoyException.shardUnavailable("this node has not joined its cluster yet");
+    }
+    if (violation != null) {
+      if (isTransient && mayRetry(options, budget)) {
+        return retryLater(options, planner, budget);
+      }
+      throw Freshness.createError("the catalog " + violation);
+    }
+    Plan<R> plan = planner.apply(state);
+    var request = new NodeRequest<>(plan.read, listTargets(state, plan, options), requirements);
+    return dispatcher
+        .dispatch(state, request, options.preference(), budget)
+        .thenCompose(
+            outcome -> {
+              if (shouldRetry(outcome, options) && mayRetry(options, budget)) {
+                return retryLater(options, planner, budget);
+              }
+              Freshness freshness = outcome.freshness().combine(catalog);
+              return CompletableFuture.completedFuture(
+                  new CompletedRead<>(
+                      state,
+                      plan.shardIds.size(),
+                      outcome.results(),
+                      freshness,
+                      outcome.failures(),
+                      budget));
+            });
+  }
+
+  /** An index that a catalog newer than the request still lacks was deleted or is not followed. */
+  private static boolean lacksIndex(ClusterState state, ReadOptions options) {
+    for (ShardId shardId : options.minEnds().keySet()) {
+      if (!state.indices().containsKey(shardId.indexUuid())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<ShardTarget> listTargets(
+      ClusterState state, Plan<?> plan, ReadOptions options) {
+    List<ShardTarget> targets = new ArrayList<>(plan.shardIds.size());
+    for (ShardId shardId : plan.shardIds) {
+      IndexInfo index = options.isRealtime() ? state.indices().get(shardId.indexUuid()) : null;
+      long minEnd = options.minEnds().getOrDefault(shardId, 0L);
+      targets.add(new ShardTarget(shardId, minEnd, index != null && !index.hasFollow()));
+    }
+    return targets;
+  }
+
+  private static boolean shouldRetry(ReadOutcome<?> outcome, ReadOptions options) {
+    List<ShardFailure> failures = outcome.failures();
+    return !failures.isEmpty()
+        && (options.allowsPartialResults()
+            ? failures.stream().anyMatch(ShardFailure::isTransient)
+            : failures.stream().allMatch(ShardFailure::isTransient));
+  }
+
+  private static boolean mayRetry(ReadOptions options, SearchBudget budget) {
+    long windowNanos =
+        options.allowsPartialResults() ? PARTIAL_RETRY_WINDOW_NANOS : RETRY_WINDOW_NANOS;
+    return System.nanoTime() - options.receivedNanos() < windowNanos
+        && budget.getRemainingNanos() > 2 * computeRetryDelayNanos(options);
+  }
+
+  /** The delay grows with the time already spent, so waiting adds at most a half to it. */
+  private static long computeRetryDelayNanos(ReadOptions options) {
+    long elapsedNanos = System.nanoTime() - options.receivedNanos();
+    return Math.clamp(elapsedNanos / 2, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+  }
+
+  private <R> CompletableFuture<CompletedRead<R>> retryLater(
+      ReadOptions options, Function<ClusterState, Plan<R>> planner, SearchBudget budget) {
+    var delay = new CompletableFuture<SearchBudget>();
+    var _ = executor.schedule(() -> delay.complete(budget), computeRetryDelayNanos(options));
+    return delay.thenCompose(_ -> runAttempt(options, planner, budget));
+  }
+}

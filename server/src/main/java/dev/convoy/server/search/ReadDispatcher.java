@@ -1,0 +1,147 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.http.RestErrors;
+import dev.convoy.transport.TransportException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reads each shard from one copy, with one request per node. Shards that a node cannot serve fail
+ * over to other copies. If a node is slow, its shards are also read from other copies, and the
+ * first complete outcome wins.
+ */
+record ReadDispatcher(
+    CopySelector selector,
+    LocalReader localReader,
+    RemoteReader remoteReader,
+    ReadExecutor executor) {
+  private static final long FIRST_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** If two copies are slow, the search itself is probably expensive. */
+  private static final long LATER_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Must be called on a search thread. Fails only if the request itself is invalid. */
+  <R> CompletableFuture<ReadOutcome<R>> dispatch(
+      ClusterState state, NodeRequest<R> request, Preference preference, SearchBudget budget) {
+    return dispatch(new Attempt(state, preference, budget, Set.of()), request);
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> dispatch(Attempt attempt, NodeRequest<R> request) {
+    Map<String, List<ShardTarget>> targetsByNode = new HashMap<>();
+    List<ShardFailure> unassigned = new ArrayList<>();
+    for (ShardTarget target : request.targets()) {
+      String node =
+          selector.selectNode(attempt.state, target, attempt.preference, attempt.triedNodes);
+      if (node == null) {
+        var error = ConvoyException.shardUnavailable("no eligible node holds a copy");
+        unassigned.add(new ShardFailure(target, error, false));
+      } else {
+        targetsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(target);
+      }
+    }
+    List<CompletableFuture<ReadOutcome<R>>> parts = new ArrayList<>();
+    List<ShardTarget> localTargets = targetsByNode.remove(localReader.nodeName());
+    targetsByNode.forEach(
+        (node, targets) -> parts.add(readRemotely(attempt, node, request.withTargets(targets))));
+    // The local read occupies this thread, so it starts after the remote requests were sent.
+    if (localTargets != null) {
+      parts.add(readLocally(attempt, request.withTargets(localTargets)));
+    }
+    if (parts.isEmpty() || !unassigned.isEmpty()) {
+      parts.add(CompletableFuture.completedFuture(ReadOutcome.ofFailures(unassigned)));
+    }
+    CompletableFuture<ReadOutcome<R>> combined = parts.removeLast();
+    for (CompletableFuture<ReadOutcome<R>> part : parts) {
+      combined = combined.thenCombine(part, ReadOutcome::combine);
+    }
+    return combined;
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> readLocally(
+      Attempt attempt, NodeRequest<R> request) {
+    return addFailover(
+        attempt, localReader.nodeName(), request, localReader.read(request, attempt.budget));
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> readRemotely(
+      Attempt attempt, String node, NodeRequest<R> request) {
+    NodeInfo nodeInfo = Objects.requireNonNull(attempt.state.nodes().get(node));
+    CompletableFuture<ReadOutcome<R>> response =
+        remoteReader.read(nodeInfo, request, attempt.budget);
+    CompletableFuture<ReadOutcome<R>> outcome = addFailover(attempt, node, request, response);
+    Runnable hedge =
+        () -> {
+          selector.recordOverdueRequest(node, response);
+          var _ =
+              dispatch(attempt.exclude(node), request)
+                  .thenAccept(
+                      alternative -> {
+                        if (alternative.failures().isEmpty()) {
+                          outcome.complete(alternative);
+                        }
+                      });
+        };
+    long delayNanos =
+        attempt.triedNodes.isEmpty() ? FIRST_HEDGE_DELAY_NANOS : LATER_HEDGE_DELAY_NANOS;
+    Future<?> timer = executor.schedule(hedge, delayNanos);
+    var _ = response.whenComplete((_, _) -> timer.cancel(false));
+    return outcome;
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> addFailover(
+      Attempt attempt,
+      String node,
+      NodeRequest<R> request,
+      CompletableFuture<ReadOutcome<R>> response) {
+    return response
+        .exceptionallyAsync(failure -> failAllTargets(request, failure), executor)
+        .thenCompose(
+            outcome -> {
+              if (outcome.failures().isEmpty()
+                  || SearchBudget.isExhaustion(outcome.failures().getFirst().error())) {
+                return CompletableFuture.completedFuture(outcome);
+              }
+              List<ShardTarget> failed =
+                  outcome.failures().stream().map(ShardFailure::target).toList();
+              return dispatch(attempt.exclude(node), request.withTargets(failed))
+                  .thenApply(outcome::applyFailover);
+            });
+  }
+
+  private static <R> ReadOutcome<R> failAllTargets(NodeRequest<R> request, Throwable failure) {
+    ConvoyException error = RestErrors.translate(failure);
+    if (error.getStatus() == 400) {
+      throw error;
+    }
+    // An unreachable primary is about to be replaced.
+    boolean isUnreachable = error instanceof TransportException;
+    return ReadOutcome.ofFailures(
+        request.targets().stream()
+            .map(
+                target ->
+                    new ShardFailure(target, error, isUnreachable && target.requiresPrimary()))
+            .toList());
+  }
+
+  /** The context of one attempt to read some shards. */
+  private record Attempt(
+      ClusterState state, Preference preference, SearchBudget budget, Set<String> triedNodes) {
+    Attempt exclude(String node) {
+      Set<String> nodes = new HashSet<>(triedNodes);
+      nodes.add(node);
+      return new Attempt(state, preference, budget, nodes);
+    }
+  }
+}

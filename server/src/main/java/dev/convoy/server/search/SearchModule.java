@@ -1,0 +1,59 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.SearchRequest;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.shard.ShardService;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
+import java.io.Closeable;
+
+/** Wires the read path of one node. */
+public final class SearchModule implements Closeable {
+  private final ReadExecutor executor = new ReadExecutor();
+  private final PinnedSnapshots pins = new PinnedSnapshots();
+  private final ReadCoordinator coordinator;
+  private final SearchService searches;
+  private final PointInTimeService pointsInTime;
+  private final ScrollService scrolls;
+
+  /** Starts serving the reads of other nodes. */
+  public SearchModule(
+      String nodeName,
+      String zone,
+      Transport transport,
+      MetadataService metadata,
+      ShardService shards) {
+    var localReader = new LocalReader(nodeName, metadata, shards, pins, executor);
+    var remoteReader = new RemoteReader(transport, localReader, executor);
+    var dispatcher =
+        new ReadDispatcher(new CopySelector(nodeName, zone), localReader, remoteReader, executor);
+    coordinator = new ReadCoordinator(metadata, dispatcher, executor);
+    searches = new SearchService(coordinator);
+    pointsInTime = new PointInTimeService(coordinator, remoteReader);
+    scrolls = new ScrollService(searches, pointsInTime);
+    remoteReader.registerRead(
+        Action.SEARCH, input -> new SearchRead(SearchRequest.readFrom(input)));
+    remoteReader.registerRead(Action.GET, GetRead::readFrom);
+    pointsInTime.registerActions();
+    scrolls.registerActions();
+  }
+
+  /** Adds every endpoint that only reads. */
+  public void registerRoutes(Router router) {
+    var routes = new ReadRoutes(router, executor);
+    var searchEndpoints = new SearchEndpoints(searches, scrolls);
+    searchEndpoints.registerRoutes(routes);
+    scrolls.registerRoutes(routes);
+    pointsInTime.registerRoutes(routes);
+    new MultiSearchEndpoint(searchEndpoints, executor).registerRoutes(routes);
+    new GetEndpoints(coordinator).registerRoutes(routes);
+    new FieldCapabilitiesEndpoint(coordinator.metadata()).registerRoutes(routes);
+  }
+
+  @Override
+  public void close() {
+    executor.close();
+    pins.close();
+  }
+}

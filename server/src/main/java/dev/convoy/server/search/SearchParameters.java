@@ -1,0 +1,126 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.common.Options;
+import dev.convoy.model.Json;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.rest.TargetResolver;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The query parameters of searches, and their translation to body options. */
+final class SearchParameters {
+  static final Set<String> TARGET_PARAMETERS =
+      Route.addParameters(ReadOptions.PARAMETERS, TargetResolver.PARAMETERS.toArray(String[]::new));
+
+  /** The parameters of every request that has a query. */
+  static final Set<String> QUERY_PARAMETERS =
+      Route.addParameters(
+          TARGET_PARAMETERS,
+          "q",
+          "df",
+          "default_operator",
+          "analyzer",
+          "analyze_wildcard",
+          "lenient");
+
+  /** The last five tune Elasticsearch's execution and never change a result. */
+  static final Set<String> RESPONSE_PARAMETERS =
+      Set.of(
+          "typed_keys",
+          "rest_total_hits_as_int",
+          "allow_partial_search_results",
+          "search_type",
+          "request_cache",
+          "batched_reduce_size",
+          "max_concurrent_shard_requests",
+          "pre_filter_shard_size",
+          "ccs_minimize_roundtrips");
+
+  static final Set<String> SOURCE_PARAMETERS =
+      Set.of("_source", "_source_includes", "_source_excludes");
+
+  private static final Set<String> BODY_PARAMETERS =
+      Set.of("from", "size", "track_total_hits", "track_scores", "version", "seq_no_primary_term");
+
+  static final Set<String> SEARCH_PARAMETERS =
+      Stream.of(
+              QUERY_PARAMETERS,
+              RESPONSE_PARAMETERS,
+              SOURCE_PARAMETERS,
+              BODY_PARAMETERS,
+              Set.of("sort", "scroll"))
+          .flatMap(Set::stream)
+          .collect(Collectors.toUnmodifiableSet());
+
+  private SearchParameters() {}
+
+  /** Returns the request's body with its query parameters, which take precedence. */
+  static ObjectNode buildBody(RestRequest request) {
+    ObjectNode body = request.parseBody();
+    for (Map.Entry<String, String> parameter : request.parameters().entrySet()) {
+      String name = parameter.getKey();
+      if (BODY_PARAMETERS.contains(name)) {
+        body.put(name, parameter.getValue().isEmpty() ? "true" : parameter.getValue());
+      } else if (SOURCE_PARAMETERS.contains(name)) {
+        body.set("_source", buildSourceOption(request));
+      } else if (name.equals("q")) {
+        addQueryString(request, body.putObject("query").putObject("query_string"));
+      } else if (name.equals("sort")) {
+        addSortKeys(request, body.putArray("sort"));
+      }
+    }
+    return body;
+  }
+
+  /** Parses a body each of whose {@code keys} may instead be a query parameter. */
+  static Options parseWithParameters(RestRequest request, ObjectNode body, String... keys) {
+    for (String key : keys) {
+      if (!body.has(key)) {
+        body.put(key, request.findParameter(key));
+      }
+    }
+    return Options.parse("request body", body, keys);
+  }
+
+  /** Returns the {@code _source} option that the query parameters describe. */
+  static JsonNode buildSourceOption(RestRequest request) {
+    String source = request.getParameter("_source", "true");
+    if (source.equals("false")) {
+      return BooleanNode.FALSE;
+    }
+    ObjectNode option = Json.MAPPER.createObjectNode();
+    ArrayNode includes = option.putArray("includes");
+    if (!source.equals("true")) {
+      request.getList("_source").forEach(includes::add);
+    }
+    request.getList("_source_includes").forEach(includes::add);
+    request.getList("_source_excludes").forEach(option.putArray("excludes")::add);
+    return option;
+  }
+
+  private static void addQueryString(RestRequest request, ObjectNode query) {
+    query.put("query", request.getParameter("q")).put("default_field", request.findParameter("df"));
+    for (String name : List.of("default_operator", "analyzer", "analyze_wildcard", "lenient")) {
+      query.put(name, request.findParameter(name));
+    }
+  }
+
+  private static void addSortKeys(RestRequest request, ArrayNode sort) {
+    for (String key : request.getList("sort")) {
+      int colon = key.lastIndexOf(':');
+      if (colon < 0) {
+        sort.add(key);
+      } else {
+        sort.addObject().put(key.substring(0, colon), key.substring(colon + 1));
+      }
+    }
+  }
+}

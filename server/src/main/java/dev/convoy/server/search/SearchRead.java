@@ -1,0 +1,42 @@
+package dev.convoy.server.search;
+
+import dev.convoy.index.search.PartialResult;
+import dev.convoy.index.search.SearchExecution;
+import dev.convoy.index.search.SearchRequest;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.transport.Action;
+import java.util.List;
+
+/** A search as one node runs it. */
+record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
+  @Override
+  public Action getAction() {
+    return Action.SEARCH;
+  }
+
+  @Override
+  public void writeTo(ByteWriter output) {
+    request.writeTo(output);
+  }
+
+  @Override
+  public PartialResult execute(List<OpenShard> shards, SearchBudget budget) {
+    var execution = new SearchExecution(request, budget);
+    for (OpenShard shard : shards) {
+      execution.searchShard(shard.index(), shard.getSnapshot());
+    }
+    return execution.finish();
+  }
+
+  @Override
+  public void writeResult(PartialResult result, ByteWriter output) {
+    result.writeTo(output);
+  }
+
+  @Override
+  public PartialResult readResult(ByteReader input) {
+    return PartialResult.readFrom(input);
+  }
+}
