@@ -74,7 +74,7 @@ final class Feed {
     }
     source = copy;
     sentEnd = FeedAdmission.findStart(copy, this);
-    Wire.Refusal refusal = FeedAdmission.findRefusal(copy, this, sentEnd, node.settings);
+    Wire.Refusal refusal = FeedAdmission.findRefusal(copy, this, sentEnd, node);
     if (refusal != null) {
       refuse(refusal);
     } else if (sentEnd < copy.log.getWindow().getStart()) {

@@ -30,7 +30,7 @@ final class FeedAdmission {
   }
 
   static Wire.@Nullable Refusal findRefusal(
-      ShardCopy copy, Feed feed, long start, ReplicationSettings settings) {
+      ShardCopy copy, Feed feed, long start, NodeContext node) {
     if (start > feed.findLimit(copy)) {
       boolean hasWholeHistory =
           switch (feed.mode) {
@@ -41,10 +41,15 @@ final class FeedAdmission {
       return hasWholeHistory ? Wire.Refusal.DIVERGED : Wire.Refusal.SOURCE_BEHIND;
     }
     long missingCount = copy.getPlacement().getCommit().getEnd() - start;
+    // Regions that return after a failover never had the chance to take a lease on this leader.
+    boolean precedesPromotion =
+        copy.getIndex().hasOrigin()
+            && copy.getIndex().getOrigin().getEpoch() < node.state.cluster().getEpoch();
     boolean retained =
         feed.mode == Wire.Mode.FOLLOWER
             ? LeaseKeeper.isRetained(copy.getPlacement(), feed.session.clusterUuid, start)
-            : start > 0 && missingCount <= Math.max(settings.maxReplayOperations(), start / 2);
+                || (start > 0 && precedesPromotion)
+            : start > 0 && missingCount <= Math.max(node.settings.maxReplayOperations(), start / 2);
     return missingCount <= 0 || retained ? null : Wire.Refusal.HISTORY_GONE;
   }
 }

@@ -1,14 +1,17 @@
 package dev.convoy.server.reconcile;
 
 import com.google.protobuf.ByteString;
+import dev.convoy.index.ShardIndex;
 import dev.convoy.index.document.LogLineage;
 import dev.convoy.index.document.Origin;
 import dev.convoy.index.write.ForeignOperation;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
+import dev.convoy.server.shard.WriterTask;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,11 +23,15 @@ import java.util.Set;
  * import can be repeated, because the log itself records the progress. At most one runs per shard.
  */
 final class TailImport {
-  private final PrimaryAccess primary;
+  private final ShardId shardId;
+  private final ShardIndex shardIndex;
   private final Effects effects;
 
-  /** What an import needs outside its shard. Each method blocks and throws on failure. */
+  /** The I/O of an import. Each method blocks and throws on failure. */
   interface Effects {
+    /** See {@link PrimaryAccess#runAndApply}. */
+    List<WriteResult> runAndApply(WriterTask task);
+
     TailResponse fetchTail(TailRequest.Builder request) throws IOException;
 
     /** Called before operations are appended at or after {@code seqNo}. */
@@ -33,24 +40,25 @@ final class TailImport {
     void recordConflicts(List<Conflict> conflicts);
   }
 
-  TailImport(PrimaryAccess primary, Effects effects) {
-    this.primary = primary;
+  TailImport(ShardId shardId, ShardIndex shardIndex, Effects effects) {
+    this.shardId = shardId;
+    this.shardIndex = shardIndex;
     this.effects = effects;
   }
 
   void importTail() throws IOException {
     // The applied lineage must include whatever an interrupted attempt prepared.
-    primary.runAndApply((_, _) -> PrimaryAccess.NOTHING_PREPARED);
+    effects.runAndApply((_, _) -> PrimaryAccess.NOTHING_PREPARED);
     long scannedEnd = 0;
     boolean hasMore = true;
     while (hasMore) {
-      LogLineage lineage = primary.getIndex().getLineage();
+      LogLineage lineage = shardIndex.getLineage();
       long end = lineage.getEnd();
       TailResponse page =
           effects.fetchTail(
               TailRequest.newBuilder()
                   .setLineage(ByteString.copyFrom(lineage.toBytes()))
-                  .setDigest(HistoryReads.readDigest(primary.getIndex(), end))
+                  .setDigest(HistoryReads.readDigest(shardIndex, end))
                   .setScannedEnd(scannedEnd));
       if (page.getRecords().isEmpty()) {
         reapplyOperations(end, page.getOperations());
@@ -61,7 +69,7 @@ final class TailImport {
         effects.recordStart(end);
         int operationCount = Math.toIntExact(page.getScannedEnd() - end);
         var records = new RecordBatch(end, operationCount, page.getRecords().toByteArray());
-        primary.runAndApply((writer, _) -> writer.prepareFastForward(records));
+        effects.runAndApply((writer, _) -> writer.prepareFastForward(records));
       }
     }
   }
@@ -79,7 +87,7 @@ final class TailImport {
     Set<Origin> recorded = new HashSet<>();
     while (true) {
       List<WriteResult> results =
-          primary.runAndApply(
+          effects.runAndApply(
               (writer, index) -> writer.prepareReapply(operations, recorded, index));
       var conflicts = new ArrayList<Conflict>();
       for (int index = 0; index < operations.size(); index++) {
@@ -97,7 +105,6 @@ final class TailImport {
 
   private Conflict describeConflict(ForeignOperation operation, String reason) {
     String key = operation.origin().epoch() + "-" + operation.origin().seqNo();
-    return new Conflict(
-        primary.copy().getShardId(), key, operation.id(), operation.source(), reason);
+    return new Conflict(shardId, key, operation.id(), operation.source(), reason);
   }
 }

@@ -3,6 +3,7 @@ package dev.convoy.server.reconcile;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
@@ -11,6 +12,7 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
+import dev.convoy.server.shard.WriterTask;
 import dev.convoy.transport.Action;
 import java.io.IOException;
 import java.util.List;
@@ -32,9 +34,9 @@ final class TailRecovery implements TailImport.Effects {
 
   /** Continues where an earlier call failed. */
   void recoverTail() throws IOException {
-    PrimaryAccess primary = PrimaryAccess.open(node.shards(), task.shardId, task.term);
+    PrimaryAccess primary = openPrimary();
     if (!isImported) {
-      new TailImport(primary, this).importTail();
+      new TailImport(task.shardId, primary.getIndex(), this).importTail();
       RemoteShard source = getSource();
       if (source.hasRecoveryStart()) {
         duplicateRemoval =
@@ -46,6 +48,11 @@ final class TailRecovery implements TailImport.Effects {
       duplicateRemoval.removeDuplicates(primary);
     }
     submitReport(ShardReport.newBuilder().setTailRecovered(task.cluster));
+  }
+
+  @Override
+  public List<WriteResult> runAndApply(WriterTask writerTask) {
+    return openPrimary().runAndApply(writerTask);
   }
 
   @Override
@@ -70,6 +77,10 @@ final class TailRecovery implements TailImport.Effects {
   @Override
   public void recordConflicts(List<Conflict> conflicts) {
     ConflictStream.recordConflicts(node, conflicts);
+  }
+
+  private PrimaryAccess openPrimary() {
+    return PrimaryAccess.open(node.shards(), task.shardId, task.term);
   }
 
   private RemoteShard getSource() {
