@@ -1,0 +1,46 @@
+# Commits in the object store
+
+## Deleting safely
+
+Two failures reported against OpenSearch define the problem: cleanup by a deposed primary removed live files, and cleanup
+outran a slow download. A deletion request can also be delayed for any time after the decision to send it.
+
+| Option | Result |
+|---|---|
+| A mutable pointer object with `If-Match` | S3Proxy let up to 4 of 16 concurrent writers win; only 63 of 200 rounds had one winner |
+| Keep the last N manifests, or wait a grace period | Fails for a slow enough reader or a long enough pause |
+| Keys that are only content hashes, deleted on the controller's permission | A later commit can upload the same content under the same key, and the delayed deletion then removes it |
+| Reference counts in the controller | Puts every file of 25,000 shards into the Raft state |
+| Keys with the term and a counter | A shard that is deleted and followed again restarts at term 1 and reuses keys |
+| **Keys with the cluster state version and the content hash** | Chosen |
+
+An upload reads the placement at some version, its generation. It may refer to the current commit's objects and to
+objects of a higher generation than that commit. The controller records it only if the term and the current commit are
+unchanged, and lets readers pin only the current commit. It follows that an object stays garbage forever once its
+generation is not above the current commit's and no current or pinned commit refers to it. Any node may delete on the
+basis of any committed state, however old, and the Raft state holds one key per shard and one per pin.
+
+Checking the term alone was the first plan and is not enough. If the outcome of recording commit B is unknown, the same
+primary may build C on A while B's arrival makes A's files garbage. Hence the compare-and-set.
+
+For a deleted index the danger is the reverse: a directory may belong to a shard that the sweeping node has not heard of
+yet. The node lists first, then commits an empty command to bring its state up to date, and deletes only what it listed.
+
+## Chunks instead of multipart uploads
+
+Files are split into 8 MiB objects. Compared with multipart uploads and ranged reads of whole files:
+
+- A chunk has its own hash, so a download verifies and resumes per chunk, and a repair uploads 8 MiB, not a segment.
+- A follower copies a commit between stores through memory, without temporary files.
+- An interrupted upload leaves ordinary objects, which the next one reuses. No bucket lifecycle rule is needed.
+- Only put, get, list and delete are used.
+
+The cost is 6,400 keys, seven list pages and a 470 KB manifest for a 50 GiB shard (calculated).
+
+Each upload lists the shard's directory once. That one request finds the chunks of an interrupted attempt, notices
+missing or truncated objects, and supplies the candidates for garbage collection. The manifest records each file's node,
+inode and modification time, so that an unchanged file is not hashed again, even after a restart. File names cannot serve
+for this, because the store does not assume that two copies use a name for the same content.
+
+Copies flush and merge independently. After a change of primary, the new one therefore uploads every segment that it
+did not itself download. That is the price of indexing on every copy; it is paid in store requests, not cross-zone bytes.

@@ -1,0 +1,36 @@
+# Credentials and certificates
+
+## Generated secrets only
+
+Shippers such as rsyslog support only basic authentication, which suggests users with passwords. A chosen password needs
+a slow hash, on the order of 100 ms. Authorization runs on an I/O thread before the body is read, so that would need a
+thread pool, a cache of verified passwords with invalidation, and a rate limit against callers who send wrong ones.
+
+Convoy has one kind of credential instead: a name and a generated 192-bit secret. Elasticsearch's `ApiKey` header and
+the `Basic` header both carry `base64(name:secret)`, so a key works with either scheme, and one SHA-256 verifies it.
+Nothing about a verification is cached, so a deleted key fails as soon as the node has the new state. The cost is that
+an existing password cannot be carried over.
+
+## The first key
+
+| Option | Problem |
+|---|---|
+| Print a key on first start | Puts a secret in a log |
+| Allow anonymous requests until a key exists | Leaves the cluster open in between |
+| Store it in the catalog at start-up | Unusable without a controller quorum, which is when an operator needs it |
+| **Its hash is a file on every node** | Changing it takes a rolling restart |
+
+A node that has not yet joined its cluster knows no other key. It answers 503 and not 401, because shippers retry the
+first and may discard events on the second.
+
+## Cluster identity
+
+Mutual TLS alone would let a follower's node claim to be part of the leader cluster and send Raft messages. The
+certificate's organizational unit therefore names the cluster, and the handshake is checked against it. One authority
+per cluster would also work, but each added cluster would change the trust files of all the others.
+
+## Failing closed
+
+Handlers check the index names that they touch. A handler of a cluster-wide endpoint has no name to check, so a key with
+`admin` on one index could have changed templates or created keys. The authorizer therefore demands the privilege on `*`
+for every admin or follow route without an index in its path. A new route gets the strict rule without further code.
