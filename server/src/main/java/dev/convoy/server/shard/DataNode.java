@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.replication.ReplicationNode;
 import dev.convoy.protocol.replication.ReplicationSettings;
@@ -224,6 +225,12 @@ public final class DataNode implements ShardService, Closeable {
   private void onStateChanged(ClusterState state, MetadataDelta delta) {
     if (!context.isReplicating() || state.version() <= context.protocolState.version()) {
       return;
+    }
+    NodeInfo self = state.nodes().get(context.nodeName);
+    if (self == null || self.getSessionId() != bootRecord.sessionId()) {
+      throw new IllegalStateException(
+          "node [%s] was removed, or another process has registered under its name"
+              .formatted(context.nodeName));
     }
     context.protocolState = state;
     MetadataDelta.Builder quarantine = MetadataDelta.newBuilder().setVersion(state.version());
