@@ -114,8 +114,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     return recoveries.listRecoveries();
   }
 
-  boolean isRecovering(ShardId shardId) {
-    return recoveries.isRecovering(shardId);
+  boolean isDownloading(ShardId shardId) {
+    return recoveries.isDownloading(shardId);
   }
 
   GarbageCollector getCollector() {

@@ -75,8 +75,10 @@ final class RecoveryQueue {
     }
   }
 
-  boolean isRecovering(ShardId shardId) {
-    return running.stream().anyMatch(recovery -> recovery.getShardId().equals(shardId));
+  boolean isDownloading(ShardId shardId) {
+    return running.stream()
+        .filter(recovery -> recovery.getSourceCluster().equals(control.getLocalCluster()))
+        .anyMatch(recovery -> recovery.getShardId().equals(shardId));
   }
 
   List<RecoveryProgress> listRecoveries() {

@@ -16,8 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +41,8 @@ final class StoreMaintenance implements MetadataService.Listener {
   private final ShardService shards;
   private final Set<ShardId> damagedShards = ConcurrentHashMap.newKeySet();
   private final Set<ShardId> shardsWithOldPins = ConcurrentHashMap.newKeySet();
-  private final Map<ShardId, CompletableFuture<StoredCommit>> repairs = new HashMap<>();
+  private final Map<ShardId, Future<?>> repairImports = new HashMap<>();
+  private final Map<ShardId, Future<?>> repairFlushes = new HashMap<>();
   private final AtomicBoolean shardsRemoved = new AtomicBoolean();
   private long nextSweepNanos = System.nanoTime();
 
@@ -90,41 +91,44 @@ final class StoreMaintenance implements MetadataService.Listener {
   }
 
   private void repairDamagedShards() {
-    repairs.values().removeIf(StoreMaintenance::finishRepair);
+    removeFinishedRepairs();
     for (ShardId shardId : List.copyOf(damagedShards)) {
       damagedShards.remove(shardId);
       ShardPlacement placement = StoreControl.getPlacement(control.getState(), shardId);
       trackPlacement(placement);
-      if (damagedShards.contains(shardId) && !repairs.containsKey(shardId)) {
+      if (damagedShards.contains(shardId)
+          && !repairImports.containsKey(shardId)
+          && !repairFlushes.containsKey(shardId)) {
         startRepair(shardId, placement);
       }
     }
   }
 
+  /** A repair logs its own failure. The damage then stays reported, so another one starts. */
   private void startRepair(ShardId shardId, ShardPlacement placement) {
-    long term = placement.getTerm();
     LocalCopy copy = shards.findCopy(shardId);
-    if (store.isRecovering(shardId)) {
+    if (store.isDownloading(shardId) && placement.hasUpstream()) {
       // This primary is itself waiting for the imported commit, so only the leader has the files.
-      if (placement.hasUpstream()) {
-        String leader = placement.getUpstream().getCluster();
-        repairs.put(
-            shardId, store.importCommit(shardId, term, leader, StoredCommit.getDefaultInstance()));
-      }
-    } else if (copy != null
-        && copy.isActivePrimary()
-        && copy.getState() == ShardService.State.STARTED) {
-      repairs.put(shardId, store.upload(shardId, term, copy.getIndex()));
+      String leader = placement.getUpstream().getCluster();
+      repairImports.put(
+          shardId,
+          store.importCommit(
+              shardId, placement.getTerm(), leader, StoredCommit.getDefaultInstance()));
+    } else if (copy != null && copy.isActivePrimary()) {
+      // A flush also uploads, and keeps a new primary from storing an older commit.
+      repairFlushes.put(shardId, copy.flush());
     }
   }
 
-  /** Returns whether {@code repair} has ended, and logs its failure if it has one. */
-  private static boolean finishRepair(CompletableFuture<StoredCommit> repair) {
-    boolean done = repair.isDone();
-    if (done && repair.isCompletedExceptionally()) {
-      LOG.warn("Cannot replace a damaged object: {}", repair.exceptionNow().toString());
-    }
-    return done;
+  private void removeFinishedRepairs() {
+    repairImports.forEach(
+        (shardId, repair) -> {
+          if (!store.isDownloading(shardId)) {
+            repair.cancel(false);
+          }
+        });
+    repairImports.values().removeIf(Future::isDone);
+    repairFlushes.values().removeIf(Future::isDone);
   }
 
   private void collectUnpinnedCommits() throws IOException, InterruptedException {
