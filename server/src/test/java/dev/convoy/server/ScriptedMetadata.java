@@ -21,6 +21,7 @@ public final class ScriptedMetadata implements MetadataService {
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final List<Command> commands = new CopyOnWriteArrayList<>();
   private volatile ClusterState state = ClusterState.EMPTY;
+  private volatile long catalogStalenessNanos;
 
   public ScriptedMetadata(String... nodeNames) {
     var delta = MetadataDelta.newBuilder().setCluster(ClusterInfo.newBuilder().setEpoch(1));
@@ -65,6 +66,10 @@ public final class ScriptedMetadata implements MetadataService {
                     .addVoters(primary)));
   }
 
+  public void setCatalogStalenessNanos(long nanos) {
+    catalogStalenessNanos = nanos;
+  }
+
   public List<Command> listCommands() {
     return commands;
   }
@@ -92,7 +97,7 @@ public final class ScriptedMetadata implements MetadataService {
 
   @Override
   public long getCatalogFreshAtNanos() {
-    return System.nanoTime();
+    return System.nanoTime() - catalogStalenessNanos;
   }
 
   @Override

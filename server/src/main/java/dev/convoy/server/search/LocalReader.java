@@ -73,11 +73,32 @@ record LocalReader(
       }
       return new ReadOutcome<>(
           List.of(request.read().execute(opened, budget)), freshness, failures);
-    } catch (ShardReadException e) {
-      throw e;
+    } catch (ShardReadException failure) {
+      return readRemainingShards(request, budget, failure);
     } finally {
       opened.forEach(shard -> shard.shared().release());
     }
+  }
+
+  /** Reports the unreadable copy and starts over without it, because shards share one result. */
+  private <R> ReadOutcome<R> readRemainingShards(
+      NodeRequest<R> request, SearchBudget budget, ShardReadException failure) {
+    LocalCopy copy = shards.findCopy(failure.getShardId());
+    if (copy != null && request.requirements().pin() == null) {
+      copy.reportFailure(failure.getFailure());
+    }
+    List<ShardTarget> remaining = new ArrayList<>(request.targets());
+    ShardTarget failed =
+        remaining.stream()
+            .filter(target -> target.shardId().equals(failure.getShardId()))
+            .findFirst()
+            .orElseThrow();
+    remaining.remove(failed);
+    return readSnapshots(request.withTargets(remaining), budget)
+        .combine(
+            ReadOutcome.ofFailures(
+                List.of(
+                    createUnavailableFailure(failed, "is unreadable: " + failure.getFailure()))));
   }
 
   /** Adds the shard to {@code opened}, or returns why its copy on this node may not answer. */

@@ -127,11 +127,14 @@ record ReadDispatcher(
     }
     // An unreachable primary is about to be replaced.
     boolean isUnreachable = error instanceof TransportException;
+    // A copy that closed during the read is being moved, rebuilt or deleted.
+    boolean hasClosed = !isUnreachable && error.getStatus() == 503;
     return ReadOutcome.ofFailures(
         request.targets().stream()
             .map(
                 target ->
-                    new ShardFailure(target, error, isUnreachable && target.requiresPrimary()))
+                    new ShardFailure(
+                        target, error, hasClosed || (isUnreachable && target.requiresPrimary())))
             .toList());
   }
 

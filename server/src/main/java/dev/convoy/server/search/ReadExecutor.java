@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /** The threads that run reads. Limiting the reads in progress bounds their queue. */
 final class ReadExecutor implements Executor, AutoCloseable {
-  private static final int MAX_ACTIVE_READS = 4_096;
+  static final int MAX_ACTIVE_READS = 4_096;
 
   private final Semaphore permits = new Semaphore(MAX_ACTIVE_READS);
 

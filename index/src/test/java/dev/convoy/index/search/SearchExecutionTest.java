@@ -1,0 +1,171 @@
+package dev.convoy.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.write.InMemoryShard;
+import dev.convoy.model.WriteItem;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+final class SearchExecutionTest {
+  private SearchableShard shard;
+
+  @BeforeEach
+  void openShard(@TempDir Path directory) throws IOException {
+    shard = SearchableShard.open(directory);
+    shard.writeItems(
+        List.of(
+            createItem(
+                "a",
+                "{'@timestamp':'2027-01-04T11:50:00Z','tag':'red','count':1,'note':'seal broken at dock','location':[179,0]}"),
+            createItem(
+                "b",
+                "{'@timestamp':'2027-01-03T23:30:00Z','tag':['Red','blue'],'count':2,'note':'dock seal','location':[0,0]}")));
+    shard.engine().flush();
+    shard.writeItems(List.of(createItem("c", "{'count':[3,9223372036854775807]}")));
+  }
+
+  @AfterEach
+  void closeShard() throws IOException {
+    shard.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a; 'query':{'term':{'tag':'red'}}
+          ab; 'query':{'wildcard':{'tag':{'value':'r?D','case_insensitive':true}}}
+          bc; 'query':{'range':{'count':{'gt':1.5,'lt':1e30}}}
+          c; 'query':{'terms':{'count':[1.5,'9223372036854775807']}}
+          a; 'query':{'range':{'@timestamp':{'gte':'now/d'}}}
+          ab; 'query':{'range':{'@timestamp':{'gte':'now/d','time_zone':'Europe/Oslo'}}}
+          b; 'query':{'range':{'@timestamp':{'lte':'2027-01-03'}}}
+          ba; 'query':{'match':{'note':'SEAL dock'}}
+          b; 'query':{'match_phrase':{'note':'dock seal'}}
+          c; 'query':{'bool':{'must_not':{'exists':{'field':'note'}}}}
+          b; 'query':{'query_string':{'query':'dock AND count:>1 -tag:green'}}
+          ac; 'query':{'ids':{'values':['c','a','absent']}}
+          a; 'query':{'geo_bounding_box':{'location':{'top_left':[170,1],'bottom_right':[-170,-1]}}}
+          ba; 'sort':{'_geo_distance':{'location':[1,1]}},'size':2
+          bac; 'sort':'tag'
+          cab; 'sort':{'@timestamp':{'order':'desc','missing':'_first'}}
+          bc; 'sort':{'@timestamp':'desc'},'search_after':['2027-01-04T11:50:00Z']
+          """)
+  void returnsHitsInOrder(String expectedIds, String options) throws IOException {
+    assertThat(String.join("", shard.search("{" + options + "}").findValuesAsString("_id")))
+        .isEqualTo(expectedIds);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          [highlight]; 'highlight':{}
+          [fuzzy]; 'query':{'fuzzy':{'tag':'x'}}
+          [fuzziness]; 'query':{'match':{'note':{'query':'x','fuzziness':1}}}
+          [script]; 'aggs':{'a':{'sum':{'script':'1'}}}
+          [note]; 'aggs':{'a':{'terms':{'field':'note'}}}
+          [count]; 'query':{'term':{'count':'1e999999999'}}
+          [10000]; 'from':10000
+          [65535]; 'aggs':{'a':{'date_histogram':{'field':'@timestamp','fixed_interval':'1ms'}}}
+          """)
+  void rejectsRequestAndNamesCause(String cause, String options) {
+    assertRejected("{" + options + "}", cause);
+  }
+
+  @Test
+  void limitsClausesAndNesting() {
+    String clauses = String.join(",", Collections.nCopies(600, "{'match_all':{}}"));
+    assertRejected(
+        "{'query':{'bool':{'must':[%s,{'bool':{'must':[%s]}}]}}}".formatted(clauses, clauses),
+        "[1024]");
+    assertRejected(
+        "{'query':" + "{'bool':{'must':".repeat(40) + "[]" + "}}".repeat(40) + "}", "depth");
+    assertRejected(
+        "{'query':{'query_string':{'query':'" + "(".repeat(9_000) + "'}}}", "parentheses");
+  }
+
+  @Test
+  void calendarDayFollowsSummerTime() throws IOException {
+    JsonNode response =
+        shard.search(
+            """
+            {'query':{'match_none':{}},'aggs':{'days':{'date_histogram':{'field':'@timestamp',
+            'calendar_interval':'day','time_zone':'Europe/Oslo',
+            'extended_bounds':{'min':'2026-10-25','max':'2026-10-26'}}}}}
+            """);
+    assertThat(response.findValuesAsString("key_as_string"))
+        .containsExactly("2026-10-25T00:00:00.000+02:00", "2026-10-26T00:00:00.000+01:00");
+  }
+
+  @Test
+  void sumIsExactAndSketchesIgnoreDocumentOrder(@TempDir Path directory) throws IOException {
+    var random = new Random(1);
+    List<Double> weights = new ArrayList<>(List.of(1.7e308, 1.7e308, 1e-300, -1.7e308, -1.7e308));
+    random.doubles(30_000, 0, 1_000).forEach(weights::add);
+    List<WriteItem> items =
+        weights.stream().map(weight -> createItem(null, "{'weight':" + weight + "}")).toList();
+    String body =
+        "{'size':0,'aggs':{'sum':{'sum':%1$s},'distinct':{'cardinality':%1$s},'ranks':{'percentiles':%1$s}}}"
+            .formatted("{'field':'weight'}");
+    shard.writeItems(items);
+    JsonNode result = shard.search(body).get("aggregations");
+    try (var reversed = SearchableShard.open(directory)) {
+      reversed.writeItems(items.reversed());
+      assertThat(reversed.search(body).get("aggregations")).hasToString(result.toString());
+    }
+    assertThat(result.at("/sum/value").asDouble())
+        .isEqualTo(
+            weights.stream()
+                .map(BigDecimal::new)
+                .reduce(BigDecimal.ZERO, BigDecimal::add)
+                .doubleValue());
+    assertThat(result.at("/distinct/value").asInt()).isCloseTo(weights.size(), within(1_200));
+    assertThat(result.at("/ranks/values/50.0").asDouble())
+        .isCloseTo(weights.stream().sorted().toList().get(weights.size() / 2), within(0.5));
+  }
+
+  @Test
+  void memoryLimitRefusesRequestAndIsReleasedOnClose() {
+    long deadlineNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+    long fifthOfHeap = Runtime.getRuntime().maxMemory() / 5;
+    for (int i = 0; i < 2; i++) {
+      try (var budget = new SearchBudget(deadlineNanos)) {
+        budget.reserveBytes(fifthOfHeap);
+        assertThatThrownBy(() -> budget.reserveBytes(fifthOfHeap))
+            .hasFieldOrPropertyWithValue("status", 429);
+      }
+    }
+  }
+
+  private void assertRejected(String body, String cause) {
+    assertThatThrownBy(() -> shard.search(body))
+        .hasFieldOrPropertyWithValue("status", 400)
+        .hasMessageContaining(cause);
+  }
+
+  private static WriteItem createItem(String id, String source) {
+    return InMemoryShard.createItem(WriteItem.Type.INDEX, id, source);
+  }
+}

@@ -1,0 +1,222 @@
+package dev.convoy.server.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.index.ShardIndex;
+import dev.convoy.index.ShardWriter;
+import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.model.Json;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.server.ScriptedMetadata;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.shard.ShardService;
+import dev.convoy.server.shard.ShardService.LocalCopy;
+import dev.convoy.server.shard.ShardService.State;
+import dev.convoy.transport.NettyTransport;
+import dev.convoy.transport.TransportSettings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.util.IOUtils;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The read path of four nodes over real sockets and real shard engines, with scripted copy states.
+ * Nodes a, b and c hold every shard. The coordinator holds none and shares the zone of node b.
+ */
+final class ReadCluster implements AutoCloseable {
+  static final String STREAM = "events";
+  static final String COORDINATOR = "coordinator";
+  static final List<String> DATA_NODES = List.of("a", "b", "c");
+
+  private static final String MAPPING =
+      toJson(
+          "{'properties':{'@timestamp':{'type':'date'},'value':{'type':'long'},'tag':{'type':'keyword'},'note':{'type':'text'}}}");
+
+  final ScriptedMetadata metadata = new ScriptedMetadata();
+  Predicate<String> permittedNames = _ -> true;
+  private final Path directory;
+  private final Map<String, Router> routers = new HashMap<>();
+  private final Map<String, NettyTransport> transports = new HashMap<>();
+  private final Map<String, Copy> copies = new ConcurrentHashMap<>();
+  private final List<Closeable> resources = new ArrayList<>();
+
+  /** The scripted state of one copy. */
+  static final class Copy {
+    final AtomicInteger accessCount = new AtomicInteger();
+    final List<Throwable> reportedFailures = new CopyOnWriteArrayList<>();
+    volatile ShardIndex index;
+    volatile State state = State.STARTED;
+    volatile long stalenessNanos;
+    volatile boolean isPrimary;
+
+    private Object answerCall(String method, Object[] arguments) {
+      accessCount.incrementAndGet();
+      return switch (method) {
+        case "getIndex" -> index;
+        case "getState" -> state;
+        case "getStalenessNanos" -> stalenessNanos;
+        case "isActivePrimary" -> isPrimary;
+        case "getKnownCommittedEnd" -> index.getAppliedEnd();
+        case "waitUntilApplied" -> CompletableFuture.completedFuture(null);
+        case "reportFailure" -> reportedFailures.add((Throwable) arguments[0]);
+        default -> throw new UnsupportedOperationException(method);
+      };
+    }
+  }
+
+  /** An HTTP status and the parsed body. */
+  record Response(int status, JsonNode body) {
+    List<String> listHitIds() {
+      assertThat(status).as(body.toString()).isEqualTo(200);
+      return body.at("/hits/hits").valueStream().map(hit -> hit.get("_id").asString()).toList();
+    }
+
+    String formatError() {
+      return status + " " + body.at("/error/type").asString("");
+    }
+  }
+
+  ReadCluster(Path directory) throws IOException {
+    this.directory = directory;
+    for (String node : DATA_NODES) {
+      startNode(node, node);
+    }
+    startNode(COORDINATOR, "b");
+  }
+
+  static String toJson(String singleQuoted) {
+    return singleQuoted.replace('\'', '"');
+  }
+
+  static <T> T createStub(Class<T> type, BiFunction<String, Object[], Object> handler) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> handler.apply(method.getName(), arguments)));
+  }
+
+  /** Appends the backing index {@code index-<uuid>}, whose primary is on node a. */
+  void rollOver(long uuid) throws IOException {
+    var shardId = new ShardId(uuid, 0);
+    for (String node : DATA_NODES) {
+      var copy = new Copy();
+      copy.index = ShardEngine.open(directory.resolve(node + shardId), shardId);
+      copy.isPrimary = node.equals("a");
+      copies.put(node + shardId, copy);
+      resources.add(copy.index);
+    }
+    StreamInfo stream =
+        metadata.getState().streams().getOrDefault(STREAM, StreamInfo.getDefaultInstance());
+    var index = IndexInfo.newBuilder().setUuid(uuid).setName("index-" + uuid).setStream(STREAM);
+    var placement = ShardPlacement.newBuilder().setKey(shardId.toKey()).setPrimary("a");
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addIndices(index.setShardCount(1).setMappingJson(MAPPING).setMappingVersion(1))
+            .addStreams(stream.toBuilder().setName(STREAM).addIndexUuids(uuid))
+            .addShards(placement.addAllVoters(DATA_NODES)));
+  }
+
+  void updateIndex(long uuid, UnaryOperator<IndexInfo.Builder> change) {
+    IndexInfo.Builder index = metadata.getState().indices().get(uuid).toBuilder();
+    metadata.applyDelta(MetadataDelta.newBuilder().addIndices(change.apply(index)));
+  }
+
+  Copy getCopy(String node, long uuid) {
+    return copies.get(node + new ShardId(uuid, 0));
+  }
+
+  List<Copy> listCopies(long uuid) {
+    return DATA_NODES.stream().map(node -> getCopy(node, uuid)).toList();
+  }
+
+  NettyTransport getTransport(String node) {
+    return transports.get(node);
+  }
+
+  /** Indexes a document on the copies of {@code nodes}, which must include node a. */
+  void indexDocument(long uuid, String id, long value, List<String> nodes) throws IOException {
+    byte[] source =
+        toJson("{'@timestamp':%d,'value':%d,'tag':'t','note':'a b'}".formatted(value / 2, value))
+            .getBytes(StandardCharsets.UTF_8);
+    var item = new WriteItem(WriteItem.Type.INDEX, id, -1, -1, source, 0, source.length);
+    var prepared =
+        (ShardWriter.Prepared)
+            getCopy("a", uuid)
+                .index
+                .openWriter(1, 1)
+                .prepare(
+                    new RequestId(1, 1), List.of(item), metadata.getState().indices().get(uuid));
+    nodes.forEach(node -> getCopy(node, uuid).index.apply(prepared.record()));
+  }
+
+  /** {@code requestLine} is a method and a URI. {@code body} spells JSON with single quotes. */
+  Response sendRequest(String node, String requestLine, String body) {
+    return startRequest(node, requestLine, toJson(body).getBytes(StandardCharsets.UTF_8)).join();
+  }
+
+  CompletableFuture<Response> startRequest(String node, String requestLine, byte[] body) {
+    String[] parts = requestLine.split(" ", 2);
+    Router.Match match = routers.get(node).findRoute(parts[0], parts[1]);
+    var request =
+        new RestRequest(match.route(), match.parameters(), body, permittedNames, System.nanoTime());
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(match.route().handler()::handle)
+        .exceptionally(RestResponse::ofError)
+        .thenApply(
+            response ->
+                new Response(
+                    response.status(),
+                    Json.MAPPER.readTree(response.buffer(), 0, response.length())))
+        .orTimeout(2, TimeUnit.MINUTES);
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(resources);
+  }
+
+  private void startNode(String name, String zone) throws IOException {
+    NettyTransport transport =
+        NettyTransport.start(TransportSettings.forLoopback("home", name, zone));
+    ShardService shards =
+        createStub(
+            ShardService.class,
+            (_, arguments) -> {
+              Copy copy = copies.get(name + arguments[0]);
+              return copy == null ? null : createStub(LocalCopy.class, copy::answerCall);
+            });
+    var module = new SearchModule(name, zone, transport, metadata, shards);
+    module.registerRoutes(routers.computeIfAbsent(name, _ -> new Router()));
+    transports.put(name, transport);
+    resources.addAll(List.of(transport, module));
+    var node = NodeInfo.newBuilder().setName(name).setZone(zone).setAlive(true);
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addNodes(node.setTransportAddress(transport.getLocalPeer().address())));
+  }
+}

@@ -1,0 +1,199 @@
+package dev.convoy.server.search;
+
+import static dev.convoy.server.search.ReadCluster.DATA_NODES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.index.ShardIndex;
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.search.ReadCluster.Copy;
+import dev.convoy.server.search.ReadCluster.Response;
+import dev.convoy.server.shard.ShardService.State;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.NettyTransport;
+import dev.convoy.transport.TransportSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+
+final class ReadCoordinatorTest extends ReadClusterTestCase {
+  private static final long HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final String STALE_ERROR = "503 stale_follower_exception";
+
+  @Test
+  void prefersLocalCopyThenOwnZoneThenResponsiveNode() {
+    var target = new ShardTarget(new ShardId(1, 0), 0, false);
+    Function<CopySelector, String> select =
+        selector ->
+            selector.selectNode(
+                cluster.metadata.getState(), target, Preference.parse(""), Set.of());
+    var selector = new CopySelector(ReadCluster.COORDINATOR, "b");
+    assertThat(select.apply(new CopySelector("c", "c"))).isEqualTo("c");
+    var request = new CompletableFuture<String>();
+    selector.recordOverdueRequest("b", request);
+    assertThat(select.apply(selector)).isIn("a", "c");
+    request.complete("answered");
+    assertThat(select.apply(selector)).isEqualTo("b");
+  }
+
+  @Test
+  void failsOverFromRecoveringAndUnreachableCopies() throws IOException {
+    cluster.indexDocument(1, "second", 1, List.of("a"));
+    cluster.getCopy("b", 1).state = State.RECOVERING;
+    cluster.getTransport("c").close();
+    assertThat(searchStream("").listHitIds()).containsExactly("first", "second");
+  }
+
+  @Test
+  void hedgesAroundNodeThatNeverAnswers() throws IOException {
+    try (var silent = NettyTransport.start(TransportSettings.forLoopback("home", "b", "b"))) {
+      silent.registerRequestHandler(Action.SEARCH, (_, _) -> new CompletableFuture<>());
+      NodeInfo.Builder node = cluster.metadata.getState().nodes().get("b").toBuilder();
+      cluster.metadata.applyDelta(
+          MetadataDelta.newBuilder()
+              .addNodes(node.setTransportAddress(silent.getLocalPeer().address())));
+      assertThat(searchStream("timeout=10m").listHitIds()).containsExactly("first");
+    }
+  }
+
+  @Test
+  void reportsCorruptCopyAndReadsAnother() throws IOException {
+    cluster.rollOver(2);
+    cluster.indexDocument(2, "second", 1, DATA_NODES);
+    var corruption = new CorruptDataException("checksum mismatch");
+    Copy copy = cluster.getCopy("b", 1);
+    copy.index =
+        ReadCluster.createStub(
+            ShardIndex.class,
+            (_, _) -> {
+              throw corruption;
+            });
+    assertThat(cluster.sendRequest("b", "GET /events/_search", "").listHitIds())
+        .containsExactly("first", "second");
+    assertThat(copy.reportedFailures).containsExactly(corruption);
+  }
+
+  @Test
+  void unavailableShardFailsSearchUnlessPartialResultsAreAllowed() throws IOException {
+    cluster.rollOver(2);
+    cluster.metadata.setPrimary(2, 2, "c");
+    cluster.getTransport("c").close();
+    assertThat(searchStream("").status()).isEqualTo(503);
+    Response partial = searchStream("allow_partial_search_results");
+    assertThat(partial.listHitIds()).containsExactly("first");
+    assertThat(partial.body().at("/_shards/failures/0/index").asString()).isEqualTo("index-2");
+    assertThat(searchStream("allow_partial_search_results&max_staleness=1m").status())
+        .isEqualTo(503);
+  }
+
+  @Test
+  void waitsForCopiesOfNewBackingIndex() throws IOException {
+    cluster.rollOver(2);
+    cluster.listCopies(2).forEach(copy -> copy.state = State.RECOVERING);
+    CompletableFuture<Response> response = startSearch("");
+    waitUntilEveryCopyWasAsked(2);
+    cluster.getCopy("c", 2).state = State.STARTED;
+    assertThat(response.join().listHitIds()).containsExactly("first");
+  }
+
+  @Test
+  void prunedShardCountsTowardFreshness() throws IOException {
+    cluster.rollOver(2);
+    cluster.indexDocument(2, "second", 1_000, DATA_NODES);
+    cluster.listCopies(1).forEach(copy -> copy.stalenessNanos = HOUR_NANOS);
+    String body = "{'query':{'range':{'@timestamp':{'gte':100}}}}";
+    Response response = cluster.sendRequest("a", "POST /events/_search", body);
+    assertThat(response.listHitIds()).containsExactly("second");
+    assertThat(response.body().at("/_freshness/staleness_ms").asLong()).isEqualTo(3_600_000);
+    String bounded = "POST /events/_search?max_staleness=1m";
+    assertThat(cluster.sendRequest("a", bounded, body).formatError()).isEqualTo(STALE_ERROR);
+    cluster.getCopy("c", 1).stalenessNanos = 0;
+    assertThat(cluster.sendRequest("a", bounded, body).listHitIds()).containsExactly("second");
+  }
+
+  @Test
+  void staleCatalogRefusesBoundedReadsEvenOfUnknownIndex() {
+    cluster.metadata.setCatalogStalenessNanos(HOUR_NANOS);
+    assertThat(searchStream("").body().at("/_freshness/staleness_ms").asLong())
+        .isGreaterThanOrEqualTo(3_600_000);
+    for (String path : List.of("/events/_count", "/absent/_search", "/index-1/_doc/first")) {
+      assertThat(cluster.sendRequest("a", "GET " + path + "?max_staleness=1m", "").formatError())
+          .isEqualTo(STALE_ERROR);
+    }
+  }
+
+  @Test
+  void staleAndIncompleteCopiesAnswerWithoutPromisingFreshness() {
+    cluster.updateIndex(1, index -> index.setIncomplete(true));
+    assertThat(searchStream("").body().at("/_freshness/incomplete").asBoolean()).isTrue();
+    assertThat(searchStream("max_staleness=1m").formatError()).isEqualTo(STALE_ERROR);
+    assertThat(searchStream("max_staleness=1m&allow_incomplete").listHitIds()).hasSize(1);
+    cluster.listCopies(1).forEach(copy -> copy.state = State.STALE);
+    assertThat(searchStream("").body().at("/_freshness/stale").asBoolean()).isTrue();
+    assertThat(searchStream("max_staleness=1m&allow_incomplete").formatError())
+        .isEqualTo(STALE_ERROR);
+  }
+
+  @Test
+  void minCheckpointAndRealtimeGetSkipLaggingCopies() throws IOException {
+    cluster.indexDocument(1, "second", 1, List.of("a"));
+    var token = new CheckpointToken(Map.of(new ShardId(1, 0), 2L));
+    assertThat(searchStream("preference=_only_nodes:b").listHitIds()).containsExactly("first");
+    assertThat(searchStream("min_checkpoint=" + token).listHitIds())
+        .containsExactly("first", "second");
+    assertThat(cluster.sendRequest("b", "GET /index-1/_doc/second", "").status()).isEqualTo(200);
+    assertThat(cluster.sendRequest("b", "GET /index-1/_doc/second?realtime=false", "").status())
+        .isEqualTo(404);
+  }
+
+  @Test
+  void minCheckpointWaitsForIndexThatCatalogLacks() throws IOException {
+    cluster.metadata.setCatalogStalenessNanos(HOUR_NANOS);
+    CompletableFuture<Response> response =
+        startSearch("min_checkpoint=" + new CheckpointToken(Map.of(new ShardId(2, 0), 1L)));
+    cluster.rollOver(2);
+    cluster.indexDocument(2, "second", 1, DATA_NODES);
+    assertThat(response.join().listHitIds()).containsExactly("first", "second");
+  }
+
+  @Test
+  void expiredTimeoutFailsSearch() {
+    assertThat(cluster.sendRequest("a", "GET /events/_search?timeout=1nanos", "").formatError())
+        .isEqualTo("504 search_timeout_exception");
+  }
+
+  @Test
+  void executorRefusesReadsBeyondItsLimit() {
+    try (var executor = new ReadExecutor()) {
+      var pending = new CompletableFuture<String>();
+      List<CompletableFuture<String>> admitted =
+          Stream.generate(() -> executor.admit(() -> pending))
+              .limit(ReadExecutor.MAX_ACTIVE_READS)
+              .toList();
+      assertThatThrownBy(() -> executor.admit(() -> pending).join())
+          .hasMessageContaining("in progress");
+      pending.complete("done");
+      admitted.forEach(CompletableFuture::join);
+      assertThat(executor.admit(() -> pending).join()).isEqualTo("done");
+    }
+  }
+
+  private void waitUntilEveryCopyWasAsked(long uuid) {
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> cluster.listCopies(uuid).stream().allMatch(copy -> copy.accessCount.get() > 0));
+  }
+}

@@ -1,0 +1,121 @@
+package dev.convoy.server.search;
+
+import static dev.convoy.server.search.ReadCluster.DATA_NODES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.server.Mutations;
+import dev.convoy.server.search.ReadCluster.Response;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+final class ReadEndpointsTest extends ReadClusterTestCase {
+  @Test
+  void pointInTimeIgnoresLaterWritesOnEveryCoordinator() throws IOException {
+    String id =
+        cluster.sendRequest("a", "POST /events/_pit?keep_alive=1h", "").body().get("id").asString();
+    cluster.indexDocument(1, "first", 7, DATA_NODES);
+    cluster.indexDocument(1, "second", 8, DATA_NODES);
+    cluster.getCopy("a", 1).index.forceMerge(1);
+    String search = "{'pit':{'id':'" + id + "'}}";
+    Response response = cluster.sendRequest("c", "POST /_search", search);
+    assertThat(response.listHitIds()).containsExactly("first");
+    assertThat(response.body().at("/hits/hits/0/_source/value").asInt()).isZero();
+    cluster.permittedNames = "other"::equals;
+    assertThat(cluster.sendRequest("c", "POST /_search", search).status()).isEqualTo(403);
+    cluster.permittedNames = ReadCluster.STREAM::equals;
+    assertThat(cluster.sendRequest("b", "DELETE /_pit", "{'id':'" + id + "'}").status())
+        .isEqualTo(200);
+    assertThat(cluster.sendRequest("c", "POST /_search", search).formatError())
+        .isEqualTo("404 search_context_missing_exception");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{'sort':'tag'}", "{'query':{'match':{'note':'a'}}}"})
+  void scrollReturnsEachTiedDocumentOnce(String body) throws IOException {
+    List<String> expected = new ArrayList<>(List.of("first"));
+    cluster.rollOver(2);
+    for (int i = 0; i < 20; i++) {
+      cluster.indexDocument(1 + i % 2, "d" + i, i / 3, DATA_NODES);
+      expected.add("d" + i);
+    }
+    cluster.getCopy("a", 1).index.flush();
+    Response page = cluster.sendRequest("a", "POST /events/_search?scroll=1h&size=4", body);
+    String next = "/_search/scroll?scroll_id=" + page.body().get("_scroll_id").asString();
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; !page.listHitIds().isEmpty(); i++) {
+      ids.addAll(page.listHitIds());
+      assertThat(page.body().at("/hits/total/value").asInt()).isEqualTo(expected.size());
+      cluster.indexDocument(2, "late" + i, i, DATA_NODES);
+      page = cluster.sendRequest(DATA_NODES.get(i % 3), "GET " + next, "");
+    }
+    assertThat(ids).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(cluster.sendRequest("b", "DELETE " + next, "").body().get("num_freed").asInt())
+        .isOne();
+    assertThat(cluster.sendRequest("b", "GET " + next, "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void unusedContextExpires() {
+    var disposed = new CompletableFuture<String>();
+    var contexts = new ExpiringContexts<String>(disposed::complete);
+    var pin = new Pin(UUID.randomUUID(), Duration.ofMillis(1));
+    contexts.addIfAbsent(pin, () -> "snapshot");
+    assertThat(disposed).succeedsWithin(Duration.ofMinutes(1)).isEqualTo("snapshot");
+    assertThatThrownBy(() -> contexts.renew(pin)).hasMessageContaining("expired");
+  }
+
+  @Test
+  void multiSearchAcceptsBlankLinesAndFailsItemsAlone() {
+    String body = "\uFEFF{}\r\n{'size':1}\r\n\r\n{'index':'absent'}\n{}\n\n{'query':{'fuzzy':{}}}";
+    JsonNode responses =
+        cluster.sendRequest("a", "POST /events/_msearch", body).body().get("responses");
+    assertThat(responses.valueStream().map(item -> item.get("status").asInt()))
+        .containsExactly(200, 404, 400);
+  }
+
+  @Test
+  void multiGetAnswersEachItem() {
+    String body =
+        "{'docs':[{'_id':'first','_source':'tag'},{'_id':'absent'},{'_id':'1','_index':'events'}]}";
+    JsonNode documents = cluster.sendRequest("c", "POST /index-1/_mget", body).body().get("docs");
+    assertThat(documents.at("/0/_source")).hasToString("{\"tag\":\"t\"}");
+    assertThat(documents.at("/1/found")).hasToString("false");
+    assertThat(documents.at("/2/error/reason").asString()).contains("data stream");
+  }
+
+  @Test
+  void mutatedSearchesNeverCauseInternalError() {
+    byte[] valid =
+        ReadCluster.toJson(
+                """
+                {'query':{'bool':{'should':[{'range':{'@timestamp':{'lt':'now-15m/d','time_zone':'+01:00'}}},
+                {'query_string':{'query':'note:(a* OR b)^2 AND value:[0 TO 9]'}},{'terms':{'value':[0,1e3]}}],
+                'minimum_should_match':'2<-50%'}},'sort':[{'value':{'missing':12}}],'search_after':[-1.0],
+                'aggs':{'h':{'date_histogram':{'field':'@timestamp','fixed_interval':'15m','offset':'-1m',
+                'extended_bounds':{'max':1e7}},'aggs':{'t':{'terms':{'field':'tag','order':{'_key':'asc'}}},
+                'p':{'percentiles':{'field':'value','percents':[5e1]}},'k':{'top_hits':{'_source':'t*'}}}}}}
+                """)
+            .getBytes(StandardCharsets.UTF_8);
+    assertThat(cluster.startRequest("a", "POST /events/_search", valid).join().listHitIds())
+        .hasSize(1);
+    var random = new Random(1);
+    for (int i = 0; i < 20_000; i++) {
+      byte[] body = Mutations.mutateBytes(random, valid);
+      Response response = cluster.startRequest("a", "POST /events/_search", body).join();
+      assertThat(response.status())
+          .as("%s for %s", response, new String(body, StandardCharsets.UTF_8))
+          .isIn(200, 400);
+    }
+  }
+}
