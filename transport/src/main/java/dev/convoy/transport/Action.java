@@ -9,6 +9,7 @@ public enum Action {
   CATALOG_FETCH(5, Purpose.METADATA, true),
   FAILOVER(6, Purpose.METADATA, true),
   STORE_COMMAND(40, Purpose.METADATA, true),
+  SHARD_SURVEY(7, Purpose.METADATA, false),
 
   REPLICATE(10, Purpose.REPLICATION, false),
   FOLLOW(11, Purpose.FOLLOWING, true),

@@ -1,0 +1,63 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.Resource;
+import java.util.List;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Selects the streams and plain indices of the leader that this cluster follows. */
+record AutoFollowPattern(String remoteCluster, List<String> included, List<String> excluded) {
+  static AutoFollowPattern parse(Resource resource) {
+    JsonNode body =
+        JsonFields.parseObject(
+            resource.getJson(),
+            "auto_follow_pattern",
+            "remote_cluster",
+            "leader_index_patterns",
+            "leader_index_exclusion_patterns",
+            "follow_index_pattern");
+    List<String> remoteClusters = JsonFields.getStrings(body, "remote_cluster");
+    List<String> included = JsonFields.getStrings(body, "leader_index_patterns");
+    if (remoteClusters.size() != 1 || included.isEmpty()) {
+      throw ConvoyException.illegalArgument(
+          "an auto-follow pattern requires one [remote_cluster] and [leader_index_patterns]");
+    }
+    // Names must be equal everywhere, or clients could not fail over.
+    for (String pattern : JsonFields.getStrings(body, "follow_index_pattern")) {
+      Settings.requireOneOf("{{leader_index}}").validate("follow_index_pattern", pattern);
+    }
+    return new AutoFollowPattern(
+        remoteClusters.getFirst(),
+        included,
+        JsonFields.getStrings(body, "leader_index_exclusion_patterns"));
+  }
+
+  /** Returns a test for the names that any pattern of {@code state} selects. */
+  static Predicate<String> createMatcher(ClusterState state) {
+    List<AutoFollowPattern> patterns =
+        state.listResources(Resource.Kind.AUTO_FOLLOW_PATTERN).stream()
+            .map(AutoFollowPattern::parse)
+            .toList();
+    return name ->
+        patterns.stream()
+            .anyMatch(
+                pattern ->
+                    Names.matchesAny(pattern.included, name)
+                        && !Names.matchesAny(pattern.excluded, name));
+  }
+
+  /** Returns the pattern with which a former leader follows everything in {@code leader}. */
+  static Resource createFailbackPattern(String leader) {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("remote_cluster", leader);
+    body.putArray("leader_index_patterns").add("*");
+    return Resource.newBuilder()
+        .setKind(Resource.Kind.AUTO_FOLLOW_PATTERN)
+        .setName("failback")
+        .setJson(body.toString())
+        .build();
+  }
+}

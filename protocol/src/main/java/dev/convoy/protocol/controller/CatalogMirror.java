@@ -1,0 +1,223 @@
+package dev.convoy.protocol.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CatalogInfo;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.FollowInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one {@link CatalogExport} of the leader on a follower. Indices and the streams that list
+ * them change in one transaction, so a stream always has the leader's order and its write index.
+ */
+public final class CatalogMirror {
+  private final Transaction transaction;
+  private final MetadataDelta update;
+  private final ClusterInfo leader;
+  private final Predicate<String> isSelected;
+  private final Map<Long, IndexInfo> updatedIndices = new LinkedHashMap<>();
+  private final Set<ShardId> updatedShards = new HashSet<>();
+  private final Set<String> streamsToPrune = new LinkedHashSet<>();
+
+  private CatalogMirror(Transaction transaction, MetadataDelta update) {
+    this.transaction = transaction;
+    this.update = update;
+    this.leader = update.getCluster();
+    this.isSelected =
+        Leadership.hasGroup(transaction.getCluster())
+            ? _ -> true
+            : AutoFollowPattern.createMatcher(transaction.getState());
+    update.getIndicesList().forEach(index -> updatedIndices.put(index.getUuid(), index));
+    update.getShardsList().forEach(shard -> updatedShards.add(ShardId.fromKey(shard.getKey())));
+  }
+
+  /**
+   * Returns the leader's state version that {@code cluster} mirrors, or 0 if it needs a snapshot.
+   */
+  public static long getAppliedVersion(ClusterInfo cluster) {
+    CatalogInfo catalog = cluster.getCatalog();
+    return catalog.getAppliedEpoch() == cluster.getEpoch() ? catalog.getAppliedVersion() : 0;
+  }
+
+  /** Applies an update that the current leader exported in this cluster's epoch. */
+  public static void apply(Transaction transaction, MetadataDelta update) {
+    if (update.hasCluster()) {
+      new CatalogMirror(transaction, update).applyUpdate();
+    }
+  }
+
+  private void applyUpdate() {
+    boolean isSnapshot = update.getBaseVersion() == 0;
+    mirrorResources(isSnapshot);
+    for (IndexInfo index : listDeletedIndices(isSnapshot)) {
+      transaction.removeIndex(index);
+      streamsToPrune.add(index.getStream());
+    }
+    updatedIndices.values().forEach(this::updateExistingIndex);
+    streamsToPrune.forEach(name -> Streams.pruneIndices(transaction, name));
+    for (IndexInfo index : updatedIndices.values()) {
+      if (index.getStream().isEmpty()
+          && isNew(index.getUuid())
+          && isSelected.test(index.getName())
+          && releaseName(index.getName())) {
+        Indices.add(transaction, toFollowedIndex(index, FollowInfo.getDefaultInstance()), null);
+      }
+    }
+    update.getStreamsList().forEach(this::mirrorStream);
+    update.getShardsList().forEach(this::mirrorPrimary);
+    boolean skippedIndex =
+        updatedIndices.keySet().stream().anyMatch(uuid -> findFollowedIndex(uuid) == null);
+    transaction.updateCluster(
+        cluster -> {
+          cluster.getFailoverBuilder().clearFormerLeaders();
+          CatalogInfo.Builder catalog = cluster.getCatalogBuilder();
+          catalog
+              .setAppliedEpoch(leader.getEpoch())
+              .setAppliedVersion(update.getVersion())
+              .setPartial(
+                  skippedIndex
+                      || leader.getCatalog().getPartial()
+                      || (catalog.getPartial() && !isSnapshot));
+          CatalogExport.mergeSeenVersions(catalog, leader.getCatalog());
+        });
+  }
+
+  private void mirrorResources(boolean isSnapshot) {
+    ClusterState state = transaction.getState();
+    for (Resource key :
+        isSnapshot ? state.resources().values() : update.getRemovedResourcesList()) {
+      Resource existing = state.findResource(key.getKind(), key.getName());
+      if (existing != null && existing.getFollowed()) {
+        transaction.removeResource(existing);
+      }
+    }
+    update
+        .getResourcesList()
+        .forEach(
+            resource -> transaction.putResource(resource.toBuilder().setFollowed(true).build()));
+  }
+
+  private List<IndexInfo> listDeletedIndices(boolean isSnapshot) {
+    List<IndexInfo> deleted = new ArrayList<>();
+    for (long uuid :
+        isSnapshot ? transaction.getState().indices().keySet() : update.getRemovedIndicesList()) {
+      IndexInfo index = updatedIndices.containsKey(uuid) ? null : findFollowedIndex(uuid);
+      if (index != null && wasKnownToLeader(index)) {
+        deleted.add(index);
+      }
+    }
+    return deleted;
+  }
+
+  /** An index that the leader never had may hold the only copy of acknowledged writes. */
+  private boolean wasKnownToLeader(IndexInfo index) {
+    return CatalogExport.hasSeen(leader.getCatalog(), index)
+        && (index.getFollow().getListedEpoch() == leader.getEpoch()
+            || !leader.getCatalog().getPartial());
+  }
+
+  private void updateExistingIndex(IndexInfo remote) {
+    IndexInfo local = findFollowedIndex(remote.getUuid());
+    if (local != null
+        && (local.getName().equals(remote.getName()) || releaseName(remote.getName()))) {
+      Indices.replace(transaction, local, toFollowedIndex(remote, local.getFollow()));
+      if (!local.getStream().equals(remote.getStream())) {
+        streamsToPrune.add(local.getStream());
+      }
+    }
+  }
+
+  private void mirrorStream(StreamInfo remote) {
+    StreamInfo local = transaction.getState().streams().get(remote.getName());
+    boolean isComplete =
+        remote.getIndexUuidsList().stream()
+            .allMatch(uuid -> findFollowedIndex(uuid) != null || isNew(uuid));
+    if (!isComplete
+        || !(local == null
+            ? isSelected.test(remote.getName()) && releaseName(remote.getName())
+            : transaction.getWriteIndex(local).hasFollow())) {
+      return;
+    }
+    // A paused stream stays paused across the leader's rollovers.
+    FollowInfo follow =
+        local == null
+            ? FollowInfo.getDefaultInstance()
+            : transaction.getWriteIndex(local).getFollow();
+    IndexInfo previous = null;
+    for (long uuid : remote.getIndexUuidsList()) {
+      if (isNew(uuid)) {
+        IndexInfo index = toFollowedIndex(requireNonNull(updatedIndices.get(uuid)), follow);
+        releaseName(index.getName());
+        Indices.add(transaction, index, previous);
+      }
+      previous = transaction.getIndex(uuid);
+    }
+    // Indices that the leader never had stay searchable, ahead of the leader's.
+    Set<Long> retained = new LinkedHashSet<>(local == null ? List.of() : local.getIndexUuidsList());
+    remote.getIndexUuidsList().forEach(retained::remove);
+    transaction.putStream(
+        remote.toBuilder()
+            .clearIndexUuids()
+            .addAllIndexUuids(retained)
+            .addAllIndexUuids(remote.getIndexUuidsList())
+            .build());
+  }
+
+  private void mirrorPrimary(ShardPlacement remote) {
+    if (findFollowedIndex(remote.getKey().getIndexUuid()) != null) {
+      ShardPlacement.Builder shard =
+          transaction.getShard(ShardId.fromKey(remote.getKey())).toBuilder();
+      transaction.putShard(
+          remote.hasUpstream() ? shard.setUpstream(remote.getUpstream()) : shard.clearUpstream());
+    }
+  }
+
+  /** Renames a retained index that holds {@code name}. Returns false if the name stays in use. */
+  private boolean releaseName(String name) {
+    IndexInfo holder = transaction.getState().indicesByName().get(name);
+    if (holder != null && holder.hasFollow()) {
+      transaction.putIndex(
+          holder.toBuilder().setName(Names.formatRecoveredName(name, holder.getOrigin())).build());
+    }
+    return !Names.isUsed(transaction.getState(), name);
+  }
+
+  /** Returns whether the index is absent here and the update describes it completely. */
+  private boolean isNew(long uuid) {
+    IndexInfo index = updatedIndices.get(uuid);
+    return index != null
+        && !transaction.getState().indices().containsKey(uuid)
+        && IntStream.range(0, index.getShardCount())
+            .allMatch(shard -> updatedShards.contains(new ShardId(uuid, shard)));
+  }
+
+  private @Nullable IndexInfo findFollowedIndex(long uuid) {
+    IndexInfo index = transaction.getState().indices().get(uuid);
+    return index != null && index.hasFollow() ? index : null;
+  }
+
+  private IndexInfo toFollowedIndex(IndexInfo remote, FollowInfo follow) {
+    return remote.toBuilder()
+        .putAllSettings(follow.getLocalSettingsMap())
+        .setFollow(
+            follow.toBuilder().setRemoteCluster(leader.getName()).setListedEpoch(leader.getEpoch()))
+        .build();
+  }
+}

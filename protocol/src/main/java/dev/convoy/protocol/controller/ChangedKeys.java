@@ -1,0 +1,100 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.Resource;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of the entities that some deltas touched. Merges those deltas into one. */
+public final class ChangedKeys {
+  private final Set<String> nodes = new LinkedHashSet<>();
+  private final Set<Long> indices = new LinkedHashSet<>();
+  private final Set<String> streams = new LinkedHashSet<>();
+  private final Set<ShardId> shards = new LinkedHashSet<>();
+  private final Set<Resource> resources = new LinkedHashSet<>();
+
+  /**
+   * Returns the net change from {@code base} to {@code target}.
+   *
+   * @param deltas every delta between the two states
+   */
+  public static MetadataDelta mergeDeltas(
+      ClusterState base, ClusterState target, Collection<MetadataDelta> deltas) {
+    var keys = new ChangedKeys();
+    deltas.forEach(keys::add);
+    return keys.compareStates(base, target);
+  }
+
+  private ChangedKeys() {}
+
+  private void add(MetadataDelta delta) {
+    nodes.addAll(delta.getRemovedNodesList());
+    delta.getNodesList().forEach(node -> nodes.add(node.getName()));
+    indices.addAll(delta.getRemovedIndicesList());
+    delta.getIndicesList().forEach(index -> indices.add(index.getUuid()));
+    streams.addAll(delta.getRemovedStreamsList());
+    delta.getStreamsList().forEach(stream -> streams.add(stream.getName()));
+    delta.getRemovedShardsList().forEach(key -> shards.add(ShardId.fromKey(key)));
+    delta.getShardsList().forEach(shard -> shards.add(ShardId.fromKey(shard.getKey())));
+    resources.addAll(delta.getRemovedResourcesList());
+    delta.getResourcesList().forEach(resource -> resources.add(Resources.toKey(resource)));
+  }
+
+  private MetadataDelta compareStates(ClusterState base, ClusterState target) {
+    var delta =
+        MetadataDelta.newBuilder().setBaseVersion(base.version()).setVersion(target.version());
+    if (!base.cluster().equals(target.cluster())) {
+      delta.setCluster(target.cluster());
+    }
+    compareValues(
+        nodes, base.nodes()::get, target.nodes()::get, delta::addNodes, delta::addRemovedNodes);
+    compareValues(
+        indices,
+        base.indices()::get,
+        target.indices()::get,
+        delta::addIndices,
+        delta::addRemovedIndices);
+    compareValues(
+        streams,
+        base.streams()::get,
+        target.streams()::get,
+        delta::addStreams,
+        delta::addRemovedStreams);
+    compareValues(
+        shards,
+        base.shards()::get,
+        target.shards()::get,
+        delta::addShards,
+        id -> delta.addRemovedShards(id.toKey()));
+    compareValues(
+        resources,
+        key -> base.findResource(key.getKind(), key.getName()),
+        key -> target.findResource(key.getKind(), key.getName()),
+        delta::addResources,
+        delta::addRemovedResources);
+    return delta.build();
+  }
+
+  private static <K, V> void compareValues(
+      Set<K> keys,
+      Function<K, @Nullable V> base,
+      Function<K, @Nullable V> target,
+      Consumer<V> onChanged,
+      Consumer<K> onRemoved) {
+    for (K key : keys) {
+      V before = base.apply(key);
+      V after = target.apply(key);
+      if (after != null && !after.equals(before)) {
+        onChanged.accept(after);
+      } else if (after == null && before != null) {
+        onRemoved.accept(key);
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Quantities;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.SettingsChange;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The supported cluster settings and their defaults. */
+public final class ClusterSettings {
+  private static final String NODE_LEFT_DELAY =
+      "cluster.routing.allocation.node_left.delayed_timeout";
+  private static final String CONCURRENT_RECOVERIES =
+      "cluster.routing.allocation.node_concurrent_recoveries";
+  private static final String REBALANCE = "cluster.routing.rebalance.enable";
+  private static final String TARGET_SHARD_RATE = "cluster.rollover.target_shard_write_rate";
+  private static final String MAX_SHARDS = "cluster.max_shards";
+  private static final String AUTO_CREATE = "action.auto_create_index";
+  private static final Pattern SEEDS_KEY = Pattern.compile("cluster\\.remote\\.([\\w-]+)\\.seeds");
+  private static final Pattern ADDRESS = Pattern.compile("[^\\s,/]+:(\\d{1,5})");
+  private static final int MAX_PORT = 65_535;
+  private static final Map<String, Settings.Validator> VALIDATORS =
+      Map.ofEntries(
+          Map.entry(NODE_LEFT_DELAY, Quantities::parseDuration),
+          Map.entry(CONCURRENT_RECOVERIES, Settings.requireInteger(1, Integer.MAX_VALUE)),
+          Map.entry(REBALANCE, Settings.requireOneOf("all", "none")),
+          Map.entry(TARGET_SHARD_RATE, Settings.requireInteger(1, Integer.MAX_VALUE)),
+          Map.entry(MAX_SHARDS, Settings.requireInteger(1, Integer.MAX_VALUE)),
+          Map.entry(AUTO_CREATE, Settings.requireOneOf("true", "false")));
+
+  private ClusterSettings() {}
+
+  /** Returns the seed addresses of each remote cluster, ordered by cluster name. */
+  public static Map<String, List<String>> getRemoteSeeds(ClusterInfo cluster) {
+    Map<String, List<String>> seeds = new TreeMap<>();
+    cluster
+        .getSettingsMap()
+        .forEach(
+            (key, value) -> {
+              Matcher matcher = SEEDS_KEY.matcher(key);
+              if (matcher.matches()
+                  && !value.isBlank()
+                  && !matcher.group(1).equals(cluster.getName())) {
+                seeds.put(matcher.group(1), splitAddresses(value));
+              }
+            });
+    return seeds;
+  }
+
+  static Duration getNodeLeftDelay(ClusterInfo cluster) {
+    return Quantities.parseDuration(
+        NODE_LEFT_DELAY, cluster.getSettingsOrDefault(NODE_LEFT_DELAY, "1m"));
+  }
+
+  static int getConcurrentRecoveries(ClusterInfo cluster) {
+    return Integer.parseInt(cluster.getSettingsOrDefault(CONCURRENT_RECOVERIES, "16"));
+  }
+
+  static boolean isRebalanceEnabled(ClusterInfo cluster) {
+    return cluster.getSettingsOrDefault(REBALANCE, "all").equals("all");
+  }
+
+  static int getTargetShardRate(ClusterInfo cluster) {
+    return Integer.parseInt(cluster.getSettingsOrDefault(TARGET_SHARD_RATE, "10000"));
+  }
+
+  static int getMaxShardCount(ClusterInfo cluster) {
+    return Integer.parseInt(cluster.getSettingsOrDefault(MAX_SHARDS, "200000"));
+  }
+
+  static boolean isAutoCreateEnabled(ClusterInfo cluster) {
+    return Boolean.parseBoolean(cluster.getSettingsOrDefault(AUTO_CREATE, "true"));
+  }
+
+  static void update(Transaction transaction, SettingsChange change) {
+    change.getUpdatedMap().forEach(ClusterSettings::validate);
+    Map<String, String> settings =
+        Settings.applyChange(transaction.getCluster().getSettingsMap(), change);
+    transaction.updateCluster(cluster -> cluster.clearSettings().putAllSettings(settings));
+  }
+
+  private static void validate(String key, String value) {
+    Settings.Validator validator =
+        SEEDS_KEY.matcher(key).matches() ? ClusterSettings::validateSeeds : VALIDATORS.get(key);
+    if (validator == null) {
+      throw Settings.createError("persistent setting [%s], not recognized".formatted(key));
+    }
+    validator.validate(key, value);
+  }
+
+  private static void validateSeeds(String key, String value) {
+    for (String address : splitAddresses(value)) {
+      Matcher matcher = ADDRESS.matcher(address);
+      if (!matcher.matches() || Integer.parseInt(matcher.group(1)) > MAX_PORT) {
+        throw ConvoyException.illegalArgument(
+            "setting [%s] must list host:port addresses but contains [%s]".formatted(key, address));
+      }
+    }
+  }
+
+  private static List<String> splitAddresses(String value) {
+    return value.isBlank()
+        ? List.of()
+        : Arrays.stream(value.split(",", -1)).map(String::strip).toList();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.ShardSample;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns commands and time into {@link MetadataDelta}s. It does no I/O and is not thread-safe.
+ *
+ * <p>The caller runs any number of changes, commits {@link #takeDelta}, and only then reveals their
+ * results. If that commit fails, it discards the controller.
+ */
+public final class Controller {
+  private final Transaction transaction;
+  private final Rebalancer rebalancer = new Rebalancer();
+  private final Lifecycle lifecycle = new Lifecycle();
+
+  /** Resumes from {@code state}. If that is empty, the first delta creates the cluster. */
+  public Controller(
+      String clusterName, ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
+    transaction = new Transaction(state, mappingMerger, random);
+    if (state.cluster().getUuid().isEmpty()) {
+      String uuid = ShardId.formatUuid(random.nextLong());
+      transaction.updateCluster(
+          cluster ->
+              cluster
+                  .setName(clusterName)
+                  .setUuid(uuid)
+                  .setEpoch(1)
+                  .setLeader(clusterName)
+                  .getCatalogBuilder()
+                  .setLineage(uuid));
+    }
+  }
+
+  /** Returns the state including changes that are not yet committed. */
+  public ClusterState getState() {
+    return transaction.getState();
+  }
+
+  /** Runs {@code command}, or throws a {@link ConvoyException} and changes nothing. */
+  public CommandResult execute(Command command, long nowMillis) {
+    CommandResult.Builder result = CommandResult.newBuilder();
+    update(nowMillis, _ -> dispatch(command, result));
+    return result.setVersion(getState().version()).build();
+  }
+
+  /** Runs {@code change} atomically: if it throws, the state is as before. */
+  public void update(long nowMillis, Consumer<Transaction> change) {
+    transaction.runAtomically(nowMillis, change);
+  }
+
+  /** As {@link #update}, returning the result of {@code change}. */
+  public <T> T compute(long nowMillis, Function<Transaction, T> change) {
+    List<T> result = new ArrayList<>(1);
+    update(nowMillis, _ -> result.add(change.apply(transaction)));
+    return result.getFirst();
+  }
+
+  /** Records the failure detector's verdict and replaces the primaries of a dead node. */
+  public void setNodeAlive(String node, boolean alive, long nowMillis) {
+    update(nowMillis, _ -> Nodes.setAlive(transaction, node, alive));
+  }
+
+  /** Takes the sizes that primaries measured, for lifecycle policies and load balancing. */
+  public void recordSamples(Collection<ShardSample> samples, long nowMillis) {
+    transaction.getSamples().record(getState(), samples, nowMillis);
+  }
+
+  /** Returns whether some followed shard is stale or paused. Scans all indices. */
+  public boolean isBehind() {
+    return transaction.getSamples().hasStaleShard()
+        || getState().indices().values().stream().anyMatch(index -> index.getFollow().getPaused());
+  }
+
+  /** Returns whether this leader has yet to recover something from {@code cluster}. */
+  public boolean isTailPending(String cluster) {
+    return TailSources.isPending(transaction, cluster);
+  }
+
+  /**
+   * Runs a bounded amount of repair, rebalancing and lifecycle work. Call it every 100 ms or so.
+   */
+  public void tick(long nowMillis) {
+    update(nowMillis, Nodes::markLostNodes);
+    update(nowMillis, ShardReconciler::reconcilePending);
+    update(nowMillis, rebalancer::rebalanceIfDue);
+    lifecycle.runIfDue(transaction, nowMillis);
+  }
+
+  /** Returns every change since the last call as one delta, or null if there was none. */
+  public @Nullable MetadataDelta takeDelta() {
+    return transaction.takeDelta();
+  }
+
+  private void dispatch(Command command, CommandResult.Builder result) {
+    switch (command.getKindCase()) {
+      case PUT_RESOURCE -> Resources.put(transaction, command.getPutResource());
+      case DELETE_RESOURCE -> Resources.delete(transaction, command.getDeleteResource());
+      case CREATE_INDEX -> Indices.create(transaction, command.getCreateIndex());
+      case AUTO_CREATE -> Streams.autoCreate(transaction, command.getAutoCreate());
+      case CREATE_STREAM -> Streams.create(transaction, command.getCreateStream());
+      case DELETE_STREAM -> Streams.delete(transaction, command.getDeleteStream());
+      case DELETE_INDEX -> Indices.delete(transaction, command.getDeleteIndex());
+      case ROLLOVER -> result.mergeFrom(Streams.rollOver(transaction, command.getRollover()));
+      case PUT_MAPPING -> Indices.putMapping(transaction, command.getPutMapping());
+      case UPDATE_INDEX_SETTINGS ->
+          Indices.updateSettings(transaction, command.getUpdateIndexSettings());
+      case UPDATE_CLUSTER_SETTINGS ->
+          ClusterSettings.update(transaction, command.getUpdateClusterSettings());
+      case SET_FOLLOW_PAUSED -> Following.setPaused(transaction, command.getSetFollowPaused());
+      case UNFOLLOW -> Following.unfollow(transaction, command.getUnfollow());
+      case REPORT_SHARDS ->
+          command
+              .getReportShards()
+              .getReportsList()
+              .forEach(report -> Reports.apply(transaction, report));
+      case REGISTER_NODE ->
+          result.mergeFrom(Nodes.register(transaction, command.getRegisterNode()));
+      case SET_NODE_DRAINING -> Nodes.setDraining(transaction, command.getSetNodeDraining());
+      case SET_DISK_LEVEL -> Nodes.setDiskLevel(transaction, command.getSetDiskLevel());
+      case STORE -> Reports.applyStoreCommand(transaction, command.getStore());
+      case REMOVE_NODE -> Nodes.remove(transaction, command.getRemoveNode());
+      case SET_FAILOVER_GROUP ->
+          Leadership.setGroup(transaction, command.getSetFailoverGroup().getClustersList());
+      case ACCEPT_LOSS -> TailSources.acceptLoss(transaction);
+      case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.CatalogInfo;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.SetFollowPaused;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.model.proto.Unfollow;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Starts, pauses and stops following. A cluster follows at most one leader. */
+public final class Following {
+  private Following() {}
+
+  /** Returns the 403 for a change of {@code name}, which only the leader may make. */
+  public static ConvoyException createWriteError(ClusterInfo cluster, String name) {
+    return new ConvoyException(
+        403,
+        "status_exception",
+        "[%s] is read-only in follower cluster [%s]: send writes to the leader cluster [%s]"
+            .formatted(name, cluster.getName(), cluster.getLeader()));
+  }
+
+  /** Fails if {@code name} belongs to the leader. In a failover group every name does. */
+  static void checkNameIsLocal(ClusterState state, String name) {
+    ClusterInfo cluster = state.cluster();
+    if (!Leadership.isLeader(cluster)
+        && (Leadership.hasGroup(cluster) || AutoFollowPattern.createMatcher(state).test(name))) {
+      throw createWriteError(cluster, name);
+    }
+  }
+
+  /** Handles a new auto-follow pattern. After a failover, patterns apply to the current leader. */
+  static void startFollowing(Transaction transaction, String remoteCluster) {
+    ClusterInfo current = transaction.getCluster();
+    if (!ClusterSettings.getRemoteSeeds(current).containsKey(remoteCluster)) {
+      throw new ConvoyException(
+          404,
+          "no_such_remote_cluster_exception",
+          "no such remote cluster: [%s]".formatted(remoteCluster));
+    }
+    boolean neverFailedOver = current.getEpoch() == 1 && !Leadership.hasGroup(current);
+    if (Leadership.isJoining(current) || (neverFailedOver && Leadership.isLeader(current))) {
+      join(transaction, remoteCluster);
+    } else if (neverFailedOver && !current.getLeader().equals(remoteCluster)) {
+      throw ConvoyException.illegalArgument(
+          "cannot follow [%s]: this cluster already follows [%s]"
+              .formatted(remoteCluster, current.getLeader()));
+    }
+    // Existing indices may match the new pattern, and only a snapshot lists them.
+    transaction.updateCluster(cluster -> cluster.getCatalogBuilder().clearAppliedEpoch());
+  }
+
+  /** Makes this cluster take its lineage, epoch and leader from {@code remoteCluster}. */
+  static void join(Transaction transaction, String remoteCluster) {
+    transaction.updateCluster(
+        cluster -> cluster.setLeader(remoteCluster).getCatalogBuilder().clearLineage());
+  }
+
+  static void setPaused(Transaction transaction, SetFollowPaused request) {
+    for (long uuid : request.getIndexUuidsList()) {
+      IndexInfo.Builder index = getFollowedIndex(transaction, uuid).toBuilder();
+      index.getFollowBuilder().setPaused(request.getPaused());
+      transaction.putIndex(index.build());
+    }
+  }
+
+  static void unfollow(Transaction transaction, Unfollow request) {
+    if (Leadership.hasGroup(transaction.getCluster())) {
+      throw ConvoyException.illegalArgument(
+          "cannot unfollow in a failover group: promote this cluster or leave the group");
+    }
+    Set<Long> uuids = new LinkedHashSet<>(request.getIndexUuidsList());
+    for (long uuid : uuids) {
+      IndexInfo index = getFollowedIndex(transaction, uuid);
+      StreamInfo stream = transaction.getState().streams().get(index.getStream());
+      if (stream != null && !uuids.containsAll(stream.getIndexUuidsList())) {
+        throw ConvoyException.illegalArgument(
+            "index [%s] backs data stream [%s]: unfollow the whole stream"
+                .formatted(index.getName(), stream.getName()));
+      }
+      changeRole(
+          transaction,
+          index.toBuilder().clearFollow().clearIncomplete().clearIncompleteClusters().build(),
+          List.of());
+      transaction.updateCluster(cluster -> cluster.getCatalogBuilder().setPartial(true));
+    }
+    detachIfUnused(transaction);
+  }
+
+  /** Stores an index whose source of writes changed. Its shards switch in a new term. */
+  static void changeRole(Transaction transaction, IndexInfo index, List<RemoteShard> tailSources) {
+    transaction.putIndex(index);
+    for (ShardPlacement shard : transaction.listShards(index)) {
+      transaction.putShard(
+          ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary())
+              .clearUpstream()
+              .clearTailSources()
+              .addAllTailSources(tailSources));
+    }
+  }
+
+  /** Makes a follower independent once it has no pattern, followed index or failover group. */
+  static void detachIfUnused(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    if (Leadership.isLeader(state.cluster())
+        || Leadership.hasGroup(state.cluster())
+        || !state.listResources(Resource.Kind.AUTO_FOLLOW_PATTERN).isEmpty()
+        || state.indices().values().stream().anyMatch(IndexInfo::hasFollow)) {
+      return;
+    }
+    transaction.updateCluster(
+        cluster ->
+            cluster
+                .setLeader(cluster.getName())
+                .clearFailover()
+                .setCatalog(
+                    CatalogInfo.newBuilder()
+                        .setLineage(cluster.getUuid() + "-" + state.version())));
+    markResources(transaction, false);
+  }
+
+  private static IndexInfo getFollowedIndex(Transaction transaction, long uuid) {
+    IndexInfo index = transaction.getIndex(uuid);
+    if (!index.hasFollow()) {
+      throw ConvoyException.illegalArgument(
+          "index [%s] is not a follower index".formatted(index.getName()));
+    }
+    return index;
+  }
+
+  static void markResources(Transaction transaction, boolean followed) {
+    for (Resource resource : transaction.getState().resources().values()) {
+      if (Resources.isInCatalog(resource)) {
+        transaction.putResource(resource.toBuilder().setFollowed(followed).build());
+      }
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Quantities;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import java.util.List;
+import java.util.Map;
+
+/** The supported index settings and their defaults. */
+public final class IndexSettings {
+  public static final String SHARD_COUNT = "index.number_of_shards";
+  public static final String REPLICA_COUNT = "index.number_of_replicas";
+  public static final String SEARCH_REPLICA_COUNT = "index.number_of_search_replicas";
+  public static final String LIFECYCLE_NAME = "index.lifecycle.name";
+  public static final String LEASE_PERIOD = "index.retention_lease.period";
+
+  static final String FIELD_LIMIT = "index.mapping.total_fields.limit";
+  static final String DEPTH_LIMIT = "index.mapping.depth.limit";
+  static final int DEFAULT_VOTER_COUNT = 3;
+  static final int MAX_SHARD_COUNT = 1024;
+
+  /** The settings that a follower may set differently from its leader. */
+  static final List<String> LOCAL_KEYS = List.of(REPLICA_COUNT, SEARCH_REPLICA_COUNT);
+
+  private static final int MAX_REPLICA_COUNT = 1024;
+  private static final Settings.Validator POSITIVE = Settings.requireInteger(1, Integer.MAX_VALUE);
+  private static final Map<String, Settings.Validator> VALIDATORS =
+      Map.ofEntries(
+          Map.entry(SHARD_COUNT, Settings.requireInteger(1, MAX_SHARD_COUNT)),
+          Map.entry(REPLICA_COUNT, Settings.requireInteger(0, MAX_REPLICA_COUNT)),
+          Map.entry(SEARCH_REPLICA_COUNT, Settings.requireInteger(0, MAX_REPLICA_COUNT)),
+          Map.entry(LIFECYCLE_NAME, (_, value) -> Names.checkResourceName(value)),
+          Map.entry(LEASE_PERIOD, Quantities::parseDuration),
+          Map.entry("index.retention_lease.max_size", Quantities::parseByteSize),
+          Map.entry(FIELD_LIMIT, POSITIVE),
+          Map.entry(DEPTH_LIMIT, POSITIVE),
+          Map.entry("index.max_result_window", POSITIVE),
+          // Accepted without effect: writes are always synced, searchable at once and compressed.
+          Map.entry(
+              "index.refresh_interval",
+              (key, value) -> Quantities.parseDuration(key, value.equals("-1") ? "0" : value)),
+          Map.entry(
+              "index.translog.durability",
+              Settings.requireOneOf("request", "async", "REQUEST", "ASYNC")),
+          Map.entry("index.translog.sync_interval", Quantities::parseDuration),
+          Map.entry("index.translog.flush_threshold_size", Quantities::parseByteSize),
+          Map.entry("index.replication.type", Settings.requireOneOf("DOCUMENT", "SEGMENT")),
+          Map.entry(
+              "index.codec",
+              Settings.requireOneOf(
+                  "default", "lz4", "best_compression", "zlib", "zstd", "zstd_no_dict")));
+
+  private IndexSettings() {}
+
+  /** Returns the configured replica count, or the default for the registered data nodes. */
+  public static int getReplicaCount(ClusterState state, IndexInfo index) {
+    if (index.containsSettings(REPLICA_COUNT)) {
+      return getConfiguredVoterCount(index) - 1;
+    }
+    long dataNodeCount =
+        state.nodes().values().stream()
+            .filter(NodeInfo::getHoldsData)
+            .limit(DEFAULT_VOTER_COUNT)
+            .count();
+    return (int) Math.max(0, dataNodeCount - 1);
+  }
+
+  public static int getSearchReplicaCount(IndexInfo index) {
+    return Integer.parseInt(index.getSettingsOrDefault(SEARCH_REPLICA_COUNT, "0"));
+  }
+
+  static int getConfiguredVoterCount(IndexInfo index) {
+    return index.containsSettings(REPLICA_COUNT)
+        ? Integer.parseInt(index.getSettingsOrThrow(REPLICA_COUNT)) + 1
+        : DEFAULT_VOTER_COUNT;
+  }
+
+  static void validate(Map<String, String> settings) {
+    settings.forEach(
+        (key, value) -> {
+          Settings.Validator validator = VALIDATORS.get(key);
+          if (validator == null) {
+            throw Settings.createError("unknown setting [%s]".formatted(key));
+          }
+          validator.validate(key, value);
+        });
+  }
+}

@@ -1,0 +1,118 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.Resource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A composable index template. {@code settings} has flat keys with the {@code index.} prefix. */
+public record IndexTemplate(
+    String name,
+    List<String> patterns,
+    long priority,
+    boolean createsStream,
+    Map<String, String> settings,
+    String mappingJson) {
+  private static final int MAX_CACHED_TEMPLATES = 10_000;
+
+  /** Every rollover matches its stream against all templates. */
+  private static final Map<Resource, IndexTemplate> CACHE = new ConcurrentHashMap<>();
+
+  /** Returns the matching template with the highest priority, or null. */
+  public static @Nullable IndexTemplate findMatching(ClusterState state, String indexName) {
+    return findMatching(listAll(state), indexName);
+  }
+
+  static @Nullable IndexTemplate findMatching(List<IndexTemplate> templates, String indexName) {
+    return templates.stream()
+        .filter(template -> Names.matchesAny(template.patterns, indexName))
+        .max(Comparator.comparingLong(IndexTemplate::priority))
+        .orElse(null);
+  }
+
+  static List<IndexTemplate> listAll(ClusterState state) {
+    if (CACHE.size() > MAX_CACHED_TEMPLATES) {
+      CACHE.clear();
+    }
+    return state.listResources(Resource.Kind.INDEX_TEMPLATE).stream()
+        .map(resource -> CACHE.computeIfAbsent(resource, IndexTemplate::parse))
+        .toList();
+  }
+
+  /** Parses and validates everything but the mapping. */
+  public static IndexTemplate parse(Resource resource) {
+    JsonNode body =
+        JsonFields.parseObject(
+            resource.getJson(),
+            "index_template",
+            "index_patterns",
+            "template",
+            "data_stream",
+            "priority",
+            "version",
+            "_meta",
+            "composed_of");
+    List<String> patterns = JsonFields.getStrings(body, "index_patterns");
+    if (patterns.isEmpty()) {
+      throw new ConvoyException(
+          400,
+          "action_request_validation_exception",
+          "Validation Failed: 1: index patterns are missing;");
+    }
+    patterns.forEach(pattern -> Names.checkResourceName(pattern.replace('*', 'x')));
+    if (!JsonFields.getStrings(body, "composed_of").isEmpty()) {
+      throw ConvoyException.illegalArgument("component templates [composed_of] are not supported");
+    }
+    JsonNode dataStream = JsonFields.getObject(body, "data_stream", "timestamp_field");
+    for (String field :
+        JsonFields.getStrings(
+            JsonFields.getObject(dataStream, "timestamp_field", "name"), "name")) {
+      Settings.requireOneOf(Streams.TIMESTAMP_FIELD)
+          .validate("data_stream.timestamp_field.name", field);
+    }
+    JsonNode template = JsonFields.getObject(body, "template", "settings", "mappings", "aliases");
+    if (!template.path("aliases").isEmpty()) {
+      throw ConvoyException.illegalArgument("[aliases] are not supported");
+    }
+    Map<String, String> settings =
+        Settings.flattenIndexSettings(template.path("settings")).getUpdatedMap();
+    IndexSettings.validate(settings);
+    String priority =
+        body.hasNonNull("priority")
+            ? JsonFields.formatScalar("priority", body.path("priority"))
+            : "0";
+    return new IndexTemplate(
+        resource.getName(),
+        patterns,
+        Settings.parseInteger("priority", priority, 0, Long.MAX_VALUE),
+        dataStream.isObject(),
+        settings,
+        template.hasNonNull("mappings") ? template.path("mappings").toString() : "");
+  }
+
+  /** Returns whether some name matches both templates. */
+  boolean overlaps(IndexTemplate other) {
+    return patterns.stream()
+        .anyMatch(
+            first -> other.patterns.stream().anyMatch(second -> patternsOverlap(first, second)));
+  }
+
+  private static boolean patternsOverlap(String first, String second) {
+    if (!first.contains("*") || !second.contains("*")) {
+      return Wildcards.matches(first, second) || Wildcards.matches(second, first);
+    }
+    // The wildcards absorb each other's inner parts, so only the two ends can conflict.
+    String firstPrefix = first.substring(0, first.indexOf('*'));
+    String secondPrefix = second.substring(0, second.indexOf('*'));
+    String firstSuffix = first.substring(first.lastIndexOf('*') + 1);
+    String secondSuffix = second.substring(second.lastIndexOf('*') + 1);
+    return (firstPrefix.startsWith(secondPrefix) || secondPrefix.startsWith(firstPrefix))
+        && (firstSuffix.endsWith(secondSuffix) || secondSuffix.endsWith(firstSuffix));
+  }
+}

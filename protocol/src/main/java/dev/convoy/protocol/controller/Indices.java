@@ -1,0 +1,218 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.CreateIndex;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.PutMapping;
+import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.model.proto.UpdateIndexSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Creates, changes and deletes indices. */
+final class Indices {
+  private static final String TIMESTAMP_MAPPING =
+      "{\"properties\":{\"@timestamp\":{\"type\":\"date\"}}}";
+
+  private Indices() {}
+
+  static void create(Transaction transaction, CreateIndex request) {
+    String name = request.getName();
+    checkCreatable(transaction, name);
+    IndexTemplate template = IndexTemplate.findMatching(transaction.getState(), name);
+    if (template != null && template.createsStream()) {
+      throw ConvoyException.illegalArgument(
+          "cannot create index with name [%s], because it matches with template [%s] that creates data streams only, use create data stream api instead"
+              .formatted(name, template.name()));
+    }
+    IndexSettings.validate(request.getSettingsMap());
+    Map<String, String> settings = new TreeMap<>(template == null ? Map.of() : template.settings());
+    settings.putAll(request.getSettingsMap());
+    String mapping =
+        buildMapping(
+            transaction,
+            template == null ? "" : template.mappingJson(),
+            request.getMappingJson(),
+            settings,
+            false);
+    add(
+        transaction,
+        describeNewIndex(transaction, settings, 1).setName(name).setMappingJson(mapping).build(),
+        null);
+    checkShardLimit(transaction);
+  }
+
+  /** Fails unless this cluster may create an index or a stream called {@code name}. */
+  static void checkCreatable(Transaction transaction, String name) {
+    Names.checkIndexName(name);
+    Following.checkNameIsLocal(transaction.getState(), name);
+    Leadership.checkNotFenced(transaction.getCluster());
+    if (Names.isUsed(transaction.getState(), name)) {
+      String kind = transaction.getState().streams().containsKey(name) ? "data_stream" : "index";
+      throw new ConvoyException(
+          400, "resource_already_exists_exception", "%s [%s] already exists".formatted(kind, name));
+    }
+  }
+
+  static void checkShardLimit(Transaction transaction) {
+    int limit = ClusterSettings.getMaxShardCount(transaction.getCluster());
+    if (transaction.getState().shards().size() > limit) {
+      throw new ConvoyException(
+          400, "validation_exception", "this action would exceed [cluster.max_shards] of " + limit);
+    }
+  }
+
+  static IndexInfo.Builder describeNewIndex(
+      Transaction transaction, Map<String, String> settings, int defaultShardCount) {
+    String shardCount = settings.get(IndexSettings.SHARD_COUNT);
+    return IndexInfo.newBuilder()
+        .setUuid(transaction.generateIndexUuid())
+        .setShardCount(shardCount == null ? defaultShardCount : Integer.parseInt(shardCount))
+        .putAllSettings(settings)
+        .setMappingVersion(1)
+        .setCreatedMillis(transaction.getNowMillis())
+        .setOrigin(transaction.createOrigin());
+  }
+
+  /** Stores a new index and places its shards, next to those of {@code previous} if given. */
+  static void add(Transaction transaction, IndexInfo index, @Nullable IndexInfo previous) {
+    transaction.putIndex(index);
+    Allocator.placeShards(transaction, index, previous);
+  }
+
+  /** Returns a new index's mapping. A field of {@code requestJson} overrides the template's. */
+  static String buildMapping(
+      Transaction transaction,
+      String templateJson,
+      String requestJson,
+      Map<String, String> settings,
+      boolean backsStream) {
+    MappingMerger merger = transaction.getMappingMerger();
+    String mapping = merger.merge("", templateJson, false, settings);
+    if (!requestJson.isEmpty()) {
+      var merged = (ObjectNode) Json.MAPPER.readTree(mapping);
+      overrideFields(merged, Json.MAPPER.readTree(merger.merge("", requestJson, false, settings)));
+      mapping = merger.merge("", merged.toString(), false, settings);
+    }
+    if (backsStream) {
+      mapping = merger.merge(mapping, TIMESTAMP_MAPPING, true, settings);
+      if (!Json.MAPPER
+          .readTree(mapping)
+          .path("properties")
+          .path(Streams.TIMESTAMP_FIELD)
+          .path("type")
+          .asString("")
+          .equals("date")) {
+        throw ConvoyException.illegalArgument(
+            "the field [@timestamp] of a data stream must have type [date]");
+      }
+    }
+    return mapping;
+  }
+
+  static void delete(Transaction transaction, long uuid) {
+    IndexInfo index = getWritableIndex(transaction, uuid);
+    StreamInfo stream = transaction.getState().streams().get(index.getStream());
+    if (stream != null && stream.getIndexUuidsList().getLast() == uuid) {
+      throw ConvoyException.illegalArgument(
+          "index [%s] is the write index for data stream [%s] and cannot be deleted"
+              .formatted(index.getName(), stream.getName()));
+    }
+    transaction.removeIndex(index);
+    Streams.pruneIndices(transaction, index.getStream());
+  }
+
+  static void putMapping(Transaction transaction, PutMapping request) {
+    for (long uuid : request.getIndexUuidsList()) {
+      IndexInfo index = getWritableIndex(transaction, uuid);
+      String merged =
+          transaction
+              .getMappingMerger()
+              .merge(
+                  index.getMappingJson(),
+                  request.getMappingJson(),
+                  request.getDynamic(),
+                  index.getSettingsMap());
+      if (!merged.equals(index.getMappingJson())) {
+        transaction.putIndex(
+            index.toBuilder()
+                .setMappingJson(merged)
+                .setMappingVersion(index.getMappingVersion() + 1)
+                .build());
+      }
+    }
+  }
+
+  static void updateSettings(Transaction transaction, UpdateIndexSettings request) {
+    SettingsChange change = request.getChange();
+    IndexSettings.validate(change.getUpdatedMap());
+    List<String> keys =
+        Lists.computeUnion(change.getUpdatedMap().keySet(), change.getRemovedList());
+    if (keys.contains(IndexSettings.SHARD_COUNT)) {
+      throw ConvoyException.illegalArgument(
+          "Can't update non dynamic settings [[%s]] for open indices"
+              .formatted(IndexSettings.SHARD_COUNT));
+    }
+    boolean isLocalChange = IndexSettings.LOCAL_KEYS.containsAll(keys);
+    for (long uuid : request.getIndexUuidsList()) {
+      IndexInfo index =
+          isLocalChange ? transaction.getIndex(uuid) : getWritableIndex(transaction, uuid);
+      IndexInfo.Builder updated =
+          index.toBuilder()
+              .clearSettings()
+              .putAllSettings(Settings.applyChange(index.getSettingsMap(), change));
+      if (index.hasFollow()) {
+        updated
+            .getFollowBuilder()
+            .clearLocalSettings()
+            .putAllLocalSettings(
+                Settings.applyChange(index.getFollow().getLocalSettingsMap(), change));
+      }
+      replace(transaction, index, updated.build());
+    }
+  }
+
+  /** Stores {@code updated} and queues its shards if their copy counts may have changed. */
+  static void replace(Transaction transaction, IndexInfo current, IndexInfo updated) {
+    transaction.putIndex(updated);
+    if (!current.getSettingsMap().equals(updated.getSettingsMap())) {
+      transaction
+          .listShards(updated)
+          .forEach(shard -> transaction.getRepairQueue().add(shard.getKey()));
+    }
+  }
+
+  static IndexInfo getWritableIndex(Transaction transaction, long uuid) {
+    IndexInfo index = transaction.getIndex(uuid);
+    if (index.hasFollow()) {
+      throw Following.createWriteError(transaction.getCluster(), index.getName());
+    }
+    Leadership.checkNotFenced(transaction.getCluster());
+    return index;
+  }
+
+  /** Merges object fields recursively and replaces every other field and parameter. */
+  private static void overrideFields(ObjectNode target, JsonNode source) {
+    for (Map.Entry<String, JsonNode> parameter : source.properties()) {
+      if (!parameter.getKey().equals("properties")) {
+        target.set(parameter.getKey(), parameter.getValue());
+      }
+    }
+    for (Map.Entry<String, JsonNode> field : source.path("properties").properties()) {
+      ObjectNode properties = target.withObjectProperty("properties");
+      if (properties.get(field.getKey()) instanceof ObjectNode existing
+          && existing.has("properties")
+          && field.getValue().has("properties")) {
+        overrideFields(existing, field.getValue());
+      } else {
+        properties.set(field.getKey(), field.getValue());
+      }
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.FailoverInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.List;
+import java.util.Set;
+
+/** The metadata changes by which a cluster becomes the leader or learns of another one. */
+public final class Leadership {
+  private static final int MIN_GROUP_SIZE = 3;
+
+  private Leadership() {}
+
+  public static boolean isLeader(ClusterInfo cluster) {
+    return cluster.getLeader().equals(cluster.getName());
+  }
+
+  public static boolean hasGroup(ClusterInfo cluster) {
+    return cluster.getFailover().getGroupCount() > 0;
+  }
+
+  /** Returns whether this cluster was told to follow and has not yet reached the other one. */
+  public static boolean isJoining(ClusterInfo cluster) {
+    return cluster.getCatalog().getLineage().isEmpty();
+  }
+
+  /** Returns whether this cluster leads but has stopped writes for a successor. */
+  public static boolean isFenced(ClusterInfo cluster) {
+    FailoverInfo failover = cluster.getFailover();
+    return (!failover.getSwitchoverTarget().isEmpty()
+            || failover.getVotedEpoch() > cluster.getEpoch())
+        && isLeader(cluster);
+  }
+
+  /**
+   * Makes this cluster the leader of {@code epoch} and gives every stream a new write index. It
+   * needs nothing from another cluster, and does nothing if the epoch has been reached.
+   *
+   * @param drained this cluster holds every write that the replaced leader acknowledged
+   */
+  public static void promote(Transaction transaction, long epoch, boolean drained) {
+    ClusterInfo before = transaction.getCluster();
+    if (epoch <= before.getEpoch()) {
+      return;
+    }
+    List<String> formerLeaders = listFormerLeaders(before, drained);
+    List<String> peers =
+        Lists.computeUnion(ClusterSettings.getRemoteSeeds(before).keySet(), formerLeaders);
+    transaction.updateCluster(
+        cluster -> {
+          enterEpoch(cluster, epoch, cluster.getName())
+              .addAllUnadoptedClusters(peers)
+              .setGroupConfirmed(hasGroup(before));
+          if (isJoining(before)) {
+            cluster.getCatalogBuilder().setLineage(cluster.getUuid());
+          }
+        });
+    List<RemoteShard> tailSources = TailSources.create(peers);
+    for (IndexInfo index : transaction.getState().indices().values()) {
+      IndexInfo.Builder promoted = index.toBuilder().clearFollow();
+      if (index.hasFollow()) {
+        TailSources.setIncomplete(
+            promoted,
+            Lists.copyWithout(
+                Lists.computeUnion(index.getIncompleteClustersList(), formerLeaders),
+                before.getName()));
+      } else if (!isLeader(before)) {
+        // A local index enters the shared catalog only now.
+        promoted.setOrigin(transaction.createOrigin());
+      }
+      Following.changeRole(transaction, promoted.build(), tailSources);
+    }
+    Following.markResources(transaction, false);
+    for (StreamInfo stream : transaction.getState().streams().values()) {
+      Streams.appendWriteIndex(transaction, stream);
+    }
+  }
+
+  /**
+   * Follows {@code leader} from now on. Shards keep their data and get no upstream until the new
+   * leader has recovered their tails.
+   */
+  public static void followLeader(Transaction transaction, long epoch, String leader) {
+    ClusterInfo before = transaction.getCluster();
+    // Any cluster may have led an epoch that this one never heard of.
+    List<String> formerLeaders =
+        Lists.computeUnion(
+            listFormerLeaders(before, false),
+            epoch > before.getEpoch() + 1
+                ? ClusterSettings.getRemoteSeeds(before).keySet()
+                : List.of());
+    transaction.updateCluster(
+        cluster -> enterEpoch(cluster, epoch, leader).addAllFormerLeaders(formerLeaders));
+    for (IndexInfo index : transaction.getState().indices().values()) {
+      if (index.hasFollow() || isLeader(before)) {
+        IndexInfo.Builder followed = index.toBuilder();
+        followed.getFollowBuilder().setRemoteCluster(leader);
+        Following.changeRole(transaction, followed.build(), List.of());
+      }
+    }
+    if (isLeader(before)) {
+      Following.markResources(transaction, true);
+      transaction.putResource(AutoFollowPattern.createFailbackPattern(leader));
+    }
+  }
+
+  static void checkNotFenced(ClusterInfo cluster) {
+    if (isFenced(cluster)) {
+      throw new ConvoyException(
+          503,
+          "cluster_block_exception",
+          "cluster [%s] is transferring leadership and takes no changes"
+              .formatted(cluster.getName()));
+    }
+  }
+
+  static void setGroup(Transaction transaction, List<String> group) {
+    ClusterInfo current = transaction.getCluster();
+    if (group.equals(current.getFailover().getGroupList())) {
+      return;
+    }
+    if (!group.isEmpty()) {
+      checkGroup(current, group);
+      if (current.getEpoch() == 1
+          && isLeader(current)
+          && !hasGroup(current)
+          && transaction.getState().indices().isEmpty()
+          && !group.getFirst().equals(current.getName())) {
+        Following.join(transaction, group.getFirst());
+      }
+    }
+    boolean confirmed = !group.isEmpty() && isLeader(transaction.getCluster());
+    transaction.updateCluster(
+        cluster -> {
+          cluster.getFailoverBuilder().clearGroup().addAllGroup(group).setGroupConfirmed(confirmed);
+          // Members follow everything, so a partial follower needs a new snapshot.
+          if (cluster.getCatalog().getPartial()) {
+            cluster.getCatalogBuilder().clearAppliedEpoch();
+          }
+        });
+  }
+
+  private static void checkGroup(ClusterInfo cluster, List<String> group) {
+    Set<String> members = Set.copyOf(group);
+    if (members.size() != group.size()
+        || group.size() < MIN_GROUP_SIZE
+        || !members.contains(cluster.getName())) {
+      throw ConvoyException.illegalArgument(
+          "[clusters] must list at least %d distinct clusters including [%s] but was %s"
+              .formatted(MIN_GROUP_SIZE, cluster.getName(), group));
+    }
+    // Majorities of two different member sets need not intersect.
+    if (hasGroup(cluster) && !members.equals(Set.copyOf(cluster.getFailover().getGroupList()))) {
+      throw ConvoyException.illegalArgument(
+          "to change the members of a failover group, first delete it on every member");
+    }
+    for (String member : Lists.copyWithout(group, cluster.getName())) {
+      if (!ClusterSettings.getRemoteSeeds(cluster).containsKey(member)) {
+        throw ConvoyException.illegalArgument(
+            "group member [%s] requires the setting [cluster.remote.%s.seeds]"
+                .formatted(member, member));
+      }
+    }
+  }
+
+  private static List<String> listFormerLeaders(ClusterInfo cluster, boolean drained) {
+    return Lists.copyWithout(
+        Lists.computeUnion(
+            cluster.getFailover().getFormerLeadersList(),
+            drained ? List.of() : List.of(cluster.getLeader())),
+        cluster.getName());
+  }
+
+  private static FailoverInfo.Builder enterEpoch(
+      ClusterInfo.Builder cluster, long epoch, String leader) {
+    return cluster
+        .setEpoch(epoch)
+        .setLeader(leader)
+        .getFailoverBuilder()
+        .clearSwitchoverTarget()
+        .clearSwitchoverVersion()
+        .clearUnadoptedClusters()
+        .clearFormerLeaders();
+  }
+}

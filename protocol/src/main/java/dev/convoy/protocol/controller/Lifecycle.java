@@ -1,0 +1,114 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardSample;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Rolls streams over and deletes old indices. Followers mirror the result through the catalog. */
+final class Lifecycle {
+  private static final System.Logger LOGGER = System.getLogger(Lifecycle.class.getName());
+  private static final long STREAM_INTERVAL_MILLIS = 1_000;
+  private static final long PLAIN_INDEX_INTERVAL_MILLIS = 30_000;
+
+  private final Interval streamInterval = new Interval(STREAM_INTERVAL_MILLIS);
+  private final Interval plainIndexInterval = new Interval(PLAIN_INDEX_INTERVAL_MILLIS);
+  private final Map<String, LifecyclePolicy> policies = new HashMap<>();
+
+  void runIfDue(Transaction transaction, long nowMillis) {
+    if (!streamInterval.isDue(nowMillis) || Leadership.isFenced(transaction.getCluster())) {
+      return;
+    }
+    policies.clear();
+    for (Resource resource : transaction.getState().listResources(Resource.Kind.LIFECYCLE_POLICY)) {
+      policies.put(resource.getName(), LifecyclePolicy.parse(resource.getJson()));
+    }
+    for (StreamInfo stream : transaction.getState().streams().values()) {
+      try {
+        transaction.runAtomically(nowMillis, _ -> manageStream(transaction, stream));
+      } catch (ConvoyException failure) {
+        LOGGER.log(
+            System.Logger.Level.WARNING,
+            "lifecycle of stream [{0}] failed: {1}",
+            stream.getName(),
+            failure.getReason());
+      }
+    }
+    if (!policies.isEmpty() && plainIndexInterval.isDue(nowMillis)) {
+      transaction.runAtomically(nowMillis, this::deleteExpiredPlainIndices);
+    }
+  }
+
+  private void manageStream(Transaction transaction, StreamInfo stream) {
+    IndexInfo writeIndex = transaction.getWriteIndex(stream);
+    if (writeIndex.hasFollow()) {
+      return;
+    }
+    List<ShardPlacement> shards = transaction.listShards(writeIndex);
+    List<ShardSample> samples =
+        shards.stream().map(shard -> transaction.getSamples().getSample(shard.getKey())).toList();
+    if (getPolicy(writeIndex)
+            .isRolloverDue(transaction.getNowMillis() - writeIndex.getCreatedMillis(), samples)
+        || needsHealthyNodes(transaction, writeIndex, shards)) {
+      Streams.appendWriteIndex(transaction, stream);
+    }
+    for (long uuid :
+        stream
+            .getIndexUuidsList()
+            .subList(0, policies.isEmpty() ? 0 : stream.getIndexUuidsCount() - 1)) {
+      IndexInfo index = transaction.getIndex(uuid);
+      LifecyclePolicy policy = getPolicy(index);
+      if (policy.isExpired(transaction.getNowMillis() - index.getRolledOverMillis())) {
+        Indices.delete(transaction, uuid);
+      } else if (policy.equals(getPolicy(writeIndex))) {
+        // Later generations are younger, so the work per stream is constant.
+        break;
+      }
+    }
+  }
+
+  /** Returns whether a write shard has lost its majority while a new shard would have one. */
+  private static boolean needsHealthyNodes(
+      Transaction transaction, IndexInfo index, List<ShardPlacement> shards) {
+    Topology topology = transaction.getTopology();
+    if (shards.stream()
+        .allMatch(
+            shard ->
+                topology.hasLiveMajority(shard.getVotersList())
+                    && (shard.getOutgoingVotersCount() == 0
+                        || topology.hasLiveMajority(shard.getOutgoingVotersList())))) {
+      return false;
+    }
+    int voterCount = topology.getDesiredVoterCount(index);
+    List<String> liveVoters = new ArrayList<>();
+    while (liveVoters.size() <= voterCount / 2) {
+      String node = Allocator.selectVoter(transaction, liveVoters, voterCount, topology::isAlive);
+      if (node == null) {
+        return false;
+      }
+      liveVoters.add(node);
+    }
+    return true;
+  }
+
+  private void deleteExpiredPlainIndices(Transaction transaction) {
+    for (IndexInfo index : transaction.getState().indices().values()) {
+      if (index.getStream().isEmpty()
+          && !index.hasFollow()
+          && getPolicy(index).isExpired(transaction.getNowMillis() - index.getCreatedMillis())) {
+        transaction.removeIndex(index);
+      }
+    }
+  }
+
+  private LifecyclePolicy getPolicy(IndexInfo index) {
+    return policies.getOrDefault(
+        index.getSettingsOrDefault(IndexSettings.LIFECYCLE_NAME, ""), LifecyclePolicy.NONE);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.RegisterNode;
+import dev.convoy.model.proto.SetDiskLevel;
+import dev.convoy.model.proto.SetNodeDraining;
+import dev.convoy.model.proto.ShardPlacement;
+import java.util.List;
+
+/** Registration, liveness, drain and removal of nodes. */
+final class Nodes {
+  private Nodes() {}
+
+  static CommandResult register(Transaction transaction, RegisterNode request) {
+    String name = request.getNode().getName();
+    NodeInfo previous =
+        transaction.getState().nodes().getOrDefault(name, NodeInfo.getDefaultInstance());
+    long sessionId = transaction.getCluster().getLastSessionId() + 1;
+    transaction.updateCluster(cluster -> cluster.setLastSessionId(sessionId));
+    transaction.putNode(
+        request.getNode().toBuilder()
+            .setSessionId(sessionId)
+            .setAlive(true)
+            .setDraining(previous.getDraining())
+            .build());
+    replacePrimaries(transaction, name);
+    return CommandResult.newBuilder()
+        .setSessionId(sessionId)
+        .setDiskIsCurrent(request.getPreviousSessionId() == previous.getSessionId())
+        .build();
+  }
+
+  static void setAlive(Transaction transaction, String name, boolean alive) {
+    NodeInfo node = transaction.getState().nodes().get(name);
+    if (node != null && node.getAlive() != alive) {
+      transaction.putNode(
+          node.toBuilder()
+              .setAlive(alive)
+              .setLost(false)
+              .setDeadSinceMillis(alive ? 0 : transaction.getNowMillis())
+              .build());
+      replacePrimaries(transaction, "");
+    }
+  }
+
+  static void markLostNodes(Transaction transaction) {
+    for (NodeInfo node : transaction.getState().nodes().values()) {
+      if (!node.getAlive()
+          && !node.getLost()
+          && transaction.getNowMillis() - node.getDeadSinceMillis()
+              >= ClusterSettings.getNodeLeftDelay(transaction.getCluster()).toMillis()) {
+        transaction.putNode(node.toBuilder().setLost(true).build());
+      }
+    }
+  }
+
+  static void setDraining(Transaction transaction, SetNodeDraining request) {
+    transaction.putNode(
+        getNode(transaction, request.getNode()).toBuilder()
+            .setDraining(request.getDraining())
+            .build());
+  }
+
+  static void setDiskLevel(Transaction transaction, SetDiskLevel request) {
+    transaction.putNode(
+        getNode(transaction, request.getNode()).toBuilder()
+            .setDiskLevel(request.getLevel())
+            .build());
+  }
+
+  static void remove(Transaction transaction, String name) {
+    if (getNode(transaction, name).getAlive()) {
+      throw ConvoyException.illegalArgument(
+          "node [%s] is running: drain and stop it before removing it".formatted(name));
+    }
+    transaction.removeNode(name);
+    // Elections that were waiting for this voter's answer start again without it.
+    for (ShardPlacement shard : transaction.getState().shards().values()) {
+      if (shard.getVotersList().contains(name) || shard.getOutgoingVotersList().contains(name)) {
+        transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary()));
+      }
+    }
+  }
+
+  /**
+   * Starts a term on every shard whose primary is {@code restartedNode}, or is dead while another
+   * voter lives. A restarted node may have lost its log's tail, so other voters are preferred.
+   */
+  private static void replacePrimaries(Transaction transaction, String restartedNode) {
+    Topology topology = transaction.getTopology();
+    for (ShardPlacement shard : transaction.getState().shards().values()) {
+      boolean restarted = shard.getPrimary().equals(restartedNode);
+      if (restarted || !topology.isAlive(shard.getPrimary())) {
+        List<String> candidates =
+            shard.getVotersList().stream()
+                .filter(node -> topology.isAlive(node) && !node.equals(shard.getPrimary()))
+                .toList();
+        if (restarted || !candidates.isEmpty()) {
+          String primary =
+              candidates.isEmpty()
+                  ? restartedNode
+                  : Allocator.selectPrimary(transaction, candidates);
+          transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), primary));
+        }
+      }
+    }
+  }
+
+  private static NodeInfo getNode(Transaction transaction, String name) {
+    NodeInfo node = transaction.getState().nodes().get(name);
+    if (node == null) {
+      throw new ConvoyException(404, "resource_not_found_exception", "no such node [" + name + "]");
+    }
+    return node;
+  }
+}

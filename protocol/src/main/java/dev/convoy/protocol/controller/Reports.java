@@ -1,0 +1,73 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.StoreCommand;
+import java.util.List;
+
+/** Applies what primaries report. A repeated or outdated report changes nothing. */
+final class Reports {
+  private Reports() {}
+
+  static void apply(Transaction transaction, ShardReport report) {
+    ShardPlacement current = transaction.getState().shards().get(ShardId.fromKey(report.getKey()));
+    if (current == null || current.getTerm() != report.getTerm()) {
+      return;
+    }
+    ShardPlacement.Builder shard = current.toBuilder();
+    switch (report.getKindCase()) {
+      case NOMINATE_PRIMARY -> nominatePrimary(transaction, shard, report.getNominatePrimary());
+      case LEARNER_CAUGHT_UP -> promoteLearner(transaction, shard, report.getLearnerCaughtUp());
+      case VOTER_CHANGE_COMMITTED ->
+          ShardReconciler.reconcile(transaction, shard.clearOutgoingVoters());
+      case LEASES ->
+          transaction.putShard(
+              shard.clearLeases().addAllLeases(report.getLeases().getLeasesList()));
+      case COMMIT -> transaction.putShard(shard.setCommit(report.getCommit()));
+      case TAIL_RECOVERY_STARTED ->
+          TailSources.recordRecoveryStart(transaction, current, report.getTailRecoveryStarted());
+      case TAIL_RECOVERED -> TailSources.remove(transaction, current, report.getTailRecovered());
+      case KIND_NOT_SET ->
+          throw ConvoyException.illegalArgument("the shard report has no known kind");
+    }
+  }
+
+  /** Succeeds for a deleted shard too: garbage collection uses the command as a read barrier. */
+  static void applyStoreCommand(Transaction transaction, StoreCommand command) {
+    ShardPlacement shard = transaction.getState().shards().get(ShardId.fromKey(command.getKey()));
+    if (shard != null) {
+      transaction.putShard(
+          StoreCommands.apply(shard, command, transaction.getNowMillis()).toBuilder());
+    }
+  }
+
+  private static void nominatePrimary(
+      Transaction transaction, ShardPlacement.Builder shard, String nominee) {
+    boolean alive = transaction.getTopology().isAlive(nominee);
+    if (alive && shard.getVotersList().contains(nominee)) {
+      ShardReconciler.startTerm(shard, nominee);
+    } else if (alive && shard.getOutgoingVotersList().contains(nominee)) {
+      // The best log is on the voter that was leaving. A joint configuration is symmetric, so
+      // reversing the change keeps every quorum; the removal is tried again afterwards.
+      ShardReconciler.changeVoters(shard, List.copyOf(shard.getOutgoingVotersList()), nominee);
+      shard.setLeavingVoter(nominee);
+    } else {
+      // The reporter has given up its term, so it needs a new one to try again.
+      ShardReconciler.startTerm(shard, shard.getPrimary());
+    }
+    ShardReconciler.reconcile(transaction, shard);
+  }
+
+  private static void promoteLearner(
+      Transaction transaction, ShardPlacement.Builder shard, String learner) {
+    if (shard.getLearnersList().contains(learner) && shard.getOutgoingVotersCount() == 0) {
+      ShardReconciler.changeVoters(
+          shard.clearLearners(),
+          Lists.computeUnion(shard.getVotersList(), List.of(learner)),
+          shard.getPrimary());
+      transaction.putShard(shard);
+    }
+  }
+}

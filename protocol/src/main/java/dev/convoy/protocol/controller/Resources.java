@@ -1,0 +1,112 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.List;
+import java.util.Locale;
+
+/** Stores and deletes templates, lifecycle policies, auto-follow patterns and credentials. */
+final class Resources {
+  private static final int MAX_JSON_LENGTH = 4 << 20;
+  private static final int MAX_COUNT = 10_000;
+
+  private Resources() {}
+
+  static Resource toKey(Resource resource) {
+    return Resource.newBuilder().setKind(resource.getKind()).setName(resource.getName()).build();
+  }
+
+  /** Returns whether followers mirror {@code resource}. */
+  static boolean isInCatalog(Resource resource) {
+    return resource.getKind() != Resource.Kind.AUTO_FOLLOW_PATTERN;
+  }
+
+  static void put(Transaction transaction, Resource resource) {
+    if (resource.getKind() != Resource.Kind.CREDENTIAL) {
+      Names.checkResourceName(resource.getName());
+    }
+    checkWritable(transaction, resource);
+    transaction.putResource(resource.toBuilder().clearFollowed().build());
+    if (resource.getJson().length() > MAX_JSON_LENGTH
+        || transaction.getState().resources().size() > MAX_COUNT) {
+      throw ConvoyException.illegalArgument(
+          "cannot store [%s]: the catalog holds at most %d documents of %d characters each"
+              .formatted(resource.getName(), MAX_COUNT, MAX_JSON_LENGTH));
+    }
+    switch (resource.getKind()) {
+      case INDEX_TEMPLATE -> checkTemplate(transaction, IndexTemplate.parse(resource));
+      case LIFECYCLE_POLICY -> LifecyclePolicy.parse(resource.getJson());
+      case AUTO_FOLLOW_PATTERN ->
+          Following.startFollowing(transaction, AutoFollowPattern.parse(resource).remoteCluster());
+      case CREDENTIAL -> {}
+      case UNRECOGNIZED -> throw ConvoyException.illegalArgument("the resource has no known kind");
+    }
+  }
+
+  static void delete(Transaction transaction, Resource key) {
+    boolean isTemplate = key.getKind() == Resource.Kind.INDEX_TEMPLATE;
+    Resource resource = transaction.getState().findResource(key.getKind(), key.getName());
+    if (resource == null) {
+      throw new ConvoyException(
+          404,
+          isTemplate ? "index_template_missing_exception" : "resource_not_found_exception",
+          "%s [%s] missing"
+              .formatted(key.getKind().name().toLowerCase(Locale.ROOT), key.getName()));
+    }
+    checkWritable(transaction, key);
+    transaction.removeResource(key);
+    if (isTemplate) {
+      checkStreamsKeepTemplates(transaction.getState(), IndexTemplate.parse(resource));
+    } else if (key.getKind() == Resource.Kind.AUTO_FOLLOW_PATTERN) {
+      Following.detachIfUnused(transaction);
+    }
+  }
+
+  private static void checkWritable(Transaction transaction, Resource key) {
+    Resource existing = transaction.getState().findResource(key.getKind(), key.getName());
+    if (existing != null && existing.getFollowed()) {
+      throw Following.createWriteError(transaction.getCluster(), key.getName());
+    }
+    if (isInCatalog(key)) {
+      Leadership.checkNotFenced(transaction.getCluster());
+    }
+  }
+
+  private static void checkTemplate(Transaction transaction, IndexTemplate template) {
+    Indices.buildMapping(
+        transaction, template.mappingJson(), "", template.settings(), template.createsStream());
+    for (IndexTemplate other : IndexTemplate.listAll(transaction.getState())) {
+      if (!other.name().equals(template.name())
+          && other.priority() == template.priority()
+          && other.overlaps(template)) {
+        throw ConvoyException.illegalArgument(
+            "index template [%s] has index patterns %s matching patterns %s of template [%s] with the same priority [%d]"
+                .formatted(
+                    template.name(),
+                    template.patterns(),
+                    other.patterns(),
+                    other.name(),
+                    template.priority()));
+      }
+    }
+    checkStreamsKeepTemplates(transaction.getState(), template);
+  }
+
+  /** Fails if the change of {@code changed} left one of its streams without a stream template. */
+  private static void checkStreamsKeepTemplates(ClusterState state, IndexTemplate changed) {
+    List<IndexTemplate> templates = IndexTemplate.listAll(state);
+    for (StreamInfo stream : state.streams().values()) {
+      if (stream.getTemplate().equals(changed.name())
+          || Names.matchesAny(changed.patterns(), stream.getName())) {
+        IndexTemplate template = IndexTemplate.findMatching(templates, stream.getName());
+        if (template == null || !template.createsStream()) {
+          throw ConvoyException.illegalArgument(
+              "unable to change or remove index template [%s]: data stream [%s] would no longer match a data stream template"
+                  .formatted(changed.name(), stream.getName()));
+        }
+      }
+    }
+  }
+}

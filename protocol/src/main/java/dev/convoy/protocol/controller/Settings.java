@@ -1,0 +1,105 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.SettingsChange;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import tools.jackson.databind.JsonNode;
+
+/** Flattens, merges and validates settings. Keys are dotted and lists are comma-separated. */
+public final class Settings {
+  private static final String INDEX_PREFIX = "index.";
+
+  private Settings() {}
+
+  /** Flattens nested settings. A null value removes its key. */
+  public static SettingsChange flatten(JsonNode settings) {
+    return flattenWithKeys(settings, key -> key);
+  }
+
+  /** As {@link #flatten}, adding the {@code index.} prefix where it is missing. */
+  public static SettingsChange flattenIndexSettings(JsonNode settings) {
+    return flattenWithKeys(
+        settings, key -> key.startsWith(INDEX_PREFIX) ? key : INDEX_PREFIX + key);
+  }
+
+  /** Returns {@code settings} with {@code change} applied. Removed keys may contain wildcards. */
+  static Map<String, String> applyChange(Map<String, String> settings, SettingsChange change) {
+    Map<String, String> result = new TreeMap<>(settings);
+    for (String pattern : change.getRemovedList()) {
+      result.keySet().removeIf(key -> Wildcards.matches(pattern, key));
+    }
+    result.putAll(change.getUpdatedMap());
+    return result;
+  }
+
+  static long parseInteger(String key, String text, long min, long max) {
+    String problem = "Failed to parse value [%s] for setting [%s]".formatted(text, key);
+    try {
+      long value = Long.parseLong(text);
+      if (value < min || value > max) {
+        throw ConvoyException.illegalArgument(
+            problem + (value < min ? " must be >= " + min : " must be <= " + max));
+      }
+      return value;
+    } catch (NumberFormatException malformed) {
+      throw ConvoyException.illegalArgument(problem);
+    }
+  }
+
+  static Validator requireInteger(int min, int max) {
+    return (key, value) -> parseInteger(key, value, min, max);
+  }
+
+  static Validator requireOneOf(String... values) {
+    List<String> allowed = List.of(values);
+    return (key, value) -> {
+      if (!allowed.contains(value)) {
+        throw ConvoyException.illegalArgument(
+            "setting [%s] must be one of %s but was [%s]".formatted(key, allowed, value));
+      }
+    };
+  }
+
+  static ConvoyException createError(String reason) {
+    return new ConvoyException(400, "settings_exception", reason);
+  }
+
+  private static SettingsChange flattenWithKeys(
+      JsonNode settings, UnaryOperator<String> normalizeKey) {
+    if (!settings.isObject() && !settings.isMissingNode() && !settings.isNull()) {
+      throw createError("settings must be an object but were " + settings.getNodeType());
+    }
+    SettingsChange.Builder change = SettingsChange.newBuilder();
+    addFields(settings, "", normalizeKey, change);
+    return change.build();
+  }
+
+  private static void addFields(
+      JsonNode object,
+      String prefix,
+      UnaryOperator<String> normalizeKey,
+      SettingsChange.Builder change) {
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      String key = prefix + field.getKey();
+      if (field.getValue().isObject()) {
+        addFields(field.getValue(), key + ".", normalizeKey, change);
+      } else if (field.getValue().isNull()) {
+        change.addRemoved(normalizeKey.apply(key));
+      } else {
+        change.putUpdated(
+            normalizeKey.apply(key),
+            String.join(",", JsonFields.getStrings(object, field.getKey())));
+      }
+    }
+  }
+
+  /** Throws a {@link ConvoyException} unless a value is valid. */
+  @FunctionalInterface
+  interface Validator {
+    void validate(String key, String value);
+  }
+}

@@ -1,0 +1,157 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.CreateIndex;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Rollover;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.List;
+import java.util.Locale;
+
+/** Creates, rolls over and deletes data streams. */
+final class Streams {
+  static final String TIMESTAMP_FIELD = "@timestamp";
+
+  private Streams() {}
+
+  static void autoCreate(Transaction transaction, String name) {
+    if (Names.isUsed(transaction.getState(), name)) {
+      return;
+    }
+    IndexTemplate template = IndexTemplate.findMatching(transaction.getState(), name);
+    if (template != null && template.createsStream()) {
+      create(transaction, name);
+    } else if (ClusterSettings.isAutoCreateEnabled(transaction.getCluster())) {
+      Indices.create(transaction, CreateIndex.newBuilder().setName(name).build());
+    } else {
+      throw ConvoyException.indexNotFound(name);
+    }
+  }
+
+  static void create(Transaction transaction, String name) {
+    Indices.checkCreatable(transaction, name);
+    appendWriteIndex(transaction, StreamInfo.newBuilder().setName(name).build());
+    Indices.checkShardLimit(transaction);
+  }
+
+  static void delete(Transaction transaction, String name) {
+    for (long uuid : getStream(transaction, name).getIndexUuidsList()) {
+      transaction.removeIndex(Indices.getWritableIndex(transaction, uuid));
+    }
+    transaction.removeStream(name);
+  }
+
+  static CommandResult rollOver(Transaction transaction, Rollover request) {
+    StreamInfo stream = getStream(transaction, request.getStream());
+    List<Long> uuids = stream.getIndexUuidsList();
+    IndexInfo writeIndex = Indices.getWritableIndex(transaction, uuids.getLast());
+    long expected = request.getExpectedWriteIndex();
+    CommandResult.Builder result = CommandResult.newBuilder();
+    if (expected == 0 || expected == writeIndex.getUuid()) {
+      result
+          .setOldIndex(writeIndex.getName())
+          .setNewIndex(appendWriteIndex(transaction, stream).getName());
+      Indices.checkShardLimit(transaction);
+    } else {
+      result
+          .setOldIndex(transaction.getIndex(expected).getName())
+          .setNewIndex(transaction.getIndex(uuids.get(uuids.indexOf(expected) + 1)).getName());
+    }
+    return result.build();
+  }
+
+  /** Creates the next generation from the stream's template or, without one, from the last. */
+  static IndexInfo appendWriteIndex(Transaction transaction, StreamInfo stream) {
+    IndexInfo previous =
+        stream.getIndexUuidsCount() == 0 ? null : transaction.getWriteIndex(stream);
+    int shardCount = previous == null ? 1 : selectShardCount(transaction, previous);
+    IndexTemplate template = IndexTemplate.findMatching(transaction.getState(), stream.getName());
+    StreamInfo.Builder updated = stream.toBuilder();
+    IndexInfo.Builder index;
+    if (template != null && template.createsStream()) {
+      updated.setTemplate(template.name());
+      index =
+          Indices.describeNewIndex(transaction, template.settings(), shardCount)
+              .setMappingJson(
+                  Indices.buildMapping(
+                      transaction, template.mappingJson(), "", template.settings(), true));
+    } else if (previous != null) {
+      index =
+          Indices.describeNewIndex(transaction, previous.getSettingsMap(), shardCount)
+              .setMappingJson(previous.getMappingJson());
+    } else {
+      throw ConvoyException.illegalArgument(
+          "no matching index template found for data stream [%s]".formatted(stream.getName()));
+    }
+    do {
+      updated.setGeneration(updated.getGeneration() + 1);
+      index.setName(
+          formatIndexName(
+              stream.getName(), updated.getGeneration(), transaction.getCluster().getEpoch()));
+    } while (Names.isUsed(transaction.getState(), index.getName()));
+    IndexInfo created = index.setStream(stream.getName()).build();
+    Indices.add(transaction, created, previous);
+    if (previous != null) {
+      transaction.putIndex(
+          previous.toBuilder().setRolledOverMillis(transaction.getNowMillis()).build());
+    }
+    transaction.putStream(updated.addIndexUuids(created.getUuid()).build());
+    return created;
+  }
+
+  /** Drops the indices that no longer back stream {@code name}, and the stream if none is left. */
+  static void pruneIndices(Transaction transaction, String name) {
+    ClusterState state = transaction.getState();
+    StreamInfo stream = state.streams().get(name);
+    if (stream == null) {
+      return;
+    }
+    List<Long> remaining =
+        stream.getIndexUuidsList().stream()
+            .filter(
+                uuid ->
+                    state
+                        .indices()
+                        .getOrDefault(uuid, IndexInfo.getDefaultInstance())
+                        .getStream()
+                        .equals(name))
+            .toList();
+    if (remaining.isEmpty()) {
+      transaction.removeStream(name);
+    } else {
+      transaction.putStream(
+          stream.toBuilder().clearIndexUuids().addAllIndexUuids(remaining).build());
+    }
+  }
+
+  private static int selectShardCount(Transaction transaction, IndexInfo previous) {
+    int count =
+        transaction
+            .getSamples()
+            .getWriteLoad()
+            .selectShardCount(
+                previous, ClusterSettings.getTargetShardRate(transaction.getCluster()));
+    return Math.max(1, Math.min(count, transaction.getTopology().getDataNodes().size()));
+  }
+
+  /** Two leaders never share an epoch, so they never produce the same name. */
+  private static String formatIndexName(String stream, long generation, long epoch) {
+    return String.format(
+        Locale.ROOT,
+        "%s%s-%06d%s",
+        Names.BACKING_INDEX_PREFIX,
+        stream,
+        generation,
+        epoch > 1 ? "-e" + epoch : "");
+  }
+
+  private static StreamInfo getStream(Transaction transaction, String name) {
+    StreamInfo stream = transaction.getState().streams().get(name);
+    if (stream == null) {
+      throw ConvoyException.indexNotFound(name);
+    }
+    return stream;
+  }
+}

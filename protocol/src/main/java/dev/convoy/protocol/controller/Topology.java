@@ -1,0 +1,131 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The data nodes, by zone and by copyset. A copyset has about two nodes of each zone. Shards stay
+ * inside one where possible, so a node replicates with few peers and its batches are large.
+ */
+final class Topology {
+  private static final int COPYSET_NODES_PER_ZONE = 2;
+  private static final int MIN_ZONES_FOR_MAJORITY_RULE = 3;
+
+  private final Map<String, NodeInfo> dataNodes = new LinkedHashMap<>();
+  private final Map<String, List<String>> nodesByZone = new TreeMap<>();
+  private final Map<String, Integer> copysetByNode = new HashMap<>();
+
+  Topology(Collection<NodeInfo> nodes) {
+    for (NodeInfo node : nodes) {
+      if (node.getHoldsData()) {
+        dataNodes.put(node.getName(), node);
+        nodesByZone.computeIfAbsent(node.getZone(), _ -> new ArrayList<>()).add(node.getName());
+      }
+    }
+    int smallestZoneSize = nodesByZone.values().stream().mapToInt(List::size).min().orElse(0);
+    int copysetCount =
+        Math.max(
+            1,
+            Math.min(smallestZoneSize, dataNodes.size() / IndexSettings.DEFAULT_VOTER_COUNT)
+                / COPYSET_NODES_PER_ZONE);
+    for (List<String> zone : nodesByZone.values()) {
+      for (int rank = 0; rank < zone.size(); rank++) {
+        copysetByNode.put(zone.get(rank), rank % copysetCount);
+      }
+    }
+  }
+
+  Set<String> getDataNodes() {
+    return dataNodes.keySet();
+  }
+
+  Collection<List<String>> listZones() {
+    return nodesByZone.values();
+  }
+
+  List<String> listNodesInZoneOf(String node) {
+    return nodesByZone.getOrDefault(getZone(node), List.of());
+  }
+
+  int getCopyset(String node) {
+    return copysetByNode.getOrDefault(node, -1);
+  }
+
+  boolean isAlive(String name) {
+    NodeInfo node = dataNodes.get(name);
+    return node != null && node.getAlive();
+  }
+
+  Health getHealth(String name) {
+    NodeInfo node = dataNodes.get(name);
+    if (node == null || !node.getAlive()) {
+      return Health.DEAD;
+    }
+    if (node.getDraining() || node.getDiskLevel() == NodeInfo.DiskLevel.FULL) {
+
+      return Health.RELEASING_PRIMARIES;
+    }
+    return node.getDiskLevel() == NodeInfo.DiskLevel.LOW ? Health.LOW_DISK : Health.HEALTHY;
+  }
+
+  /** Returns whether the node is a good choice for a new copy. */
+  boolean isAvailable(String name) {
+    return getHealth(name) == Health.HEALTHY;
+  }
+
+  /** Returns whether the node can take a copy or a primary that has to move. */
+  boolean isUsable(String name) {
+    return isAvailable(name) || getHealth(name) == Health.LOW_DISK;
+  }
+
+  /** Returns whether the node's copies must move: it is draining, lost or removed. */
+  boolean isLeaving(String name) {
+    NodeInfo node = dataNodes.get(name);
+    return node == null || node.getDraining() || node.getLost();
+  }
+
+  boolean hasLiveMajority(List<String> voters) {
+    return voters.stream().filter(this::isAlive).count() > voters.size() / 2;
+  }
+
+  /** Returns how many of {@code nodes} are in the zone of {@code node}. */
+  int countInZoneOf(String node, List<String> nodes) {
+    String zone = getZone(node);
+    int count = 0;
+    for (String other : nodes) {
+      count += getZone(other).equals(zone) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** With fewer than three zones, some zone holds a majority whatever the placement. */
+  int getMaxVotersPerZone(int voterCount) {
+    return nodesByZone.size() < MIN_ZONES_FOR_MAJORITY_RULE
+        ? voterCount
+        : Math.max(1, voterCount / 2);
+  }
+
+  int getDesiredVoterCount(IndexInfo index) {
+    return Math.max(1, Math.min(IndexSettings.getConfiguredVoterCount(index), dataNodes.size()));
+  }
+
+  private String getZone(String name) {
+    return dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance()).getZone();
+  }
+
+  /** In order of preference. */
+  enum Health {
+    HEALTHY,
+    LOW_DISK,
+    RELEASING_PRIMARIES,
+    DEAD
+  }
+}

@@ -1,0 +1,222 @@
+package dev.convoy.protocol.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's working copy of the cluster state, with the counters that keep each change
+ * independent of the total number of shards. Every mutation is visible to the next read.
+ */
+public final class Transaction {
+  private final MappingMerger mappingMerger;
+  private final RandomGenerator random;
+  private final ShardCounts counts = new ShardCounts();
+  private final ShardSamples samples = new ShardSamples();
+  private final RepairQueue repairQueue = new RepairQueue();
+  private final List<MetadataDelta> steps = new ArrayList<>();
+  private ClusterState committedState;
+  private ClusterState state;
+  private Topology topology;
+  private long nowMillis;
+
+  Transaction(ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
+    this.committedState = state;
+    this.state = state;
+    this.mappingMerger = mappingMerger;
+    this.random = random;
+    this.topology = new Topology(state.nodes().values());
+    state.shards().values().forEach(shard -> counts.add(shard, 1));
+  }
+
+  public ClusterState getState() {
+    return state;
+  }
+
+  public ClusterInfo getCluster() {
+    return state.cluster();
+  }
+
+  /** Returns the state version that the uncommitted changes will get. */
+  public long getPendingVersion() {
+    return 1 + committedState.version();
+  }
+
+  public long getNowMillis() {
+    return nowMillis;
+  }
+
+  public void updateCluster(Consumer<ClusterInfo.Builder> change) {
+    ClusterInfo.Builder builder = getCluster().toBuilder();
+    change.accept(builder);
+    ClusterInfo cluster = builder.build();
+    if (!cluster.equals(getCluster())) {
+      applyStep(MetadataDelta.newBuilder().setCluster(cluster));
+    }
+  }
+
+  MappingMerger getMappingMerger() {
+    return mappingMerger;
+  }
+
+  ShardCounts getCounts() {
+    return counts;
+  }
+
+  ShardSamples getSamples() {
+    return samples;
+  }
+
+  RepairQueue getRepairQueue() {
+    return repairQueue;
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  long generateIndexUuid() {
+    long uuid;
+    do {
+      uuid = random.nextLong();
+    } while (uuid == 0 || state.indices().containsKey(uuid));
+    return uuid;
+  }
+
+  /** Returns the origin of an index that enters the catalog in the pending delta. */
+  IndexOrigin createOrigin() {
+    return IndexOrigin.newBuilder()
+        .setClusterUuid(getCluster().getUuid())
+        .setVersion(getPendingVersion())
+        .setEpoch(getCluster().getEpoch())
+        .build();
+  }
+
+  IndexInfo getIndex(long uuid) {
+    IndexInfo index = state.indices().get(uuid);
+    if (index == null) {
+      throw ConvoyException.indexNotFound(ShardId.formatUuid(uuid));
+    }
+    return index;
+  }
+
+  IndexInfo getWriteIndex(StreamInfo stream) {
+    return getIndex(stream.getIndexUuidsList().getLast());
+  }
+
+  ShardPlacement getShard(ShardId shardId) {
+    return requireNonNull(state.shards().get(shardId));
+  }
+
+  List<ShardPlacement> listShards(IndexInfo index) {
+    List<ShardPlacement> shards = new ArrayList<>(index.getShardCount());
+    for (int shard = 0; shard < index.getShardCount(); shard++) {
+      shards.add(getShard(new ShardId(index.getUuid(), shard)));
+    }
+    return shards;
+  }
+
+  void putNode(NodeInfo node) {
+    applyNodeStep(MetadataDelta.newBuilder().addNodes(node));
+  }
+
+  void removeNode(String name) {
+    applyNodeStep(MetadataDelta.newBuilder().addRemovedNodes(name));
+  }
+
+  void putIndex(IndexInfo index) {
+    if (!index.equals(state.indices().get(index.getUuid()))) {
+      applyStep(MetadataDelta.newBuilder().addIndices(index));
+    }
+  }
+
+  /** Removes {@code index} and its shards. The caller updates its stream. */
+  void removeIndex(IndexInfo index) {
+    var step = MetadataDelta.newBuilder().addRemovedIndices(index.getUuid());
+    for (ShardPlacement shard : listShards(index)) {
+      step.addRemovedShards(shard.getKey());
+      samples.remove(ShardId.fromKey(shard.getKey()));
+    }
+    applyStep(step);
+  }
+
+  void putStream(StreamInfo stream) {
+    if (!stream.equals(state.streams().get(stream.getName()))) {
+      applyStep(MetadataDelta.newBuilder().addStreams(stream));
+    }
+  }
+
+  void removeStream(String name) {
+    applyStep(MetadataDelta.newBuilder().addRemovedStreams(name));
+  }
+
+  void putShard(ShardPlacement.Builder builder) {
+    ShardPlacement shard = builder.build();
+    if (!shard.equals(state.shards().get(ShardId.fromKey(shard.getKey())))) {
+      applyStep(MetadataDelta.newBuilder().addShards(shard));
+    }
+  }
+
+  void putResource(Resource resource) {
+    applyStep(MetadataDelta.newBuilder().addResources(resource));
+  }
+
+  void removeResource(Resource resource) {
+    applyStep(MetadataDelta.newBuilder().addRemovedResources(Resources.toKey(resource)));
+  }
+
+  void runAtomically(long nowMillis, Consumer<Transaction> change) {
+    this.nowMillis = nowMillis;
+    ClusterState savedState = state;
+    Topology savedTopology = topology;
+    int savedStepCount = steps.size();
+    try {
+      change.accept(this);
+    } catch (RuntimeException failure) {
+      List<MetadataDelta> undoneSteps = steps.subList(savedStepCount, steps.size());
+      counts.apply(state, ChangedKeys.mergeDeltas(state, savedState, undoneSteps));
+      undoneSteps.clear();
+      state = savedState;
+      topology = savedTopology;
+      throw failure;
+    }
+  }
+
+  @Nullable MetadataDelta takeDelta() {
+    if (steps.isEmpty()) {
+      return null;
+    }
+    MetadataDelta delta = ChangedKeys.mergeDeltas(committedState, state, steps);
+    steps.clear();
+    committedState = state;
+    return delta;
+  }
+
+  private void applyNodeStep(MetadataDelta.Builder step) {
+    applyStep(step);
+    topology = new Topology(state.nodes().values());
+    repairQueue.requestScan();
+  }
+
+  private void applyStep(MetadataDelta.Builder builder) {
+    MetadataDelta step = builder.setVersion(getPendingVersion()).build();
+    counts.apply(state, step);
+    state = state.apply(step);
+    steps.add(step);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.convoy.protocol.failover;
+
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.protocol.controller.CatalogAdoption;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.TailSources;
+import dev.convoy.protocol.controller.Transaction;
+import java.util.Set;
+
+/** Updates this cluster's view of leadership from the view in another cluster's message. */
+final class LeaderDiscovery {
+  private LeaderDiscovery() {}
+
+  /** Returns whether the sender holds a copy of this cluster's catalog. */
+  static boolean observeMessage(Transaction transaction, FailoverMessage message) {
+    String sender = message.getCluster();
+    if (Leadership.isJoining(transaction.getCluster())
+        && sender.equals(transaction.getCluster().getLeader())
+        && !message.getLineage().isEmpty()) {
+      transaction.updateCluster(
+          cluster ->
+              cluster
+                  .setEpoch(message.getEpoch())
+                  .setLeader(message.getLeader())
+                  .getCatalogBuilder()
+                  .setLineage(message.getLineage()));
+    }
+    ClusterInfo current = transaction.getCluster();
+    if (Leadership.isJoining(current)
+        || !message.getLineage().equals(current.getCatalog().getLineage())) {
+      if (TailSources.isPending(transaction, sender)) {
+        CatalogAdoption.forgetSource(transaction, sender);
+      }
+      return false;
+    }
+    if (message.getEpoch() > current.getEpoch() && !message.getLeader().equals(current.getName())) {
+      Leadership.followLeader(transaction, message.getEpoch(), message.getLeader());
+    } else if (winsTie(current, message)) {
+      Leadership.promote(transaction, current.getEpoch() + 1, true);
+    }
+    confirmGroup(transaction, message);
+    return true;
+  }
+
+  static boolean hasSameMembers(ClusterInfo cluster, FailoverMessage message) {
+    return Set.copyOf(message.getGroupList())
+        .equals(Set.copyOf(cluster.getFailover().getGroupList()));
+  }
+
+  /** Without a majority, operators can promote two clusters to one epoch. One of them moves on. */
+  private static boolean winsTie(ClusterInfo cluster, FailoverMessage message) {
+    return message.getEpoch() == cluster.getEpoch()
+        && message.getCluster().equals(message.getLeader())
+        && Leadership.isLeader(cluster)
+        && !Leadership.hasGroup(cluster)
+        && (message.getGroupCount() > 0 || cluster.getName().compareTo(message.getCluster()) < 0);
+  }
+
+  private static void confirmGroup(Transaction transaction, FailoverMessage message) {
+    ClusterInfo current = transaction.getCluster();
+    if (message.getEpoch() == current.getEpoch()
+        && message.getCluster().equals(current.getLeader())) {
+      boolean confirmed = Leadership.hasGroup(current) && hasSameMembers(current, message);
+      transaction.updateCluster(
+          cluster -> {
+            if (cluster.getFailover().getGroupConfirmed() != confirmed) {
+              cluster.getFailoverBuilder().setGroupConfirmed(confirmed);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.convoy.server.metadata;
+
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Callbacks and timers whose own failures are logged instead of being lost in a future. */
+final class Async implements Executor, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Async.class);
+
+  private final ScheduledExecutorService executor;
+
+  /** Starts one thread. Tasks submitted after {@link #close} are dropped. */
+  Async(String threadName) {
+    executor =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name(threadName).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  /** Calls {@code onSuccess} or, with the unwrapped cause, {@code onFailure}, on any thread. */
+  static <T> void addCallbacks(
+      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    var _ =
+        future.whenComplete(
+            (value, failure) ->
+                runLogged(
+                    () -> {
+                      if (failure == null) {
+                        onSuccess.accept(value);
+                      } else {
+                        onFailure.accept(
+                            failure instanceof CompletionException
+                                ? Objects.requireNonNullElse(failure.getCause(), failure)
+                                : failure);
+                      }
+                    }));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(Duration.ZERO, task);
+  }
+
+  void schedule(Duration delay, Runnable task) {
+    var _ = executor.schedule(() -> runLogged(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  void scheduleRepeatedly(Duration interval, Runnable task) {
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> runLogged(task), 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException failure) {
+      LOGGER.error("metadata task failed", failure);
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package dev.convoy.server.metadata;
+
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.MetadataEntry;
+import dev.convoy.protocol.controller.Controller;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The Raft leader's single writer. It runs every queued task on the {@link Controller}, commits
+ * their changes as one entry, and then completes them. Tasks that arrive during a commit form the
+ * next batch. After a failed commit the controller's state is unknown, so the loop ends.
+ */
+final class CommitLoop {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitLoop.class);
+  private static final int MAX_QUEUED_TASKS = 20_000;
+  private static final long TICK_INTERVAL_MILLIS = 50;
+
+  /** Bounds both the size of an entry and the time by which a batch delays a failover. */
+  private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final LeaderContext context;
+  private final BlockingQueue<Consumer<Controller>> queue =
+      new ArrayBlockingQueue<>(MAX_QUEUED_TASKS);
+
+  /** Responses to this loop's own requests. The requests in flight bound it. */
+  private final Queue<Consumer<Controller>> events = new ConcurrentLinkedQueue<>();
+
+  private final Set<Runnable> stopCallbacks = ConcurrentHashMap.newKeySet();
+  private final List<Runnable> commitCallbacks = new ArrayList<>();
+  private final Map<String, CommandResult> batchResults = new LinkedHashMap<>();
+  private boolean commitRequired;
+  private volatile boolean stopped;
+
+  CommitLoop(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Starts the thread. {@code onBatch} runs at the end of every batch and at least every tick. */
+  void start(Consumer<Controller> onBatch) {
+    Thread.ofPlatform().name("controller-leader").daemon().start(() -> run(onBatch));
+  }
+
+  boolean isRunning() {
+    return !stopped;
+  }
+
+  void stop() {
+    stopped = true;
+    stopCallbacks.forEach(Runnable::run);
+  }
+
+  /** Runs {@code task} on the loop and completes with its outcome once its batch is committed. */
+  <T> CompletableFuture<T> submit(Function<Controller, T> task) {
+    CompletableFuture<T> result = createResult();
+    boolean accepted =
+        queue.offer(
+            controller -> {
+              try {
+                T value = task.apply(controller);
+                runAfterCommit(() -> result.complete(value));
+              } catch (RuntimeException failure) {
+                runAfterCommit(() -> result.completeExceptionally(failure));
+              }
+            });
+    if (!accepted) {
+      result.completeExceptionally(
+          ConvoyException.overloaded("the controller has " + MAX_QUEUED_TASKS + " queued tasks"));
+    }
+    return result;
+  }
+
+  /** Returns a future that fails when the loop ends, unless it is completed before. */
+  <T> CompletableFuture<T> createResult() {
+    var result = new CompletableFuture<T>();
+    Runnable onStop =
+        () -> result.completeExceptionally(LeaderClient.createNotLeaderError(List.of()));
+    stopCallbacks.add(onStop);
+    var _ = result.whenComplete((_, _) -> stopCallbacks.remove(onStop));
+    if (stopped) {
+      stop();
+    }
+    return result;
+  }
+
+  /** Runs {@code handler} on the loop with the future's value, which is empty after a failure. */
+  <T> void runOnCompletion(
+      CompletableFuture<T> future, BiConsumer<Controller, Optional<T>> handler) {
+    Async.addCallbacks(
+        future,
+        value -> addEvent(controller -> handler.accept(controller, Optional.of(value))),
+        failure -> {
+          LOGGER.debug("controller request failed: {}", failure.toString());
+          addEvent(controller -> handler.accept(controller, Optional.empty()));
+        });
+  }
+
+  /** Loop thread only. */
+  void runAfterCommit(Runnable callback) {
+    commitCallbacks.add(callback);
+  }
+
+  /** Runs a client's command at most once. Loop thread only. */
+  CommandResult executeCommand(Controller controller, String commandId, Command command) {
+    // Even an error must not come from a deposed leader's outdated state.
+    commitRequired = true;
+    CommandResult known = context.raft().findResult(commandId);
+    return known != null
+        ? known
+        : batchResults.computeIfAbsent(
+            commandId, _ -> controller.execute(command, System.currentTimeMillis()));
+  }
+
+  private void addEvent(Consumer<Controller> event) {
+    events.add(event);
+    // Wakes the loop. If the queue is full, the loop is awake already.
+    var _ = queue.offer(_ -> {});
+  }
+
+  private void run(Consumer<Controller> onBatch) {
+    try {
+      var controller =
+          new Controller(
+              context.clusterName(),
+              context.history().getState(),
+              CommitLoop::mergeMappings,
+              new SplittableRandom(new SecureRandom().nextLong()));
+      LOGGER.info("leading the controllers in Raft term {}", context.raftTerm());
+      Consumer<Controller> task = null;
+      while (!stopped) {
+        runBatch(controller, task);
+        runLogged(onBatch, controller);
+        commitBatch(controller.takeDelta());
+        task = queue.poll(TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    } catch (IOException | InterruptedException failure) {
+      LOGGER.warn("stopped leading in Raft term {}: {}", context.raftTerm(), failure.toString());
+    } finally {
+      stop();
+    }
+  }
+
+  private void runBatch(Controller controller, @Nullable Consumer<Controller> firstTask) {
+    long startNanos = System.nanoTime();
+    Consumer<Controller> task = firstTask;
+    while (task != null) {
+      task.accept(controller);
+      task = System.nanoTime() - startNanos < MAX_BATCH_NANOS ? queue.poll() : null;
+    }
+    for (Consumer<Controller> event = events.poll(); event != null; event = events.poll()) {
+      runLogged(event, controller);
+    }
+  }
+
+  private static void runLogged(Consumer<Controller> work, Controller controller) {
+    try {
+      work.accept(controller);
+    } catch (RuntimeException failure) {
+      LOGGER.error("controller background work failed", failure);
+    }
+  }
+
+  private void commitBatch(@Nullable MetadataDelta delta) throws IOException {
+    if (delta != null || commitRequired) {
+      MetadataEntry.Builder entry = MetadataEntry.newBuilder().setRaftTerm(context.raftTerm());
+      if (delta != null) {
+        entry.setDelta(delta);
+      }
+      batchResults.forEach(
+          (id, result) -> entry.addReceiptsBuilder().setCommandId(id).setResult(result));
+      context.raft().commit(entry.build());
+    }
+    commitRequired = false;
+    batchResults.clear();
+    commitCallbacks.forEach(Runnable::run);
+    commitCallbacks.clear();
+  }
+
+  private static String mergeMappings(
+      String currentJson, String updateJson, boolean dynamic, Map<String, String> settings) {
+    Mapping current = Mapping.parse(currentJson);
+    Mapping update = Mapping.parse(updateJson);
+    Mapping merged = dynamic ? current.mergeDynamic(update) : current.merge(update);
+    merged.checkLimits(settings);
+    return merged.toJson().intern();
+  }
+}

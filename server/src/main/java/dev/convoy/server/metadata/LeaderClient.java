@@ -1,0 +1,133 @@
+package dev.convoy.server.metadata;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
+import dev.convoy.transport.TransportException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds one cluster's Raft leader and sends requests to it. Callers retry. Thread-safe. */
+final class LeaderClient {
+  static final Duration RETRY_DELAY = Duration.ofMillis(25);
+
+  private static final String NOT_LEADER_TYPE = "not_controller_leader_exception";
+
+  private final Transport transport;
+  private final List<String> seeds;
+  private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
+  private List<String> controllerAddresses = List.of();
+  private @Nullable String currentAddress;
+  private String confirmedAddress = "";
+  private int rotation;
+
+  LeaderClient(Transport transport, List<String> seeds) {
+    this.transport = transport;
+    this.seeds = seeds;
+  }
+
+  /**
+   * Returns the answer of a node that does not lead. {@code addresses} starts with its best guess.
+   */
+  static ConvoyException createNotLeaderError(List<String> addresses) {
+    return new ConvoyException(503, NOT_LEADER_TYPE, String.join(",", addresses));
+  }
+
+  /** Returns whether {@code failure} means that the request did not get a leader's answer. */
+  static boolean isRetryable(Throwable failure) {
+    return failure instanceof TransportException
+        || (failure instanceof ConvoyException error && error.getType().equals(NOT_LEADER_TYPE));
+  }
+
+  /** Returns the known addresses, the presumed leader's first. */
+  synchronized List<String> listAddresses() {
+    return Stream.concat(Stream.ofNullable(currentAddress), listCandidates().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Makes one attempt. It fails early if another address turns out to be the leader. */
+  CompletableFuture<byte[]> request(Action action, byte[] payload, Duration timeout) {
+    String address = selectAddress();
+    if (address == null) {
+      return CompletableFuture.failedFuture(
+          new TransportException("no seed address is configured", false));
+    }
+    var result = new CompletableFuture<byte[]>();
+    var attempt = new Attempt(address, result);
+    attempts.add(attempt);
+    Async.addCallbacks(
+        transport.request(address, action, payload, timeout),
+        response -> {
+          if (attempts.remove(attempt)) {
+            setLeader(address);
+          }
+          result.complete(response);
+        },
+        failure -> {
+          if (attempts.remove(attempt) && isRetryable(failure)) {
+            recordFailure(address, (ConvoyException) failure);
+          }
+          result.completeExceptionally(failure);
+        });
+    return result;
+  }
+
+  void setLeader(String leaderAddress) {
+    synchronized (this) {
+      if (leaderAddress.equals(currentAddress) && leaderAddress.equals(confirmedAddress)) {
+        return;
+      }
+      currentAddress = leaderAddress;
+      confirmedAddress = leaderAddress;
+    }
+    for (Attempt attempt : List.copyOf(attempts)) {
+      if (!attempt.address().equals(leaderAddress) && attempts.remove(attempt)) {
+        attempt
+            .result()
+            .completeExceptionally(
+                new TransportException(
+                    "[" + attempt.address() + "] is no longer the controller leader", true));
+      }
+    }
+  }
+
+  /** Remembers the cluster's controllers, which stay reachable when the seed nodes are gone. */
+  synchronized void setControllerAddresses(List<String> addresses) {
+    controllerAddresses = List.copyOf(addresses);
+  }
+
+  private synchronized @Nullable String selectAddress() {
+    if (currentAddress == null) {
+      List<String> candidates = listCandidates();
+      currentAddress =
+          candidates.isEmpty()
+              ? null
+              : candidates.get(Math.floorMod(rotation++, candidates.size()));
+    }
+    return currentAddress;
+  }
+
+  private synchronized void recordFailure(String address, ConvoyException failure) {
+    if (!address.equals(currentAddress)) {
+      return;
+    }
+    currentAddress = null;
+    if (failure.getType().equals(NOT_LEADER_TYPE) && !failure.getReason().isEmpty()) {
+      controllerAddresses = List.of(failure.getReason().split(",", -1));
+      currentAddress =
+          controllerAddresses.getFirst().equals(address) ? null : controllerAddresses.getFirst();
+    }
+  }
+
+  private List<String> listCandidates() {
+    return Stream.concat(controllerAddresses.stream().sorted(), seeds.stream()).distinct().toList();
+  }
+
+  private record Attempt(String address, CompletableFuture<byte[]> result) {}
+}

@@ -1,0 +1,284 @@
+package dev.convoy.server.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.CatalogRequest;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandRequest;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.ControllerHeartbeat;
+import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.MetadataFetchRequest;
+import dev.convoy.model.proto.Promotion;
+import dev.convoy.model.proto.ShardSurveyRequest;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.failover.ManualPromotion;
+import dev.convoy.protocol.failover.WriteLease;
+import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.shard.ShardService;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A node's {@link MetadataService}, and its controller if the configuration lists it as one. */
+public final class MetadataNode implements MetadataService, Closeable {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofDays(3650);
+
+  private final NodeConfig config;
+  private final Transport transport;
+  private final Async timer = new Async("metadata-timer");
+  private final Async samplerThread = new Async("shard-sampler");
+  private final @Nullable ControllerNode controller;
+  private final LeaderClient client;
+  private final StateReplica replica;
+  private final Heartbeats heartbeats;
+
+  private MetadataNode(NodeConfig config, Transport transport, Map<String, String> controllers)
+      throws IOException {
+    this.config = config;
+    this.transport = transport;
+    controller =
+        controllers.containsKey(config.nodeName())
+            ? new ControllerNode(config, controllers, transport)
+            : null;
+    client = new LeaderClient(transport, List.copyOf(controllers.values()));
+    replica = new StateReplica(client);
+    heartbeats = new Heartbeats(config.nodeName(), transport, client, timer, this::findSession);
+  }
+
+  /** Starts the node's control plane. With no configured controller, this node is the only one. */
+  public static MetadataNode start(NodeConfig config, Transport transport) throws IOException {
+    Map<String, String> controllers = new TreeMap<>();
+    config
+        .controllers()
+        .forEach(controller -> controllers.put(controller.name(), controller.address()));
+    if (controllers.isEmpty()) {
+      controllers.put(config.nodeName(), config.transport().advertisedAddress());
+    }
+    var node = new MetadataNode(config, transport, controllers);
+    node.registerHandlers();
+    node.replica.addListener((state, _) -> node.heartbeats.recordStateVersion(state.version()));
+    node.heartbeats.start(controllers);
+    return node;
+  }
+
+  /** Lets the controller survey this node's shards, for lifecycle policies and switchovers. */
+  public void attachShards(ShardService shards) {
+    var sampler = new ShardSampler(config.nodeName(), shards, this);
+    transport.registerRequestHandler(
+        Action.SHARD_SURVEY,
+        (_, payload) ->
+            CompletableFuture.supplyAsync(
+                () ->
+                    sampler
+                        .sampleShards(MetadataCodec.parse(ShardSurveyRequest.parser(), payload))
+                        .toByteArray(),
+                samplerThread));
+  }
+
+  @Override
+  public ClusterState getState() {
+    return replica.getState();
+  }
+
+  @Override
+  public CompletableFuture<Registration> register(long previousSessionId) {
+    Command.Builder command = Command.newBuilder();
+    command
+        .getRegisterNodeBuilder()
+        .setPreviousSessionId(previousSessionId)
+        .getNodeBuilder()
+        .setName(config.nodeName())
+        .setZone(config.zone())
+        .setTransportAddress(config.transport().advertisedAddress())
+        .setHttpAddress(config.http().advertisedAddress())
+        .setHoldsData(config.holdsData());
+    return sendWithRetries(CommandRequest.newBuilder().setCommand(command), REGISTRATION_TIMEOUT)
+        .thenCompose(
+            result -> {
+              heartbeats.setSessionId(result.getSessionId());
+              replica.fetchFrom(result.getVersion());
+              return waitForState(result, REGISTRATION_TIMEOUT);
+            })
+        .thenApply(result -> new Registration(result.getSessionId(), result.getDiskIsCurrent()));
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    replica.addListener(listener);
+  }
+
+  @Override
+  public CompletableFuture<CommandResult> submit(Command command) {
+    return sendWithRetries(CommandRequest.newBuilder().setCommand(command), COMMAND_TIMEOUT)
+        .thenCompose(result -> waitForState(result, COMMAND_TIMEOUT));
+  }
+
+  /** Makes this cluster the leader. With {@code force} it leaves its group if it has to. */
+  public CompletableFuture<CommandResult> promote(boolean force) {
+    return sendWithRetries(
+            CommandRequest.newBuilder().setPromotion(Promotion.newBuilder().setForce(force)),
+            ManualPromotion.TIMEOUT.plus(COMMAND_TIMEOUT))
+        .thenCompose(result -> waitForState(result, COMMAND_TIMEOUT));
+  }
+
+  @Override
+  public long getCatalogFreshAtNanos() {
+    return heartbeats.getCatalogFreshAtNanos();
+  }
+
+  @Override
+  public long getWriteLeaseRemainingNanos() {
+    ClusterInfo cluster = getState().cluster();
+    if (Leadership.isFenced(cluster)) {
+      return 0;
+    }
+    if (!Leadership.hasGroup(cluster)) {
+      return Long.MAX_VALUE;
+    }
+    WriteLease lease = heartbeats.getLease();
+    return lease.epoch() == cluster.getEpoch() ? lease.expiresAtNanos() - System.nanoTime() : 0;
+  }
+
+  /** Returns the transport address of the controller that this node takes for the Raft leader. */
+  public String getControllerLeaderAddress() {
+    return client.listAddresses().getFirst();
+  }
+
+  @Override
+  public void close() throws IOException {
+    timer.close();
+    samplerThread.close();
+    replica.close();
+    if (controller != null) {
+      controller.close();
+    }
+  }
+
+  private @Nullable LeaderSession findSession() {
+    return controller == null ? null : controller.findSession();
+  }
+
+  private void registerHandlers() {
+    transport.registerRequestHandler(
+        Action.CONTROLLER_HEARTBEAT,
+        (_, payload) ->
+            CompletableFuture.completedFuture(
+                controller == null
+                    ? new byte[0]
+                    : controller
+                        .handleHeartbeat(MetadataCodec.parse(ControllerHeartbeat.parser(), payload))
+                        .toByteArray()));
+    transport.registerRequestHandler(
+        Action.CONTROLLER_COMMAND,
+        (_, payload) ->
+            callLeader(
+                session ->
+                    session
+                        .execute(MetadataCodec.parse(CommandRequest.parser(), payload))
+                        .thenApply(CommandResult::toByteArray)));
+    transport.registerRequestHandler(
+        Action.METADATA_FETCH,
+        (_, payload) ->
+            callLeader(
+                _ ->
+                    requireNonNull(controller)
+                        .getPublisher()
+                        .fetchState(MetadataCodec.parse(MetadataFetchRequest.parser(), payload))));
+    transport.registerRequestHandler(
+        Action.CATALOG_FETCH,
+        (sender, payload) ->
+            callLeader(
+                session ->
+                    requireNonNull(controller)
+                        .getPublisher()
+                        .fetchCatalog(
+                            session,
+                            sender.cluster(),
+                            MetadataCodec.parse(CatalogRequest.parser(), payload))));
+    // The connection's handshake, not the message, says which cluster is speaking.
+    transport.registerRequestHandler(
+        Action.FAILOVER,
+        (sender, payload) ->
+            callLeader(
+                session ->
+                    session
+                        .handleFailoverRequest(
+                            MetadataCodec.parse(FailoverMessage.parser(), payload).toBuilder()
+                                .setCluster(sender.cluster())
+                                .build())
+                        .thenApply(FailoverMessage::toByteArray)));
+  }
+
+  /** Any node can be a seed: one that does not lead answers with the controllers' addresses. */
+  private CompletableFuture<byte[]> callLeader(
+      Function<LeaderSession, CompletableFuture<byte[]>> handler) {
+    LeaderSession session = findSession();
+    return session == null
+        ? CompletableFuture.failedFuture(LeaderClient.createNotLeaderError(client.listAddresses()))
+        : handler.apply(session);
+  }
+
+  private CompletableFuture<CommandResult> sendWithRetries(
+      CommandRequest.Builder request, Duration timeout) {
+    var response = new CompletableFuture<byte[]>();
+    sendAttempt(
+        request.setCommandId(UUID.randomUUID().toString()).build().toByteArray(),
+        System.nanoTime() + timeout.toNanos(),
+        response);
+    return response.thenApply(bytes -> MetadataCodec.parse(CommandResult.parser(), bytes));
+  }
+
+  private void sendAttempt(byte[] request, long deadlineNanos, CompletableFuture<byte[]> response) {
+    Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
+    if (!remaining.isPositive()) {
+      response.completeExceptionally(createTimeoutError());
+      return;
+    }
+    Async.addCallbacks(
+        client.request(Action.CONTROLLER_COMMAND, request, remaining),
+        response::complete,
+        failure -> {
+          if (LeaderClient.isRetryable(failure)) {
+            timer.schedule(
+                LeaderClient.RETRY_DELAY, () -> sendAttempt(request, deadlineNanos, response));
+          } else {
+            response.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private CompletableFuture<CommandResult> waitForState(CommandResult result, Duration timeout) {
+    return replica
+        .getWaiters()
+        .waitUntil(result.getVersion(), timeout)
+        .thenApply(
+            reached -> {
+              if (!reached) {
+                throw createTimeoutError();
+              }
+              return result;
+            });
+  }
+
+  private ConvoyException createTimeoutError() {
+    return new ConvoyException(
+        503,
+        "cluster_manager_not_discovered_exception",
+        "no controller leader of cluster [%s] answered in time; the change may or may not have been applied"
+            .formatted(config.clusterName()));
+  }
+}

@@ -1,0 +1,148 @@
+package dev.convoy.server.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.CommandReceipt;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.MetadataEntry;
+import dev.convoy.storage.DurableFiles;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies committed {@link MetadataEntry}s. It runs no controller logic, so replicas cannot differ.
+ */
+final class MetadataStateMachine extends BaseStateMachine {
+  static final Message APPLIED = Message.valueOf("applied");
+
+  /** Several times what the cluster can run within a client's retry timeout at peak. */
+  private static final int MAX_RECEIPTS = 50_000;
+
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final StateHistory history;
+  private final LinkedHashMap<String, CommandReceipt> receipts = new LinkedHashMap<>();
+
+  MetadataStateMachine(StateHistory history) {
+    this.history = history;
+  }
+
+  @Nullable CommandResult findResult(String commandId) {
+    synchronized (receipts) {
+      CommandReceipt receipt = receipts.get(commandId);
+      return receipt == null ? null : receipt.getResult();
+    }
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::loadSnapshot);
+  }
+
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logEntry = transaction.getLogEntry();
+    MetadataEntry entry =
+        MetadataCodec.decompress(
+            MetadataEntry.parser(), logEntry.getStateMachineLogEntry().getLogData().toByteArray());
+    boolean isCurrent =
+        entry.getRaftTerm() == logEntry.getTerm()
+            && (!entry.hasDelta()
+                || entry.getDelta().getBaseVersion() == history.getState().version());
+    if (isCurrent) {
+      addReceipts(entry);
+      if (entry.hasDelta()) {
+        history.append(MetadataCodec.internMappings(entry.getDelta()));
+      }
+    }
+    updateLastAppliedTermIndex(logEntry.getTerm(), logEntry.getIndex());
+    return CompletableFuture.completedFuture(isCurrent ? APPLIED : Message.EMPTY);
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex applied = getLastAppliedTermIndex();
+    MetadataEntry.Builder snapshot =
+        MetadataEntry.newBuilder().setDelta(history.getState().toSnapshot());
+    synchronized (receipts) {
+      snapshot.addAllReceipts(receipts.values());
+    }
+    byte[] bytes = MetadataCodec.compress(snapshot.build());
+    File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
+    var output = new AtomicFileOutputStream(file);
+    try {
+      output.write(bytes);
+    } catch (IOException failure) {
+      // Closing would publish the partial file.
+      output.abort();
+      throw failure;
+    }
+    output.close();
+    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+    DurableFiles.syncDirectory(requireNonNull(file.toPath().getParent()));
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));
+    return applied.getIndex();
+  }
+
+  private void loadSnapshot() throws IOException {
+    SingleFileSnapshotInfo info = storage.loadLatestSnapshot();
+    if (info != null) {
+      MetadataEntry snapshot =
+          MetadataCodec.decompress(
+              MetadataEntry.parser(), Files.readAllBytes(info.getFile().getPath()));
+      addReceipts(snapshot);
+      history.reset(ClusterState.EMPTY.apply(MetadataCodec.internMappings(snapshot.getDelta())));
+      setLastAppliedTermIndex(info.getTermIndex());
+    }
+  }
+
+  private void addReceipts(MetadataEntry entry) {
+    synchronized (receipts) {
+      entry.getReceiptsList().forEach(receipt -> receipts.put(receipt.getCommandId(), receipt));
+      while (receipts.size() > MAX_RECEIPTS) {
+        receipts.pollFirstEntry();
+      }
+    }
+  }
+}

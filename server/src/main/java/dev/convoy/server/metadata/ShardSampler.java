@@ -1,0 +1,92 @@
+package dev.convoy.server.metadata;
+
+import dev.convoy.index.ShardStatistics;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardSample;
+import dev.convoy.model.proto.ShardSurvey;
+import dev.convoy.model.proto.ShardSurveyRequest;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.server.shard.ShardService;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A data node's answers to the {@link ShardSurveyor}. Not thread-safe. */
+final class ShardSampler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardSampler.class);
+
+  private final String nodeName;
+  private final ShardService shards;
+  private final MetadataService metadata;
+  private Map<ShardId, ShardSample> reportedSamples = new HashMap<>();
+
+  ShardSampler(String nodeName, ShardService shards, MetadataService metadata) {
+    this.nodeName = nodeName;
+    this.shards = shards;
+    this.metadata = metadata;
+  }
+
+  ShardSurvey sampleShards(ShardSurveyRequest request) {
+    ClusterState state = metadata.getState();
+    if (state.version() < request.getMinStateVersion()) {
+      throw ConvoyException.shardUnavailable(
+          "node [%s] lacks state version %d".formatted(nodeName, request.getMinStateVersion()));
+    }
+    ShardSurvey.Builder survey = ShardSurvey.newBuilder();
+    Map<ShardId, ShardSample> samples = new HashMap<>();
+    for (ShardService.LocalCopy copy : shards.listCopies()) {
+      ShardPlacement placement =
+          copy.isActivePrimary() ? state.shards().get(copy.getShardId()) : null;
+      if (placement == null || !placement.getPrimary().equals(nodeName)) {
+        continue;
+      }
+      ShardSample sample =
+          ShardSample.newBuilder()
+              .setKey(placement.getKey())
+              .setTerm(placement.getTerm())
+              .setEnd(copy.getKnownCommittedEnd())
+              .setStale(copy.getState() == ShardService.State.STALE)
+              .build();
+      if (!Leadership.isLeader(state.cluster())) {
+        // A follower's known end includes operations that only its source holds.
+        sample = sample.toBuilder().setEnd(copy.getIndex().getAppliedEnd()).build();
+      }
+      if (request.getEndsOnly()) {
+        survey.addSamples(sample);
+      } else {
+        addIfChanged(copy, sample, request.getAllShards(), samples, survey);
+      }
+    }
+    if (!request.getEndsOnly()) {
+      reportedSamples = samples;
+    }
+    return survey.build();
+  }
+
+  private void addIfChanged(
+      ShardService.LocalCopy copy,
+      ShardSample committed,
+      boolean addUnchanged,
+      Map<ShardId, ShardSample> samples,
+      ShardSurvey.Builder survey) {
+    // The statistics follow the applied end.
+    ShardSample sample = committed.toBuilder().setEnd(copy.getIndex().getAppliedEnd()).build();
+    try {
+      if (addUnchanged || !sample.equals(reportedSamples.get(copy.getShardId()))) {
+        ShardStatistics statistics = copy.getIndex().getStatistics();
+        survey.addSamples(
+            sample.toBuilder()
+                .setDocumentCount(statistics.documentCount())
+                .setSizeBytes(statistics.sizeBytes()));
+      }
+      samples.put(copy.getShardId(), sample);
+    } catch (IOException | IllegalStateException failure) {
+      LOGGER.debug("shard {} is left to the next survey", copy.getShardId(), failure);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.convoy.server.metadata;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.CatalogRequest;
+import dev.convoy.model.proto.CatalogResponse;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.MetadataFetchRequest;
+import dev.convoy.protocol.controller.CatalogExport;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Answers the long polls of this cluster's nodes and of other clusters' controllers. */
+final class StatePublisher implements Closeable {
+  private static final Duration NODE_POLL_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Short, because each response also renews the follower's catalog freshness. */
+  private static final Duration CATALOG_POLL_TIMEOUT = Duration.ofMillis(40);
+
+  private final StateHistory history;
+  private final Async deltaThread = new Async("metadata-deltas");
+
+  /** A snapshot takes up to a second to encode, which must not delay the deltas. */
+  private final Async snapshotThread = new Async("metadata-snapshots");
+
+  private volatile EncodedDelta lastDelta = EncodedDelta.NONE;
+  private volatile EncodedDelta lastSnapshot = EncodedDelta.NONE;
+
+  StatePublisher(StateHistory history) {
+    this.history = history;
+  }
+
+  /** Completes with a compressed {@link MetadataDelta}, or with no bytes if nothing changed. */
+  CompletableFuture<byte[]> fetchState(MetadataFetchRequest request) {
+    return history
+        .getWaiters()
+        .waitUntil(request.getMinVersion(), NODE_POLL_TIMEOUT)
+        .thenApplyAsync(
+            changed -> changed ? encodeChange(request) : new byte[0],
+            selectThread(request.getKnownVersion()));
+  }
+
+  /** Completes with a {@link CatalogResponse} for the cluster named {@code reader}. */
+  CompletableFuture<byte[]> fetchCatalog(
+      LeaderSession session, String reader, CatalogRequest request) {
+    long arrivalNanos = System.nanoTime();
+    checkReadable(history.getState(), reader, request);
+    return history
+        .getWaiters()
+        .waitUntil(request.getKnownVersion() + 1, CATALOG_POLL_TIMEOUT)
+        .thenApplyAsync(
+            _ -> {
+              // Read before the state, which then holds everything acknowledged by this time.
+              OptionalLong freshAtNanos = session.getCatalogFreshAtNanos();
+              StateHistory.Step change = history.getChangeSince(request.getKnownVersion());
+              checkReadable(change.result(), reader, request);
+              CatalogResponse.Builder response =
+                  CatalogResponse.newBuilder()
+                      .setUpdate(
+                          CatalogExport.export(
+                              change.base(), change.result(), change.delta(), reader));
+              freshAtNanos.ifPresent(nanos -> response.setFreshOffsetNanos(nanos - arrivalNanos));
+              return MetadataCodec.compress(response.build());
+            },
+            selectThread(request.getKnownVersion()));
+  }
+
+  @Override
+  public void close() {
+    deltaThread.close();
+    snapshotThread.close();
+  }
+
+  private static void checkReadable(ClusterState state, String reader, CatalogRequest request) {
+    // A deposed Raft leader that is behind the reader would move the reader's catalog backwards.
+    if (state.version() < request.getKnownVersion()
+        || !CatalogExport.isReadable(
+            state.cluster(), reader, request.getLineage(), request.getEpoch())) {
+      throw new ConvoyException(
+          503,
+          "catalog_not_ready_exception",
+          "cluster [%s] has no catalog of epoch %d for [%s] yet"
+              .formatted(state.cluster().getName(), request.getEpoch(), reader));
+    }
+  }
+
+  private Executor selectThread(long knownVersion) {
+    return history.isRetained(knownVersion) ? deltaThread : snapshotThread;
+  }
+
+  /** Most nodes ask for the same change, so it is compressed once. */
+  private byte[] encodeChange(MetadataFetchRequest request) {
+    long baseVersion =
+        history.isRetained(request.getKnownVersion()) ? request.getKnownVersion() : 0;
+    EncodedDelta cached = baseVersion == 0 ? lastSnapshot : lastDelta;
+    if (cached.baseVersion() == baseVersion
+        && cached.version() >= request.getMinVersion()
+        && history.isRetained(cached.version())) {
+      return cached.bytes();
+    }
+    MetadataDelta delta = history.getChangeSince(baseVersion).delta();
+    var encoded =
+        new EncodedDelta(delta.getBaseVersion(), delta.getVersion(), MetadataCodec.compress(delta));
+    if (encoded.baseVersion() == 0) {
+      lastSnapshot = encoded;
+    } else {
+      lastDelta = encoded;
+    }
+    return encoded.bytes();
+  }
+
+  private record EncodedDelta(long baseVersion, long version, byte[] bytes) {
+    static final EncodedDelta NONE = new EncodedDelta(-1, -1, new byte[0]);
+  }
+}
