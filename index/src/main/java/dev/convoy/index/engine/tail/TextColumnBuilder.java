@@ -22,6 +22,8 @@ import org.apache.lucene.util.SmallFloat;
 final class TextColumnBuilder extends ColumnBuilder {
   private final String name;
   private final Analyzer analyzer;
+  private final boolean hasStandardAnalyzer;
+  private final AsciiTokenizer tokenizer = new AsciiTokenizer();
   private final TermHash terms = new TermHash();
   private int[] norms = new int[0];
   private int normIndex;
@@ -41,6 +43,7 @@ final class TextColumnBuilder extends ColumnBuilder {
   TextColumnBuilder(MappedField field) {
     this.name = field.name();
     this.analyzer = field.getAnalyzer();
+    this.hasStandardAnalyzer = field.analyzerName().equals(Analyzers.STANDARD);
   }
 
   void addValue(int document, byte[] bytes, int offset, int length) {
@@ -54,7 +57,14 @@ final class TextColumnBuilder extends ColumnBuilder {
     }
     // Applying must not fail, so the gaps of a huge array saturate where Lucene would reject it.
     position = Math.min(position, Integer.MAX_VALUE / 2);
-    analyzeText(new String(bytes, offset, length, StandardCharsets.UTF_8));
+    int asciiTokenCount = hasStandardAnalyzer ? tokenizer.tokenize(bytes, offset, length) : -1;
+    if (asciiTokenCount < 0) {
+      analyzeText(new String(bytes, offset, length, StandardCharsets.UTF_8));
+    }
+    for (int token = 0; token < asciiTokenCount; token++) {
+      position++;
+      addToken(tokenizer.getBytes(), tokenizer.getOffset(token), tokenizer.getLength(token));
+    }
     norms[normIndex] = SmallFloat.intToByte4(tokenCount - firstTokenOfDocument);
   }
 
