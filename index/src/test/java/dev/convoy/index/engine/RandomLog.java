@@ -166,6 +166,8 @@ final class RandomLog implements Closeable {
         () ->
             KEY_PREFIXES[random.nextInt(KEY_PREFIXES.length)]
                 + (random.nextInt(20) == 0 ? "" : random.nextInt(3000)));
+    addField(
+        fields, "key", 1, () -> "y".repeat(random.nextInt(random.nextBoolean() ? 20 : 20_000)));
     addField(fields, "number", 60, () -> random.nextLong(-20, 20) * 1_000_003);
     addField(fields, "rare", 5, () -> random.nextLong() >> random.nextInt(64));
     addField(fields, "text", 50, this::createText);

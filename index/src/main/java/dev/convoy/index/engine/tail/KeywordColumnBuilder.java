@@ -7,26 +7,27 @@ import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 
 /** Builds a keyword column. */
-final class KeywordColumnBuilder extends ColumnBuilder {
+final class KeywordColumnBuilder extends TermColumnBuilder {
   private final String name;
-  private final TermHash terms = new TermHash();
+
   private int[] ids = new int[0];
 
   KeywordColumnBuilder(String name) {
     this.name = name;
   }
 
-  void addValue(int document, byte[] bytes, int offset, int length) {
+  @Override
+  void addTermId(int document, int id, int position) {
     int index = allocateValue(document);
     if (index == ids.length) {
       ids = GrowableArrays.ensureIndex(ids, index);
     }
-    ids[index] = terms.addTerm(bytes, offset, length);
+    ids[index] = id;
   }
 
   @Override
   long getHeapBytes() {
-    return super.getHeapBytes() + terms.getHeapBytes() + (long) Integer.BYTES * ids.length;
+    return super.getHeapBytes() + (long) Integer.BYTES * ids.length;
   }
 
   @Override

@@ -22,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  * Turns a tail's operations into columns. It runs only when a search or a flush needs them, so a
  * copy that nobody searches indexes each tail in one cache-friendly pass. Not thread-safe.
  */
-public final class TailIndexer implements FieldVisitor {
+public final class TailIndexer {
   /** The keyword field that holds explicit ids. */
   public static final String ID_FIELD = "_id";
+
+  private static final ThreadLocal<TermBatch> BATCH = ThreadLocal.withInitial(TermBatch::new);
 
   private final List<ColumnBuilder> builders = new ArrayList<>();
   private final Map<String, Integer> builderIndexes = new HashMap<>();
@@ -53,13 +55,16 @@ public final class TailIndexer implements FieldVisitor {
     }
     isIncomplete = true;
     var operation = new Operation();
+    var visitor = new Visitor();
+    visitor.batch.start();
     for (; operationCount < history.operationCount(); operationCount++) {
       int offset = (int) history.operationOffsets().get(operationCount);
       operation.readAt(bytes, offset, history.firstSeqNo() + operationCount);
       if (operation.kind() == Operation.Kind.INDEX) {
-        indexDocument(operation, decoder);
+        indexDocument(operation, decoder, visitor);
       }
     }
+    visitor.batch.finish();
     isIncomplete = false;
     return buildColumns();
   }
@@ -69,29 +74,7 @@ public final class TailIndexer implements FieldVisitor {
     return heapBytes;
   }
 
-  @Override
-  public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {
-    ((KeywordColumnBuilder) getBuilder(field)).addValue(documentCount, bytes, offset, length);
-  }
-
-  @Override
-  public void visitText(MappedField field, byte[] bytes, int offset, int length) {
-    if (field.indexed()) {
-      ((TextColumnBuilder) getBuilder(field)).addValue(documentCount, bytes, offset, length);
-    }
-  }
-
-  @Override
-  public void visitLong(MappedField field, long value) {
-    ((NumberColumnBuilder) getBuilder(field)).addValue(documentCount, value);
-  }
-
-  @Override
-  public void visitGeoPoint(MappedField field, int latitude, int longitude) {
-    visitLong(field, ((long) latitude << Integer.SIZE) | Integer.toUnsignedLong(longitude));
-  }
-
-  private void indexDocument(Operation operation, RecordDecoder decoder) {
+  private void indexDocument(Operation operation, RecordDecoder decoder, Visitor visitor) {
     seqNos.addValue(documentCount, operation.seqNo());
     String id = operation.id();
     if (id != null) {
@@ -100,9 +83,9 @@ public final class TailIndexer implements FieldVisitor {
         registerBuilder(ID_FIELD, ids);
       }
       byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
-      ids.addValue(documentCount, idBytes, 0, idBytes.length);
+      visitor.batch.addTerm(ids, documentCount, 0, idBytes, 0, idBytes.length);
     }
-    decoder.visitValues(operation, this);
+    decoder.visitValues(operation, visitor);
     documentCount++;
   }
 
@@ -145,6 +128,34 @@ public final class TailIndexer implements FieldVisitor {
   private void registerBuilder(String field, ColumnBuilder builder) {
     builderIndexes.put(field, builders.size());
     builders.add(builder);
+  }
+
+  private final class Visitor implements FieldVisitor {
+    final TermBatch batch = BATCH.get();
+
+    @Override
+    public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {
+      batch.addTerm(
+          (KeywordColumnBuilder) getBuilder(field), documentCount, 0, bytes, offset, length);
+    }
+
+    @Override
+    public void visitText(MappedField field, byte[] bytes, int offset, int length) {
+      if (field.indexed()) {
+        ((TextColumnBuilder) getBuilder(field))
+            .addValue(documentCount, bytes, offset, length, batch);
+      }
+    }
+
+    @Override
+    public void visitLong(MappedField field, long value) {
+      ((NumberColumnBuilder) getBuilder(field)).addValue(documentCount, value);
+    }
+
+    @Override
+    public void visitGeoPoint(MappedField field, int latitude, int longitude) {
+      visitLong(field, ((long) latitude << Integer.SIZE) | Integer.toUnsignedLong(longitude));
+    }
   }
 
   private record TailColumns(int documentCount, Map<String, Integer> indexes, Column[] columns)

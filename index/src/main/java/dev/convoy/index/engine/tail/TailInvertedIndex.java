@@ -61,13 +61,7 @@ final class TailInvertedIndex implements InvertedIndex {
 
   @Override
   public TermReader openTermReader() {
-    int[] offsets = order.getTerms().offsets();
-    var term = new BytesRef(order.getTerms().bytes());
-    return id -> {
-      term.offset = offsets[id];
-      term.length = offsets[id + 1] - term.offset;
-      return term;
-    };
+    return order.getTerms().openReader();
   }
 
   @Override

@@ -1,30 +1,44 @@
 package dev.convoy.index.engine.tail;
 
+import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.model.ByteWriter;
 import java.util.Arrays;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns ids to terms in order of first appearance. One writer; a {@link View} is immutable. */
 final class TermHash {
-  private final ByteWriter bytes = new ByteWriter(64);
-  private int[] offsets = new int[16];
+  /** The terms that are not inline. */
+  private final ByteWriter bytes = new ByteWriter(0);
+
+  /** The low and high word of each term. See {@link TermKeys}. */
+  private long[] keys = new long[16];
 
   /** Linear probing. A slot is 0, or holds id + 1 in its index bits and the hash in the others. */
-  private int[] slots = new int[16];
+  private int[] slots = new int[32];
 
   private int termCount;
   private @Nullable TermOrder order;
 
-  int addTerm(byte[] term, int offset, int length) {
-    int hash = computeHash(term, offset, length);
-    int id = probeSlots(slots, bytes.array(), offsets, termCount, hash, term, offset, length);
-    return id >= 0 ? id : insertTerm(~id, hash, term, offset, length);
+  /** Returns the term's id. {@code source} holds the term unless it is inline. */
+  int addTerm(long low, long high, int hash, byte[] source) {
+    int id = probeSlots(slots, keys, bytes.array(), termCount, low, high, hash, source);
+    return id >= 0 ? id : insertTerm(~id, low, high, hash, source);
+  }
+
+  /** Returns the first slot that {@link #addTerm} will read. */
+  int loadSlot(int hash) {
+    return slots[hash & (slots.length - 1)];
+  }
+
+  /** Returns a word of the key that {@code slot} refers to, or of any key if the slot is free. */
+  long loadKey(int slot) {
+    return keys[2 * Math.max(0, (slot & (slots.length - 1)) - 1)];
   }
 
   View createView() {
-    return new View(slots, bytes.array(), offsets, termCount);
+    return new View(slots, keys, bytes.array(), termCount);
   }
 
   /** Returns the same instance until a term is added, so views share one sort. */
@@ -36,14 +50,21 @@ final class TermHash {
   }
 
   long getHeapBytes() {
-    return bytes.array().length + Integer.BYTES * ((long) offsets.length + slots.length);
+    return bytes.array().length + Integer.BYTES * (2L * keys.length + slots.length);
   }
 
-  private int insertTerm(int slot, int hash, byte[] term, int offset, int length) {
-    bytes.writeBytes(term, offset, length);
+  private int insertTerm(int slot, long low, long high, int hash, byte[] source) {
+    if (2 * termCount == keys.length) {
+      keys = GrowableArrays.ensureIndex(keys, keys.length);
+    }
+    keys[2 * termCount] = low;
+    keys[2 * termCount + 1] = high;
+    if (!TermKeys.isInline(high)) {
+      int length = TermKeys.getLength(low, high);
+      keys[2 * termCount] = TermKeys.encodeLocation(bytes.length(), length);
+      bytes.writeBytes(source, TermKeys.getOffset(low), length);
+    }
     termCount++;
-    offsets = GrowableArrays.ensureIndex(offsets, termCount);
-    offsets[termCount] = bytes.length();
     slots[slot] = (hash & -slots.length) | termCount;
     if (termCount * 2 > slots.length) {
       growSlots();
@@ -55,7 +76,7 @@ final class TermHash {
     slots = new int[slots.length * 2];
     int mask = slots.length - 1;
     for (int id = 0; id < termCount; id++) {
-      int hash = computeHash(bytes.array(), offsets[id], offsets[id + 1] - offsets[id]);
+      int hash = TermKeys.computeHash(keys[2 * id], keys[2 * id + 1]);
       int slot = hash & mask;
       while (slots[slot] != 0) {
         slot = (slot + 1) & mask;
@@ -70,13 +91,13 @@ final class TermHash {
    */
   private static int probeSlots(
       int[] slots,
+      long[] keys,
       byte[] bytes,
-      int[] offsets,
       int termCount,
+      long low,
+      long high,
       int hash,
-      byte[] term,
-      int offset,
-      int length) {
+      byte[] source) {
     int mask = slots.length - 1;
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       int entry = slots[slot];
@@ -85,28 +106,51 @@ final class TermHash {
         return ~slot;
       }
       if (((entry ^ hash) & ~mask) == 0
-          && Arrays.equals(bytes, offsets[id], offsets[id + 1], term, offset, offset + length)) {
+          && keys[2 * id + 1] == high
+          && (TermKeys.isInline(high)
+              ? keys[2 * id] == low
+              : hasEqualBytes(bytes, keys[2 * id], source, low, high))) {
         return id;
       }
     }
   }
 
-  private static int computeHash(byte[] term, int offset, int length) {
-    return StringHelper.murmurhash3_x86_32(term, offset, length, StringHelper.GOOD_FAST_HASH_SEED);
+  private static boolean hasEqualBytes(
+      byte[] left, long leftLow, byte[] right, long rightLow, long high) {
+    int leftOffset = TermKeys.getOffset(leftLow);
+    int rightOffset = TermKeys.getOffset(rightLow);
+    return Arrays.equals(
+        left,
+        leftOffset,
+        leftOffset + TermKeys.getLength(leftLow, high),
+        right,
+        rightOffset,
+        rightOffset + TermKeys.getLength(rightLow, high));
   }
 
   /** The first {@code termCount} terms. */
-  record View(int[] slots, byte[] bytes, int[] offsets, int termCount) {
+  record View(int[] slots, long[] keys, byte[] bytes, int termCount) {
     int findTerm(BytesRef term) {
-      int hash = computeHash(term.bytes, term.offset, term.length);
-      return Math.max(
-          -1,
-          probeSlots(slots, bytes, offsets, termCount, hash, term.bytes, term.offset, term.length));
+      long low = TermKeys.encodeLow(term.bytes, term.offset, term.length);
+      long high = TermKeys.encodeHigh(term.bytes, term.offset, term.length);
+      int hash = TermKeys.computeHash(low, high);
+      return Math.max(-1, probeSlots(slots, keys, bytes, termCount, low, high, hash, term.bytes));
     }
 
-    int compareTerms(int left, int right) {
-      return Arrays.compareUnsigned(
-          bytes, offsets[left], offsets[left + 1], bytes, offsets[right], offsets[right + 1]);
+    InvertedIndex.TermReader openReader() {
+      byte[] inlineBytes = new byte[2 * Long.BYTES];
+      var inlineTerm = new BytesRef(inlineBytes);
+      var longTerm = new BytesRef(bytes);
+      return id -> {
+        long low = keys[2 * id];
+        long high = keys[2 * id + 1];
+        BitUtil.VH_LE_LONG.set(inlineBytes, 0, low);
+        BitUtil.VH_LE_LONG.set(inlineBytes, Long.BYTES, high);
+        BytesRef term = TermKeys.isInline(high) ? inlineTerm : longTerm;
+        term.offset = TermKeys.isInline(high) ? 0 : TermKeys.getOffset(low);
+        term.length = TermKeys.getLength(low, high);
+        return term;
+      };
     }
   }
 }

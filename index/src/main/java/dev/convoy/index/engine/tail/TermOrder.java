@@ -1,7 +1,9 @@
 package dev.convoy.index.engine.tail;
 
+import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.RadixSort;
 import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntroSorter;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +34,18 @@ final class TermOrder {
 
   static void sortByComparison(TermHash.View terms, int[] ids, int from, int to) {
     new IntroSorter() {
-      private int pivotId;
+      private final InvertedIndex.TermReader pivotReader = terms.openReader();
+      private final InvertedIndex.TermReader reader = terms.openReader();
+      private BytesRef pivot = new BytesRef();
 
       @Override
       protected void setPivot(int index) {
-        pivotId = ids[index];
+        pivot = pivotReader.readTerm(ids[index]);
       }
 
       @Override
       protected int comparePivot(int index) {
-        return terms.compareTerms(pivotId, ids[index]);
+        return pivot.compareTo(reader.readTerm(ids[index]));
       }
 
       @Override
@@ -90,14 +94,12 @@ final class TermOrder {
   /** A key is seven bytes, padded with zeros, and their count, which orders a prefix first. */
   private long[] computeKeys(int[] ids, int from, int to, int depth) {
     long[] keys = new long[to - from];
+    InvertedIndex.TermReader reader = terms.openReader();
     for (int index = from; index < to; index++) {
-      int start = terms.offsets()[ids[index]] + depth;
-      int length = Math.min(KEY_BYTES, terms.offsets()[ids[index] + 1] - start);
-      long key = length;
-      for (int position = 0; position < length; position++) {
-        key |= (terms.bytes()[start + position] & 0xFFL) << (Byte.SIZE * (KEY_BYTES - position));
-      }
-      keys[index - from] = key;
+      BytesRef term = reader.readTerm(ids[index]);
+      int length = Math.min(KEY_BYTES, term.length - depth);
+      keys[index - from] =
+          Long.reverseBytes(TermKeys.readWord(term.bytes, term.offset + depth, length)) | length;
     }
     return keys;
   }

@@ -19,12 +19,11 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.SmallFloat;
 
 /** Analyzes a text field and builds its column: one norm per document, and the tokens. */
-final class TextColumnBuilder extends ColumnBuilder {
+final class TextColumnBuilder extends TermColumnBuilder {
   private final String name;
   private final Analyzer analyzer;
   private final boolean hasStandardAnalyzer;
-  private final AsciiTokenizer tokenizer = new AsciiTokenizer();
-  private final TermHash terms = new TermHash();
+
   private int[] norms = new int[0];
   private int normIndex;
   private int[] ids = new int[0];
@@ -37,7 +36,7 @@ final class TextColumnBuilder extends ColumnBuilder {
 
   private int sumDocFreq;
   private int nonEmptyDocumentCount;
-  private int firstTokenOfDocument;
+  private int documentLength;
   private int position;
 
   TextColumnBuilder(MappedField field) {
@@ -46,32 +45,38 @@ final class TextColumnBuilder extends ColumnBuilder {
     this.hasStandardAnalyzer = field.analyzerName().equals(Analyzers.STANDARD);
   }
 
-  void addValue(int document, byte[] bytes, int offset, int length) {
+  void addValue(int document, byte[] bytes, int offset, int length, TermBatch batch) {
     if (document == getLastDocument()) {
       position += Analyzers.POSITION_INCREMENT_GAP;
     } else {
       normIndex = allocateValue(document);
       norms = GrowableArrays.ensureIndex(norms, normIndex);
-      firstTokenOfDocument = tokenCount;
+      documentLength = 0;
       position = -1;
     }
     // Applying must not fail, so the gaps of a huge array saturate where Lucene would reject it.
     position = Math.min(position, Integer.MAX_VALUE / 2);
+    AsciiTokenizer tokenizer = batch.getTokenizer();
     int asciiTokenCount = hasStandardAnalyzer ? tokenizer.tokenize(bytes, offset, length) : -1;
     if (asciiTokenCount < 0) {
-      analyzeText(new String(bytes, offset, length, StandardCharsets.UTF_8));
+      analyzeText(new String(bytes, offset, length, StandardCharsets.UTF_8), batch);
     }
     for (int token = 0; token < asciiTokenCount; token++) {
-      position++;
-      addToken(tokenizer.getBytes(), tokenizer.getOffset(token), tokenizer.getLength(token));
+      documentLength++;
+      batch.addTerm(
+          this,
+          document,
+          ++position,
+          tokenizer.getBytes(),
+          tokenizer.getOffset(token),
+          tokenizer.getLength(token));
     }
-    norms[normIndex] = SmallFloat.intToByte4(tokenCount - firstTokenOfDocument);
+    norms[normIndex] = SmallFloat.intToByte4(documentLength);
   }
 
   @Override
   long getHeapBytes() {
     return super.getHeapBytes()
-        + terms.getHeapBytes()
         + Integer.BYTES * (3L * ids.length + norms.length + termDocumentEnds.length);
   }
 
@@ -91,7 +96,7 @@ final class TextColumnBuilder extends ColumnBuilder {
         name, ColumnType.TEXT, documentIndex, new LongArray.OfInts(norms), null, index, null);
   }
 
-  private void analyzeText(String text) {
+  private void analyzeText(String text, TermBatch batch) {
     try (TokenStream stream = analyzer.tokenStream(name, text)) {
       TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
       PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
@@ -99,7 +104,8 @@ final class TextColumnBuilder extends ColumnBuilder {
       while (stream.incrementToken()) {
         position += increment.getPositionIncrement();
         BytesRef bytes = term.getBytesRef();
-        addToken(bytes.bytes, bytes.offset, bytes.length);
+        documentLength++;
+        batch.addTerm(this, getLastDocument(), position, bytes.bytes, bytes.offset, bytes.length);
       }
       stream.end();
       position += increment.getPositionIncrement();
@@ -108,15 +114,14 @@ final class TextColumnBuilder extends ColumnBuilder {
     }
   }
 
-  private void addToken(byte[] bytes, int offset, int length) {
-    int document = getLastDocument();
-    int id = terms.addTerm(bytes, offset, length);
+  @Override
+  void addTermId(int document, int id, int tokenPosition) {
     if (id == termDocumentEnds.length) {
       termDocumentEnds = GrowableArrays.ensureIndex(termDocumentEnds, id);
     }
     sumDocFreq += termDocumentEnds[id] <= document ? 1 : 0;
     termDocumentEnds[id] = document + 1;
-    nonEmptyDocumentCount += tokenCount == firstTokenOfDocument ? 1 : 0;
+    nonEmptyDocumentCount += tokenCount == 0 || tokenDocuments[tokenCount - 1] != document ? 1 : 0;
     if (tokenCount == ids.length) {
       ids = GrowableArrays.ensureIndex(ids, tokenCount);
       tokenDocuments = Arrays.copyOf(tokenDocuments, ids.length);
@@ -124,6 +129,6 @@ final class TextColumnBuilder extends ColumnBuilder {
     }
     ids[tokenCount] = id;
     tokenDocuments[tokenCount] = document;
-    positions[tokenCount++] = position;
+    positions[tokenCount++] = tokenPosition;
   }
 }
