@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       DemoCommand.class,
       LocalCommand.class,
+      NodeCommand.class,
       SecurityCommand.class
     },
     description = "A replicated search index whose clusters follow each other.")

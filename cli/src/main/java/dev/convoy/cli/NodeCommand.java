@@ -1,0 +1,53 @@
+package dev.convoy.cli;
+
+import dev.convoy.server.Node;
+import dev.convoy.server.config.ConfigException;
+import dev.convoy.server.config.ConfigParser;
+import dev.convoy.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code convoy node}. */
+@Command(name = "node", description = "Runs one node until it receives SIGTERM or SIGINT.")
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "YAML configuration. Default: a single-node cluster on loopback port 9200.")
+  private @Nullable Path configFile;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try {
+      Node node = Node.start(readConfig());
+      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    } catch (ConfigException invalid) {
+      System.err.println("convoy: " + configFile + ": " + invalid.getMessage());
+      return 1;
+    } catch (IOException failure) {
+      // The message of a FileSystemException is often only the path.
+      System.err.println(
+          "convoy: " + (failure instanceof FileSystemException ? failure : failure.getMessage()));
+      return 1;
+    }
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private NodeConfig readConfig() throws IOException {
+    if (configFile == null) {
+      return ConfigParser.parse("", Path.of("").toAbsolutePath());
+    }
+    if (!Files.exists(configFile)) {
+      throw new ConfigException("no such file");
+    }
+    return ConfigParser.parse(
+        Files.readAllBytes(configFile), configFile.resolveSibling("").toAbsolutePath());
+  }
+}

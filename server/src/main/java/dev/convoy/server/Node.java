@@ -1,0 +1,236 @@
+package dev.convoy.server;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.LinkTraffic;
+import dev.convoy.server.admin.AdminModule;
+import dev.convoy.server.admin.DiskMonitor;
+import dev.convoy.server.admin.NodeMetrics;
+import dev.convoy.server.admin.NodeStatisticsService;
+import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.http.Authorizer;
+import dev.convoy.server.http.HttpServer;
+import dev.convoy.server.http.MemoryBudget;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataNode;
+import dev.convoy.server.reconcile.Reconciler;
+import dev.convoy.server.rest.CatalogEndpoints;
+import dev.convoy.server.rest.ResourceEndpoints;
+import dev.convoy.server.rest.RootEndpoint;
+import dev.convoy.server.search.SearchModule;
+import dev.convoy.server.security.SecurityModule;
+import dev.convoy.server.shard.DataNode;
+import dev.convoy.server.store.CommitStore;
+import dev.convoy.server.store.RecoveryProgress;
+import dev.convoy.server.store.StoreModule;
+import dev.convoy.server.write.WriteCoordinator;
+import dev.convoy.server.write.WriteEndpoints;
+import dev.convoy.server.write.WriteForwarder;
+import dev.convoy.transport.NettyTransport;
+import dev.convoy.transport.TrafficCounters;
+import dev.convoy.transport.TransportSettings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node. Components start in dependency order and close in the reverse order. */
+public final class Node implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Deque<Closeable> components = new ArrayDeque<>();
+  private final Router router = new Router();
+  private final NodeConfig config;
+
+  private Node(NodeConfig config) {
+    this.config = config;
+  }
+
+  /** Returns once the node listens for HTTP. It answers 503 until it has joined its cluster. */
+  public static Node start(NodeConfig config) throws IOException {
+    var node = new Node(config);
+    try {
+      node.startComponents();
+    } catch (IOException | RuntimeException failure) {
+      node.close();
+      throw failure;
+    }
+    return node;
+  }
+
+  public List<Route> listRoutes() {
+    return router.listRoutes();
+  }
+
+  /** Answers the requests in progress, hands primaries over and records a clean shutdown. */
+  @Override
+  public synchronized void close() {
+    while (!components.isEmpty()) {
+      try {
+        components.pop().close();
+      } catch (IOException | RuntimeException failure) {
+        LOGGER.error("a component failed to close", failure);
+      }
+    }
+  }
+
+  private void startComponents() throws IOException {
+    SecurityModule security = SecurityModule.load(config);
+    Files.createDirectories(config.dataDir());
+    NettyTransport transport =
+        addComponent(NettyTransport.start(createTransportSettings(security)));
+    MetadataNode metadata = addComponent(MetadataNode.start(config, transport));
+    var joined = new CompletableFuture<Boolean>();
+    metadata.addListener((_, _) -> joined.complete(true));
+    StoreModule store = addComponent(StoreModule.start(config, transport, metadata));
+    DataNode shards =
+        addComponent(DataNode.start(config, transport, metadata, store.getCommitStore()));
+    store.attachShards(shards);
+    metadata.attachShards(shards);
+
+    var sources =
+        new NodeStatisticsService.Sources(
+            () -> listTraffic(transport, store),
+            () -> listRecoveries(store),
+            addComponent(new DiskMonitor(config, metadata)));
+    AdminModule admin = addComponent(new AdminModule(config, transport, metadata, shards, sources));
+    NodeMetrics metrics = admin.getMetrics();
+    var forwarder =
+        new WriteForwarder(
+            config.nodeName(),
+            transport,
+            shards::write,
+            createBudget(metrics, "forwarded_writes", 10));
+    WriteCoordinator writes =
+        addComponent(new WriteCoordinator(config.nodeName(), metadata, forwarder));
+    addComponent(Reconciler.start(config.nodeName(), metadata, shards, transport, writes));
+
+    RootEndpoint.registerRoutes(router, config, metadata);
+    new CatalogEndpoints(metadata).registerRoutes(router);
+    new ResourceEndpoints(metadata).registerRoutes(router);
+    admin.registerRoutes(router);
+    security.registerRoutes(router, metadata);
+    registerWriteRoutes(writes, admin);
+    addComponent(new SearchModule(config.nodeName(), config.zone(), transport, metadata, shards))
+        .registerRoutes(router);
+
+    // In the usual case the port opens only when the node can serve.
+    if (!joined
+        .copy()
+        .completeOnTimeout(false, JOIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join()) {
+      LOGGER.warn("still waiting for a majority of the controllers {}", config.controllers());
+    }
+    startHttpServer(requireJoined(joined, security.createAuthorizer(metadata)), security, metrics);
+  }
+
+  private TransportSettings createTransportSettings(SecurityModule security) {
+    NodeConfig.Endpoint endpoint = config.transport();
+    return new TransportSettings(
+        config.clusterName(),
+        config.nodeName(),
+        config.zone(),
+        endpoint.host(),
+        endpoint.port(),
+        endpoint.advertisedAddress(),
+        config.socksProxy(),
+        security.getTransportTls());
+  }
+
+  private void registerWriteRoutes(WriteCoordinator writes, AdminModule admin) {
+    NodeMetrics metrics = admin.getMetrics();
+    var endpoints =
+        new WriteEndpoints(
+            writes,
+            admin.getCopyClient()::waitUntilApplied,
+            createBudget(metrics, "write_items", 10));
+    endpoints.registerRoutes(router);
+    metrics.addCounter(
+        "convoy.write.items", endpoints::getAcknowledgedItemCount, "result", "acknowledged");
+    metrics.addCounter("convoy.write.items", endpoints::getFailedItemCount, "result", "failed");
+  }
+
+  private void startHttpServer(Authorizer authorizer, SecurityModule security, NodeMetrics metrics)
+      throws IOException {
+    var options =
+        new HttpServer.Options(
+            router,
+            authorizer,
+            security.getHttpTls(),
+            config.limits().maxBodySize(),
+            createBudget(metrics, "write_bodies", 12),
+            createBudget(metrics, "read_bodies", 1),
+            metrics);
+    var address = new InetSocketAddress(config.http().host(), config.http().port());
+    HttpServer server = addComponent(new HttpServer(address, options));
+    components.push(() -> server.drain(DRAIN_TIMEOUT));
+    LOGGER.info(
+        "node {} of cluster {} listens for HTTP on {}",
+        config.nodeName(),
+        config.clusterName(),
+        config.http().advertisedAddress());
+  }
+
+  /** Before it joins, a node has an empty catalog and would report existing indices as missing. */
+  private Authorizer requireJoined(CompletableFuture<?> joined, Authorizer authorizer) {
+    return (authorizationHeader, route) -> {
+      if (!joined.isDone()) {
+        throw new ConvoyException(
+            503,
+            "cluster_manager_not_discovered_exception",
+            "node [" + config.nodeName() + "] has not reached a majority of the controllers");
+      }
+      return authorizer.authorize(authorizationHeader, route);
+    };
+  }
+
+  private static List<RecoveryProgress> listRecoveries(StoreModule store) {
+    CommitStore commitStore = store.getCommitStore();
+    return commitStore == null ? List.of() : commitStore.listRecoveries();
+  }
+
+  private static List<LinkTraffic> listTraffic(NettyTransport transport, StoreModule store) {
+    List<LinkTraffic> links = new ArrayList<>();
+    for (TrafficCounters.Total total : transport.getTraffic().listTotals()) {
+      String purpose = total.purpose().name().toLowerCase(Locale.ROOT);
+      links.add(createLink(total.cluster(), total.zone(), purpose, total.sentBytes()));
+    }
+    for (StoreModule.StoreTraffic total : store.listTraffic()) {
+      links.add(createLink(total.cluster(), "", "upload", total.sentBytes()));
+      links.add(createLink(total.cluster(), "", "download", total.receivedBytes()));
+    }
+    return links;
+  }
+
+  private static LinkTraffic createLink(String cluster, String zone, String purpose, long bytes) {
+    return LinkTraffic.newBuilder()
+        .setCluster(cluster)
+        .setZone(zone)
+        .setPurpose(purpose)
+        .setBytes(bytes)
+        .build();
+  }
+
+  private static MemoryBudget createBudget(NodeMetrics metrics, String name, int heapPercent) {
+    MemoryBudget budget = MemoryBudget.ofHeapPercent(name, heapPercent);
+    metrics.addBudget(budget);
+    return budget;
+  }
+
+  private <T extends Closeable> T addComponent(T component) {
+    components.push(component);
+    return component;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.convoy.server.admin;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.shard.ShardService;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
+import java.io.Closeable;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The administration endpoints and the transport handlers behind them. */
+public final class AdminModule implements Closeable {
+  private static final int THREAD_COUNT = 2;
+  private static final int QUEUE_CAPACITY = 10_000;
+
+  private final ExecutorService blockingExecutor =
+      new ThreadPoolExecutor(
+          THREAD_COUNT,
+          THREAD_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(QUEUE_CAPACITY),
+          Thread.ofPlatform().name("admin-", 0).daemon().factory(),
+          (_, _) -> {
+            throw ConvoyException.overloaded("the administration queue is full");
+          });
+  private final NodeConfig config;
+  private final MetadataService metadata;
+  private final CopyClient copies;
+  private final NodeStatisticsService nodeStatistics;
+  private final NodeMetrics metrics;
+
+  public AdminModule(
+      NodeConfig config,
+      Transport transport,
+      MetadataService metadata,
+      ShardService shards,
+      NodeStatisticsService.Sources sources) {
+    this.config = config;
+    this.metadata = metadata;
+    var nodes = new NodeClient(transport, metadata);
+    copies = new CopyClient(metadata, nodes);
+    nodeStatistics = new NodeStatisticsService(metadata, nodes, sources);
+    metrics = new NodeMetrics(config, metadata, shards, sources);
+    transport.registerRequestHandler(Action.SHARD_ADMIN, new CopyService(shards, blockingExecutor));
+    transport.registerRequestHandler(
+        Action.NODE_STATISTICS,
+        (_, _) ->
+            CompletableFuture.completedFuture(nodeStatistics.readLocalStatistics().toByteArray()));
+  }
+
+  public CopyClient getCopyClient() {
+    return copies;
+  }
+
+  public NodeMetrics getMetrics() {
+    return metrics;
+  }
+
+  public void registerRoutes(Router router) {
+    var health = new HealthMonitor(metadata, copies);
+    new HealthEndpoint(health).registerRoutes(router);
+    new IndexEndpoints(metadata, health).registerRoutes(router);
+    new StreamEndpoints(metadata, copies, health).registerRoutes(router);
+    new CopyEndpoints(metadata, copies).registerRoutes(router);
+    new FollowEndpoints(metadata, copies).registerRoutes(router);
+    new CatEndpoints(metadata, copies, health, nodeStatistics).registerRoutes(router);
+    router.add(
+        "GET",
+        "/_traffic",
+        Privilege.READ,
+        Set.of(),
+        _ ->
+            nodeStatistics
+                .collectReports()
+                .thenApply(reports -> RestResponse.ofJson(TrafficReport.format(config, reports))));
+    router.add(
+        "GET",
+        "/metrics",
+        Privilege.READ,
+        Set.of(),
+        _ -> CompletableFuture.supplyAsync(metrics::scrape, blockingExecutor));
+  }
+
+  @Override
+  public void close() {
+    // An interrupt would close the file channels that a task is reading.
+    blockingExecutor.shutdown();
+  }
+}

@@ -1,0 +1,133 @@
+package dev.convoy.server.admin;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CopyRequest;
+import dev.convoy.model.proto.CopyRequest.Operation;
+import dev.convoy.model.proto.CopyResponse;
+import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.server.admin.CopyReport.Role;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.rest.TargetResolver;
+import dev.convoy.transport.Action;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Runs an operation on every copy of some shards, with one request per node. */
+public final class CopyClient {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MAINTENANCE_TIMEOUT = Duration.ofHours(12);
+  private static final Comparator<CopyReport> REPORT_ORDER =
+      Comparator.comparing((CopyReport copy) -> copy.index().getName())
+          .thenComparing(CopyReport::shardId)
+          .thenComparing(CopyReport::role)
+          .thenComparing(CopyReport::node);
+
+  private final MetadataService metadata;
+  private final NodeClient nodes;
+
+  CopyClient(MetadataService metadata, NodeClient nodes) {
+    this.metadata = metadata;
+    this.nodes = nodes;
+  }
+
+  /** Completes once every serving copy in this cluster has reached the token, or has failed to. */
+  public CompletableFuture<?> waitUntilApplied(CheckpointToken token) {
+    return run(Operation.WAIT_UNTIL_APPLIED, token.committedEnds());
+  }
+
+  /** Runs on the shards of the request's target. */
+  CompletableFuture<List<CopyReport>> run(Operation operation, RestRequest request) {
+    return run(operation, TargetResolver.resolveIndices(metadata.getState(), request), 0);
+  }
+
+  CompletableFuture<List<CopyReport>> run(
+      Operation operation, List<IndexInfo> indices, long argument) {
+    Map<ShardId, Long> argumentsByShard = new HashMap<>();
+    for (IndexInfo index : indices) {
+      for (int shard = 0; shard < index.getShardCount(); shard++) {
+        argumentsByShard.put(new ShardId(index.getUuid(), shard), argument);
+      }
+    }
+    return run(operation, argumentsByShard);
+  }
+
+  /** Never fails: the report of a copy that did not answer holds the error. */
+  CompletableFuture<List<CopyReport>> run(
+      Operation operation, Map<ShardId, Long> argumentsByShard) {
+    ClusterState state = metadata.getState();
+    Map<String, NodeRequest> requests = new HashMap<>();
+    argumentsByShard.forEach(
+        (shardId, argument) -> {
+          for (CopyReport copy : listCopies(state, shardId)) {
+            NodeRequest request = requests.computeIfAbsent(copy.node(), NodeRequest::new);
+            request.copies.add(copy);
+            request.message.addTargets(
+                CopyRequest.Target.newBuilder().setKey(shardId.toKey()).setArgument(argument));
+          }
+        });
+    return NodeClient.collectResults(
+            requests.values().stream().map(request -> sendRequest(operation, request)).toList())
+        .thenApply(reports -> reports.stream().flatMap(List::stream).sorted(REPORT_ORDER).toList());
+  }
+
+  private static List<CopyReport> listCopies(ClusterState state, ShardId shardId) {
+    IndexInfo index = state.indices().get(shardId.indexUuid());
+    ShardPlacement placement = state.shards().get(shardId);
+    if (index == null || placement == null) {
+      return List.of();
+    }
+    Map<String, Role> rolesByNode = new LinkedHashMap<>();
+    placement.getSearchReplicasList().forEach(node -> rolesByNode.put(node, Role.SEARCH));
+    placement.getLearnersList().forEach(node -> rolesByNode.put(node, Role.LEARNER));
+    placement.getOutgoingVotersList().forEach(node -> rolesByNode.put(node, Role.BACKUP));
+    placement.getVotersList().forEach(node -> rolesByNode.put(node, Role.BACKUP));
+    rolesByNode.replace(placement.getPrimary(), Role.PRIMARY);
+    List<CopyReport> copies = new ArrayList<>();
+    rolesByNode.forEach(
+        (node, role) ->
+            copies.add(
+                new CopyReport(index, shardId, node, role, CopyStatus.getDefaultInstance())));
+    return copies;
+  }
+
+  private CompletableFuture<List<CopyReport>> sendRequest(
+      Operation operation, NodeRequest request) {
+    Duration timeout =
+        switch (operation) {
+          case WAIT_UNTIL_APPLIED -> CopyService.APPLY_TIMEOUT.plus(READ_TIMEOUT);
+          case FLUSH, FORCE_MERGE -> MAINTENANCE_TIMEOUT;
+          default -> READ_TIMEOUT;
+        };
+    byte[] payload = request.message.setOperation(operation).build().toByteArray();
+    List<CopyReport> copies = request.copies;
+    return nodes
+        .request(request.node, Action.SHARD_ADMIN, payload, timeout)
+        .thenApply(response -> NodeClient.parse(CopyResponse.parser(), response).getCopiesList())
+        .exceptionally(
+            failure -> Collections.nCopies(copies.size(), CopyService.describeFailure(failure)))
+        .thenApply(
+            statuses ->
+                IntStream.range(0, copies.size())
+                    .mapToObj(i -> copies.get(i).withStatus(statuses.get(i)))
+                    .toList());
+  }
+
+  private record NodeRequest(String node, List<CopyReport> copies, CopyRequest.Builder message) {
+    NodeRequest(String node) {
+      this(node, new ArrayList<>(), CopyRequest.newBuilder());
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package dev.convoy.server.admin;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CopyRequest.Operation;
+import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.rest.TargetResolver;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The endpoints that read or maintain every copy of a target. */
+final class CopyEndpoints {
+  private final MetadataService metadata;
+  private final CopyClient copies;
+
+  CopyEndpoints(MetadataService metadata, CopyClient copies) {
+    this.metadata = metadata;
+    this.copies = copies;
+  }
+
+  void registerRoutes(Router router) {
+    Set<String> parameters = TargetResolver.PARAMETERS;
+    router.add(
+        "GET|POST",
+        "/_refresh|/{target}/_refresh",
+        Privilege.WRITE,
+        parameters,
+        this::refreshCopies);
+    router.add(
+        "GET|POST",
+        "/_flush|/{target}/_flush",
+        Privilege.ADMIN,
+        Route.addParameters(parameters, "force", "wait_if_ongoing"),
+        request -> runAfterRefresh(request, Operation.FLUSH, 0));
+    router.add(
+        "POST",
+        "/_forcemerge|/{target}/_forcemerge",
+        Privilege.ADMIN,
+        Route.addParameters(parameters, "max_num_segments", "flush"),
+        this::mergeSegments);
+    router.add(
+        "GET",
+        "/_checkpoints|/{target}/_checkpoints",
+        Privilege.READ,
+        parameters,
+        request ->
+            copies
+                .run(Operation.READ_CHECKPOINT, request)
+                .thenApply(CopyEndpoints::formatCheckpoints));
+    router.add(
+        "GET",
+        "/_stats|/_stats/{metric}|/{target}/_stats|/{target}/_stats/{metric}",
+        Privilege.READ,
+        parameters,
+        this::getStatistics);
+  }
+
+  private CompletableFuture<RestResponse> refreshCopies(RestRequest request) {
+    return waitUntilCommittedIsApplied(request)
+        .thenApply(reports -> RestResponse.ofJson(summarizeShards(reports)));
+  }
+
+  /** Applied operations are searchable at once, so a refresh only waits for lagging copies. */
+  private CompletableFuture<List<CopyReport>> waitUntilCommittedIsApplied(RestRequest request) {
+    return copies
+        .run(Operation.READ_STATE, request)
+        .thenCompose(
+            reports -> {
+              Map<ShardId, Long> committedEnds = new HashMap<>();
+              for (CopyReport copy : reports) {
+                committedEnds.merge(
+                    copy.shardId(), copy.status().getKnownCommittedEnd(), Math::max);
+              }
+              return copies.run(Operation.WAIT_UNTIL_APPLIED, committedEnds);
+            });
+  }
+
+  private CompletableFuture<RestResponse> runAfterRefresh(
+      RestRequest request, Operation operation, long argument) {
+    return waitUntilCommittedIsApplied(request)
+        .thenCompose(
+            _ ->
+                copies.run(
+                    operation,
+                    TargetResolver.resolveIndices(metadata.getState(), request),
+                    argument))
+        .thenApply(reports -> RestResponse.ofJson(summarizeShards(reports)));
+  }
+
+  private CompletableFuture<RestResponse> mergeSegments(RestRequest request) {
+    int segmentCount = request.getInt("max_num_segments", Integer.MAX_VALUE);
+    if (segmentCount < 1) {
+      throw ConvoyException.illegalArgument(
+          "[max_num_segments] must be at least 1 but was [" + segmentCount + "]");
+    }
+    return runAfterRefresh(request, Operation.FORCE_MERGE, segmentCount);
+  }
+
+  private CompletableFuture<RestResponse> getStatistics(RestRequest request) {
+    List<String> metrics = request.getList("metric");
+    if (!Set.of("_all", "docs", "store", "segments").containsAll(metrics)) {
+      throw ConvoyException.illegalArgument(
+          "metrics " + metrics + " are not supported; use [docs, store, segments]");
+    }
+    return copies
+        .run(Operation.READ_STATISTICS, request)
+        .thenApply(CopyEndpoints::formatStatistics);
+  }
+
+  private static ObjectNode summarizeShards(List<CopyReport> reports) {
+    List<CopyReport> failures = reports.stream().filter(CopyReport::hasFailed).toList();
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    ObjectNode shards =
+        response
+            .putObject("_shards")
+            .put("total", reports.size())
+            .put("successful", reports.stream().filter(CopyReport::isServing).count())
+            .put("failed", failures.size());
+    for (CopyReport copy : failures) {
+      ConvoyException error = ConvoyException.shardUnavailable(copy.status().getError());
+      shards
+          .withArrayProperty("failures")
+          .add(formatLocation(copy).set("reason", RestErrors.formatCause(error)));
+    }
+    return response;
+  }
+
+  private static ObjectNode formatLocation(CopyReport copy) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("index", copy.index().getName())
+        .put("shard", copy.shardId().shard())
+        .put("node", copy.node());
+  }
+
+  /** A copy that did not answer appears only under {@code _shards.failures}. */
+  private static RestResponse formatCheckpoints(List<CopyReport> reports) {
+    ObjectNode response = summarizeShards(reports);
+    var entries = response.putArray("copies");
+    for (CopyReport copy : reports) {
+      if (!copy.hasFailed()) {
+        CopyReport.Role role =
+            copy.role() == CopyReport.Role.LEARNER ? CopyReport.Role.BACKUP : copy.role();
+        entries.add(
+            formatLocation(copy)
+                .put("role", role.name().toLowerCase(Locale.ROOT))
+                .put("state", copy.status().getState().name().toLowerCase(Locale.ROOT))
+                .put("checkpoint", copy.status().getAppliedEnd() - 1)
+                .put("digest", HexFormat.of().toHexDigits(copy.status().getDigest())));
+      }
+    }
+    return RestResponse.ofJson(response);
+  }
+
+  private static RestResponse formatStatistics(List<CopyReport> reports) {
+    ObjectNode response = summarizeShards(reports);
+    addStatistics(response.putObject("_all"), reports);
+    ObjectNode indices = response.putObject("indices");
+    CopyReport.groupByIndex(reports)
+        .forEach(
+            (name, indexReports) -> {
+              String uuid = ShardId.formatUuid(indexReports.getFirst().index().getUuid());
+              addStatistics(indices.putObject(name).put("uuid", uuid), indexReports);
+            });
+    return RestResponse.ofJson(response);
+  }
+
+  private static void addStatistics(ObjectNode parent, List<CopyReport> reports) {
+    for (boolean primariesOnly : List.of(true, false)) {
+      ObjectNode section = parent.putObject(primariesOnly ? "primaries" : "total");
+      section
+          .putObject("docs")
+          .put(
+              "count",
+              CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getDocumentCount))
+          .put(
+              "deleted",
+              CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getDeletedCount));
+      section
+          .putObject("store")
+          .put(
+              "size_in_bytes",
+              CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getSizeBytes))
+          .put("reserved_in_bytes", 0);
+      section
+          .putObject("segments")
+          .put(
+              "count",
+              CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getSegmentCount));
+    }
+  }
+}

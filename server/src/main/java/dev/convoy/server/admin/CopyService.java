@@ -1,0 +1,114 @@
+package dev.convoy.server.admin;
+
+import dev.convoy.index.ShardIndex;
+import dev.convoy.index.ShardStatistics;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CopyRequest;
+import dev.convoy.model.proto.CopyResponse;
+import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.shard.ShardService;
+import dev.convoy.server.shard.ShardService.LocalCopy;
+import dev.convoy.transport.Peer;
+import dev.convoy.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** Answers {@link CopyClient} for the copies on this node. */
+final class CopyService implements Transport.RequestHandler {
+  static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ShardService shards;
+  private final Executor blockingExecutor;
+
+  CopyService(ShardService shards, Executor blockingExecutor) {
+    this.shards = shards;
+    this.blockingExecutor = blockingExecutor;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(Peer sender, byte[] payload) {
+    return CompletableFuture.completedFuture(NodeClient.parse(CopyRequest.parser(), payload))
+        .thenComposeAsync(this::runOnCopies, blockingExecutor)
+        .thenApply(copies -> CopyResponse.newBuilder().addAllCopies(copies).build().toByteArray());
+  }
+
+  static CopyStatus describeFailure(Throwable failure) {
+    return CopyStatus.newBuilder().setError(RestErrors.translate(failure).getReason()).build();
+  }
+
+  private CompletableFuture<List<CopyStatus>> runOnCopies(CopyRequest request) {
+    return NodeClient.collectResults(
+        request.getTargetsList().stream()
+            .map(
+                target ->
+                    CompletableFuture.completedFuture(target)
+                        .thenCompose(_ -> runOnCopy(request.getOperation(), target))
+                        .exceptionally(CopyService::describeFailure))
+            .toList());
+  }
+
+  private CompletableFuture<CopyStatus> runOnCopy(
+      CopyRequest.Operation operation, CopyRequest.Target target) {
+    LocalCopy copy = shards.findCopy(ShardId.fromKey(target.getKey()));
+    if (copy == null || copy.getState() == ShardService.State.RECOVERING) {
+      return CompletableFuture.completedFuture(
+          CopyStatus.newBuilder().setStalenessMillis(-1).build());
+    }
+    CompletableFuture<?> completion =
+        switch (operation) {
+          case READ_STATE, READ_CHECKPOINT, READ_STATISTICS ->
+              CompletableFuture.completedFuture(copy);
+          case WAIT_UNTIL_APPLIED -> copy.waitUntilApplied(target.getArgument(), APPLY_TIMEOUT);
+          case FLUSH -> copy.flush();
+          case FORCE_MERGE -> copy.forceMerge(Math.toIntExact(target.getArgument()));
+          case UNRECOGNIZED -> throw ConvoyException.illegalArgument("unknown copy operation");
+        };
+    return completion.thenApply(_ -> describeCopy(operation, copy));
+  }
+
+  private static CopyStatus describeCopy(CopyRequest.Operation operation, LocalCopy copy) {
+    long stalenessNanos = copy.getStalenessNanos();
+    CopyStatus.Builder status =
+        CopyStatus.newBuilder()
+            .setState(CopyStatus.State.valueOf(copy.getState().name()))
+            .setActivePrimary(copy.isActivePrimary())
+            .setKnownCommittedEnd(copy.getKnownCommittedEnd())
+            .setStalenessMillis(
+                stalenessNanos == Long.MAX_VALUE
+                    ? -1
+                    : TimeUnit.NANOSECONDS.toMillis(stalenessNanos));
+    try {
+      if (operation == CopyRequest.Operation.READ_CHECKPOINT) {
+        addCheckpoint(copy.getIndex(), status);
+      } else if (operation == CopyRequest.Operation.READ_STATISTICS) {
+        ShardStatistics statistics = copy.getIndex().getStatistics();
+        status
+            .setDocumentCount(statistics.documentCount())
+            .setDeletedCount(statistics.deletedCount())
+            .setSizeBytes(statistics.sizeBytes())
+            .setSegmentCount(statistics.segmentCount());
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return status.build();
+  }
+
+  private static void addCheckpoint(ShardIndex index, CopyStatus.Builder status)
+      throws IOException {
+    long appliedEnd = index.getAppliedEnd();
+    HistorySlice slice = index.readHistory(appliedEnd, 0);
+    if (slice == null) {
+      throw new IOException("no record boundary at the applied end " + appliedEnd);
+    }
+    status.setAppliedEnd(appliedEnd).setDigest(slice.digestBefore());
+  }
+}

@@ -1,0 +1,121 @@
+package dev.convoy.server.admin;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CopyRequest.Operation;
+import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.SetFollowPaused;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.rest.CatalogEndpoints;
+import dev.convoy.server.rest.TargetResolver;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Pauses, resumes and reports on followed indices. */
+final class FollowEndpoints {
+  private final MetadataService metadata;
+  private final CopyClient copies;
+
+  FollowEndpoints(MetadataService metadata, CopyClient copies) {
+    this.metadata = metadata;
+    this.copies = copies;
+  }
+
+  void registerRoutes(Router router) {
+    Set<String> parameters = CatalogEndpoints.TARGET_PARAMETERS;
+    router.add(
+        "POST",
+        "/{target}/_ccr/pause_follow",
+        Privilege.FOLLOW,
+        parameters,
+        request -> setPaused(request, true));
+    router.add(
+        "POST",
+        "/{target}/_ccr/resume_follow",
+        Privilege.FOLLOW,
+        parameters,
+        request -> setPaused(request, false));
+    router.add(
+        "GET", "/_ccr/stats|/{target}/_ccr/stats", Privilege.READ, parameters, this::getStatistics);
+  }
+
+  private CompletableFuture<RestResponse> setPaused(RestRequest request, boolean paused) {
+    SetFollowPaused.Builder change =
+        SetFollowPaused.newBuilder()
+            .setPaused(paused)
+            .addAllIndexUuids(TargetResolver.resolveUuids(metadata.getState(), request));
+    return CatalogEndpoints.submitCommands(
+        metadata, List.of(Command.newBuilder().setSetFollowPaused(change)));
+  }
+
+  private CompletableFuture<RestResponse> getStatistics(RestRequest request) {
+    ClusterState state = metadata.getState();
+    List<IndexInfo> followed =
+        TargetResolver.resolveIndices(state, request).stream()
+            .filter(IndexInfo::hasFollow)
+            .toList();
+    return copies
+        .run(Operation.READ_CHECKPOINT, followed, 0)
+        .thenApply(
+            reports ->
+                formatStatistics(
+                    reports.stream()
+                        .filter(copy -> copy.role() == CopyReport.Role.PRIMARY)
+                        .toList()));
+  }
+
+  private static RestResponse formatStatistics(List<CopyReport> primaries) {
+    ObjectNode response = addLag(Json.MAPPER.createObjectNode(), primaries);
+    ArrayNode indices = response.putArray("indices");
+    for (List<CopyReport> indexPrimaries : CopyReport.groupByIndex(primaries).values()) {
+      IndexInfo index = indexPrimaries.getFirst().index();
+      ObjectNode entry =
+          indices
+              .addObject()
+              .put("index", index.getName())
+              .put("remote_cluster", index.getFollow().getRemoteCluster())
+              .put("status", index.getFollow().getPaused() ? "paused" : "active");
+      ArrayNode shards = entry.putArray("shards");
+      indexPrimaries.forEach(copy -> describeShard(shards.addObject(), copy));
+    }
+    return RestResponse.ofJson(response);
+  }
+
+  private static void describeShard(ObjectNode entry, CopyReport copy) {
+    CopyStatus status = copy.status();
+    entry
+        .put("shard_id", copy.shardId().shard())
+        .put("node", copy.node())
+        .put(
+            "state",
+            copy.hasFailed() ? "unreachable" : status.getState().name().toLowerCase(Locale.ROOT))
+        .put("leader_global_checkpoint", status.getKnownCommittedEnd() - 1)
+        .put("follower_global_checkpoint", status.getAppliedEnd() - 1);
+    addLag(entry, List.of(copy));
+  }
+
+  /** The lag in time is null if any copy cannot bound it. */
+  private static ObjectNode addLag(ObjectNode entry, List<CopyReport> primaries) {
+    long lagOperations = 0;
+    long lagMillis = 0;
+    boolean bounded = true;
+    for (CopyReport copy : primaries) {
+      CopyStatus status = copy.status();
+      lagOperations += Math.max(0, status.getKnownCommittedEnd() - status.getAppliedEnd());
+      lagMillis = Math.max(lagMillis, status.getStalenessMillis());
+      bounded &= copy.isServing() && status.getStalenessMillis() >= 0;
+    }
+    entry.put("lag_operations", lagOperations);
+    return bounded ? entry.put("lag_millis", lagMillis) : entry.putNull("lag_millis");
+  }
+}

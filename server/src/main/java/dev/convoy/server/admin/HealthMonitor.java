@@ -1,0 +1,130 @@
+package dev.convoy.server.admin;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.CopyRequest.Operation;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.admin.Health.Status;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.rest.TargetResolver;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Asks the copies of some indices for their state, once or until a condition holds. */
+final class HealthMonitor {
+  static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long INITIAL_POLL_DELAY_MILLIS = 10;
+  private static final long MAX_POLL_DELAY_MILLIS = 250;
+  private static final Health UNAVAILABLE = new Health(Status.RED, 0, 0, 0, 0);
+
+  private final MetadataService metadata;
+  private final CopyClient copies;
+
+  HealthMonitor(MetadataService metadata, CopyClient copies) {
+    this.metadata = metadata;
+    this.copies = copies;
+  }
+
+  CompletableFuture<Assessment> assessIndices(ClusterState state, List<IndexInfo> indices) {
+    return copies
+        .run(Operation.READ_STATE, indices, 0)
+        .thenApply(
+            reports -> {
+              Map<String, Health> byIndex = Health.assessIndices(state, indices, reports);
+              Health initial = state.nodes().isEmpty() ? UNAVAILABLE : Health.EMPTY;
+              return new Assessment(
+                  state, byIndex.values().stream().reduce(initial, Health::add), byIndex);
+            });
+  }
+
+  /** Completes with the first assessment that meets the condition, or the last one at a timeout. */
+  CompletableFuture<Assessment> waitUntil(
+      Function<ClusterState, List<IndexInfo>> selector,
+      Predicate<Assessment> condition,
+      Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    var result = new CompletableFuture<Assessment>();
+    pollHealth(
+        selector,
+        condition.or(_ -> System.nanoTime() - deadlineNanos >= 0),
+        INITIAL_POLL_DELAY_MILLIS,
+        result);
+    return result;
+  }
+
+  /** Completes with whether a new index became as active as {@code wait_for_active_shards} asks. */
+  CompletableFuture<Boolean> waitUntilActive(RestRequest request, String target) {
+    String activeShards = request.getParameter("wait_for_active_shards", "1");
+    if (activeShards.equals("0")) {
+      return CompletableFuture.completedFuture(true);
+    }
+    Status required = activeShards.equals("1") ? Status.YELLOW : Status.GREEN;
+    Predicate<Assessment> condition =
+        assessment -> assessment.total.status().compareTo(required) <= 0;
+    return waitUntil(
+            state -> TargetResolver.resolveIndices(state, request, target),
+            condition,
+            request.getDuration("timeout", DEFAULT_TIMEOUT))
+        .thenApply(condition::test);
+  }
+
+  private void pollHealth(
+      Function<ClusterState, List<IndexInfo>> selector,
+      Predicate<Assessment> isFinal,
+      long delayMillis,
+      CompletableFuture<Assessment> result) {
+    var _ =
+        assessSelection(selector)
+            .thenApply(
+                assessment -> {
+                  if (isFinal.test(assessment)) {
+                    return result.complete(assessment);
+                  }
+                  long nextDelayMillis = Math.min(MAX_POLL_DELAY_MILLIS, 2 * delayMillis);
+                  CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS)
+                      .execute(() -> pollHealth(selector, isFinal, nextDelayMillis, result));
+                  return false;
+                })
+            .exceptionally(result::completeExceptionally);
+  }
+
+  /** A missing index is red rather than an error, so that a caller can wait for it. */
+  private CompletableFuture<Assessment> assessSelection(
+      Function<ClusterState, List<IndexInfo>> selector) {
+    ClusterState state = metadata.getState();
+    try {
+      return assessIndices(state, selector.apply(state));
+    } catch (ConvoyException error) {
+      return error.getStatus() == 404
+          ? CompletableFuture.completedFuture(new Assessment(state, UNAVAILABLE, Map.of()))
+          : CompletableFuture.failedFuture(error);
+    }
+  }
+
+  /** The health of the requested indices under one cluster state. */
+  record Assessment(ClusterState state, Health total, Map<String, Health> byIndex) {
+    long countNodes(boolean dataNodesOnly) {
+      return state.nodes().values().stream()
+          .filter(NodeInfo::getAlive)
+          .filter(node -> !dataNodesOnly || node.getHoldsData())
+          .count();
+    }
+
+    int countShards() {
+      return byIndex.keySet().stream().mapToInt(name -> getIndex(name).getShardCount()).sum();
+    }
+
+    IndexInfo getIndex(String name) {
+      return Objects.requireNonNull(state.indicesByName().get(name));
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.convoy.server.admin;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CreateIndex;
+import dev.convoy.protocol.controller.Settings;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.rest.CatalogEndpoints;
+import dev.convoy.server.rest.RequestBodies;
+import dev.convoy.server.rest.TargetResolver;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** Creates and deletes indices. */
+final class IndexEndpoints {
+  private final MetadataService metadata;
+  private final HealthMonitor health;
+
+  IndexEndpoints(MetadataService metadata, HealthMonitor health) {
+    this.metadata = metadata;
+    this.health = health;
+  }
+
+  void registerRoutes(Router router) {
+    router.add(
+        "PUT",
+        "/{target}",
+        Privilege.ADMIN,
+        Route.addParameters(CatalogEndpoints.TIMEOUT_PARAMETERS, "wait_for_active_shards"),
+        this::createIndex);
+    router.add(
+        "DELETE",
+        "/{target}",
+        Privilege.ADMIN,
+        CatalogEndpoints.TARGET_PARAMETERS,
+        this::deleteIndices);
+  }
+
+  private CompletableFuture<RestResponse> createIndex(RestRequest request) {
+    String name = request.getParameter("target");
+    request.checkAccess(name);
+    JsonNode body = request.parseBody();
+    RequestBodies.checkKeys("create index", body, "settings", "mappings");
+    CreateIndex.Builder creation = CreateIndex.newBuilder().setName(name);
+    if (body.hasNonNull("settings")) {
+      creation.putAllSettings(Settings.flattenIndexSettings(body.path("settings")).getUpdatedMap());
+    }
+    if (body.hasNonNull("mappings")) {
+      creation.setMappingJson(body.path("mappings").toString());
+    }
+    return metadata
+        .submit(Command.newBuilder().setCreateIndex(creation).build())
+        .thenCompose(_ -> health.waitUntilActive(request, name))
+        .thenApply(
+            active ->
+                RestResponse.ofJson(
+                    Json.MAPPER
+                        .createObjectNode()
+                        .put("acknowledged", true)
+                        .put("shards_acknowledged", active)
+                        .put("index", name)));
+  }
+
+  /** A deletion is mirrored to every follower, so each index must be named. */
+  private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
+    ClusterState state = metadata.getState();
+    for (String name : request.getList("target")) {
+      checkConcreteName(name);
+      if (state.streams().containsKey(name)) {
+        request.checkAccess(name);
+        throw ConvoyException.illegalArgument(
+            "[%s] is a data stream; use DELETE /_data_stream/%s".formatted(name, name));
+      }
+    }
+    return CatalogEndpoints.submitCommands(
+        metadata,
+        TargetResolver.resolveUuids(state, request).stream()
+            .map(uuid -> Command.newBuilder().setDeleteIndex(uuid))
+            .toList());
+  }
+
+  private static void checkConcreteName(String name) {
+    if (TargetResolver.isWildcard(name)) {
+      throw ConvoyException.illegalArgument("Wildcard expressions or all indices are not allowed");
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.convoy.server.admin;
+
+import dev.convoy.model.proto.LinkTraffic;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.admin.TrafficReport.LinkKind;
+import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.http.HttpServer;
+import dev.convoy.server.http.MemoryBudget;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.shard.ShardService;
+import dev.convoy.server.shard.ShardService.LocalCopy;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** This node's Prometheus metrics. No label holds an index or shard, so their number is fixed. */
+public final class NodeMetrics implements HttpServer.ResponseObserver {
+  private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+  private static final Duration[] LATENCY_BUCKETS =
+      LongStream.of(1, 5, 10, 25, 50, 100, 250, 1000, 5000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Map<ResponseKey, Timer> timers = new ConcurrentHashMap<>();
+  private final NodeConfig config;
+  private final NodeStatisticsService.Sources sources;
+
+  NodeMetrics(
+      NodeConfig config,
+      MetadataService metadata,
+      ShardService shards,
+      NodeStatisticsService.Sources sources) {
+    this.config = config;
+    this.sources = sources;
+    registry.config().commonTags("cluster", config.clusterName(), "node", config.nodeName());
+    new JvmMemoryMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    addGauge("convoy.disk.free.bytes", sources.disk()::getFreeBytes);
+    addGauge("convoy.disk.size.bytes", sources.disk()::getTotalBytes);
+    addClusterGauges(metadata);
+    addCopyGauges(shards);
+  }
+
+  public void addCounter(String name, LongSupplier value, String... tags) {
+    // Micrometer holds the observed object weakly and the function strongly.
+    FunctionCounter.builder(name, this, _ -> (double) value.getAsLong())
+        .tags(tags)
+        .register(registry);
+  }
+
+  public void addBudget(MemoryBudget budget) {
+    addGauge("convoy.budget.used.bytes", budget::getUsedBytes, "budget", budget.getName());
+    addGauge("convoy.budget.limit.bytes", budget::getLimitBytes, "budget", budget.getName());
+  }
+
+  @Override
+  public void onResponse(Route route, int status, long elapsedNanos) {
+    timers
+        .computeIfAbsent(new ResponseKey(route.pattern(), status), this::createTimer)
+        .record(elapsedNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Reads files under {@code /proc}, so it must not run on an I/O thread. */
+  synchronized RestResponse scrape() {
+    for (LinkTraffic traffic : sources.traffic().get()) {
+      Counter counter =
+          Counter.builder("convoy.traffic.bytes")
+              .tag(
+                  "kind",
+                  LinkKind.classify(config.clusterName(), config.zone(), traffic).toString())
+              .tag("peer_cluster", traffic.getCluster())
+              .tag("peer_zone", traffic.getZone())
+              .tag("purpose", traffic.getPurpose())
+              .register(registry);
+      counter.increment(traffic.getBytes() - counter.count());
+    }
+    return RestResponse.ofText(CONTENT_TYPE, registry.scrape());
+  }
+
+  private void addClusterGauges(MetadataService metadata) {
+    addGauge("convoy.cluster.state.version", () -> metadata.getState().version());
+    addGauge("convoy.cluster.epoch", () -> metadata.getState().cluster().getEpoch());
+    addGauge("convoy.cluster.nodes", () -> metadata.getState().nodes().size());
+    addGauge(
+        "convoy.cluster.live.nodes",
+        () -> metadata.getState().nodes().values().stream().filter(NodeInfo::getAlive).count());
+    addGauge(
+        "convoy.cluster.writable",
+        () -> {
+          boolean leads = metadata.getState().cluster().getLeader().equals(config.clusterName());
+          return leads && metadata.getWriteLeaseRemainingNanos() > 0 ? 1 : 0;
+        });
+  }
+
+  private void addCopyGauges(ShardService shards) {
+    for (ShardService.State state : ShardService.State.values()) {
+      addGauge(
+          "convoy.copies",
+          () -> shards.listCopies().stream().filter(copy -> copy.getState() == state).count(),
+          "state",
+          state.name().toLowerCase(Locale.ROOT));
+    }
+    addGauge(
+        "convoy.primaries",
+        () -> shards.listCopies().stream().filter(LocalCopy::isActivePrimary).count());
+    addGauge(
+        "convoy.max.staleness.seconds",
+        () -> {
+          long nanos =
+              shards.listCopies().stream()
+                  .filter(copy -> copy.getState() == ShardService.State.STARTED)
+                  .mapToLong(LocalCopy::getStalenessNanos)
+                  .max()
+                  .orElse(0);
+          return nanos == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : nanos / 1e9;
+        });
+  }
+
+  private void addGauge(String name, Supplier<Number> value, String... tags) {
+    Gauge.builder(name, value).tags(tags).register(registry);
+  }
+
+  private Timer createTimer(ResponseKey key) {
+    return Timer.builder("convoy.http.requests")
+        .tag("route", key.pattern)
+        .tag("status", Integer.toString(key.status))
+        .serviceLevelObjectives(LATENCY_BUCKETS)
+        .register(registry);
+  }
+
+  private record ResponseKey(String pattern, int status) {}
+}

@@ -1,0 +1,5 @@
+/** The wiring of a node. */
+@NullMarked
+package dev.convoy.server;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,198 @@
+package dev.convoy.server.rest;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.PutMapping;
+import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.model.proto.UpdateIndexSettings;
+import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.Settings;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Mappings, index settings and cluster settings. The controller validates every change. */
+public final class CatalogEndpoints {
+  /** Accepted for compatibility: a controller command has a fixed timeout. */
+  public static final Set<String> TIMEOUT_PARAMETERS =
+      Set.of("timeout", "master_timeout", "cluster_manager_timeout");
+
+  /** The parameters of a controller command on a target. */
+  public static final Set<String> TARGET_PARAMETERS =
+      Route.addParameters(TIMEOUT_PARAMETERS, TargetResolver.PARAMETERS.toArray(String[]::new));
+
+  private final MetadataService metadata;
+
+  public CatalogEndpoints(MetadataService metadata) {
+    this.metadata = metadata;
+  }
+
+  /** Runs the commands and answers {@code {"acknowledged": true}}. */
+  public static CompletableFuture<RestResponse> submitCommands(
+      MetadataService metadata, List<Command.Builder> commands) {
+    return CompletableFuture.allOf(
+            commands.stream()
+                .map(command -> metadata.submit(command.build()))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> RestResponse.ofAcknowledgement());
+  }
+
+  public void registerRoutes(Router router) {
+    addIndexView(router, "/{target}", this::describeIndex);
+    addIndexView(
+        router,
+        "/_mapping|/{target}/_mapping|/{target}/_mappings",
+        _ -> CatalogEndpoints::addMapping);
+    addIndexView(
+        router,
+        "/_settings|/_settings/{name}|/{target}/_settings|/{target}/_settings/{name}",
+        this::describeSettings);
+    // No index has aliases, but tools such as elasticdump list indices this way.
+    addIndexView(
+        router,
+        "/_alias|/_aliases|/{target}/_alias",
+        _ -> (_, entry) -> entry.putObject("aliases"));
+    router.add(
+        "PUT|POST",
+        "/{target}/_mapping|/{target}/_mappings",
+        Privilege.ADMIN,
+        TARGET_PARAMETERS,
+        this::putMapping);
+    router.add(
+        "PUT",
+        "/_settings|/{target}/_settings",
+        Privilege.ADMIN,
+        TARGET_PARAMETERS,
+        this::putIndexSettings);
+    Set<String> clusterParameters = Route.addParameters(TIMEOUT_PARAMETERS, "flat_settings");
+    router.add(
+        "PUT", "/_cluster/settings", Privilege.ADMIN, clusterParameters, this::putClusterSettings);
+    router.addSynchronous(
+        "GET",
+        "/_cluster/settings",
+        Privilege.ADMIN,
+        clusterParameters,
+        request -> formatClusterSettings(request, metadata.getState().cluster().getSettingsMap()));
+  }
+
+  private void addIndexView(Router router, String patterns, IndexView view) {
+    router.addSynchronous(
+        "GET",
+        patterns,
+        Privilege.READ,
+        Route.addParameters(TARGET_PARAMETERS, "flat_settings", "local"),
+        request -> {
+          ObjectNode response = Json.MAPPER.createObjectNode();
+          BiConsumer<IndexInfo, ObjectNode> formatter = view.createFormatter(request);
+          for (IndexInfo index : TargetResolver.resolveIndices(metadata.getState(), request)) {
+            formatter.accept(index, response.putObject(index.getName()));
+          }
+          return RestResponse.ofJson(response);
+        });
+  }
+
+  private BiConsumer<IndexInfo, ObjectNode> describeIndex(RestRequest request) {
+    return (index, entry) -> {
+      entry.putObject("aliases");
+      addMapping(index, entry);
+      describeSettings(request).accept(index, entry);
+      if (!index.getStream().isEmpty()) {
+        entry.put("data_stream", index.getStream());
+      }
+    };
+  }
+
+  private static void addMapping(IndexInfo index, ObjectNode entry) {
+    String json = index.getMappingJson();
+    entry.set("mappings", Json.MAPPER.readTree(json.isEmpty() ? "{}" : json));
+  }
+
+  private BiConsumer<IndexInfo, ObjectNode> describeSettings(RestRequest request) {
+    ClusterState state = metadata.getState();
+    List<String> patterns = request.getList("name");
+    return (index, entry) -> {
+      Map<String, String> settings = new HashMap<>(index.getSettingsMap());
+      settings.put("index.number_of_shards", Integer.toString(index.getShardCount()));
+      settings.put(
+          "index.number_of_replicas",
+          Integer.toString(IndexSettings.getReplicaCount(state, index)));
+      settings.put("index.uuid", ShardId.formatUuid(index.getUuid()));
+      settings.put("index.provided_name", index.getName());
+      settings.put("index.creation_date", Long.toString(index.getCreatedMillis()));
+      if (!patterns.isEmpty()) {
+        settings
+            .keySet()
+            .removeIf(
+                key -> patterns.stream().noneMatch(pattern -> Wildcards.matches(pattern, key)));
+      }
+      entry.set("settings", SettingsFormat.formatSettings(request, settings));
+    };
+  }
+
+  private CompletableFuture<RestResponse> putMapping(RestRequest request) {
+    PutMapping.Builder change =
+        PutMapping.newBuilder()
+            .addAllIndexUuids(TargetResolver.resolveUuids(metadata.getState(), request))
+            .setMappingJson(request.parseBody().toString());
+    return submitCommands(metadata, List.of(Command.newBuilder().setPutMapping(change)));
+  }
+
+  private CompletableFuture<RestResponse> putIndexSettings(RestRequest request) {
+    JsonNode body = request.parseBody();
+    JsonNode settings = body.size() == 1 && body.has("settings") ? body.path("settings") : body;
+    UpdateIndexSettings.Builder change =
+        UpdateIndexSettings.newBuilder()
+            .addAllIndexUuids(TargetResolver.resolveUuids(metadata.getState(), request))
+            .setChange(checkNotEmpty(Settings.flattenIndexSettings(settings)));
+    return submitCommands(metadata, List.of(Command.newBuilder().setUpdateIndexSettings(change)));
+  }
+
+  private CompletableFuture<RestResponse> putClusterSettings(RestRequest request) {
+    JsonNode body = request.parseBody();
+    RequestBodies.checkKeys("_cluster/settings", body, "persistent");
+    SettingsChange change = checkNotEmpty(Settings.flatten(body.path("persistent")));
+    return metadata
+        .submit(Command.newBuilder().setUpdateClusterSettings(change).build())
+        .thenApply(_ -> formatClusterSettings(request, change.getUpdatedMap()));
+  }
+
+  private static RestResponse formatClusterSettings(
+      RestRequest request, Map<String, String> settings) {
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    if (request.route().method().equals("PUT")) {
+      response.put("acknowledged", true);
+    }
+    response.set("persistent", SettingsFormat.formatSettings(request, settings));
+    response.putObject("transient");
+    return RestResponse.ofJson(response);
+  }
+
+  private static SettingsChange checkNotEmpty(SettingsChange change) {
+    if (change.equals(SettingsChange.getDefaultInstance())) {
+      throw ConvoyException.illegalArgument("no settings to update");
+    }
+    return change;
+  }
+
+  /** Fills the entry of each index in a response that is keyed by index name. */
+  @FunctionalInterface
+  private interface IndexView {
+    BiConsumer<IndexInfo, ObjectNode> createFormatter(RestRequest request);
+  }
+}

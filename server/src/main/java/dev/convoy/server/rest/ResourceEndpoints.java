@@ -1,0 +1,129 @@
+package dev.convoy.server.rest;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.Settings;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Index templates and auto-follow patterns. The controller validates their bodies. */
+public final class ResourceEndpoints {
+  private final MetadataService metadata;
+
+  public ResourceEndpoints(MetadataService metadata) {
+    this.metadata = metadata;
+  }
+
+  public void registerRoutes(Router router) {
+    addChangeRoutes(
+        router, "/_index_template/{name}", Privilege.ADMIN, Resource.Kind.INDEX_TEMPLATE);
+    addChangeRoutes(
+        router, "/_ccr/auto_follow/{name}", Privilege.FOLLOW, Resource.Kind.AUTO_FOLLOW_PATTERN);
+    Set<String> parameters =
+        Route.addParameters(CatalogEndpoints.TIMEOUT_PARAMETERS, "flat_settings", "local");
+    router.addSynchronous(
+        "GET",
+        "/_index_template|/_index_template/{name}",
+        Privilege.ADMIN,
+        parameters,
+        this::getTemplates);
+    router.addSynchronous(
+        "GET",
+        "/_ccr/auto_follow|/_ccr/auto_follow/{name}",
+        Privilege.FOLLOW,
+        parameters,
+        this::getAutoFollowPatterns);
+  }
+
+  /** Adds the routes that store and delete the resource named by the {@code {name}} segment. */
+  public void addChangeRoutes(
+      Router router, String pattern, Privilege privilege, Resource.Kind kind) {
+    router.add(
+        "PUT|POST",
+        pattern,
+        privilege,
+        Route.addParameters(CatalogEndpoints.TIMEOUT_PARAMETERS, "create", "cause"),
+        request -> putResource(request, kind));
+    router.add(
+        "DELETE",
+        pattern,
+        privilege,
+        CatalogEndpoints.TIMEOUT_PARAMETERS,
+        request ->
+            CatalogEndpoints.submitCommands(
+                metadata,
+                findResources(request, kind).stream()
+                    .map(
+                        resource -> Resource.newBuilder().setKind(kind).setName(resource.getName()))
+                    .map(key -> Command.newBuilder().setDeleteResource(key))
+                    .toList()));
+  }
+
+  /** Returns the resources that {@code {name}} matches. A missing concrete name is a 404. */
+  public List<Resource> findResources(RestRequest request, Resource.Kind kind) {
+    String pattern = request.getParameter("name", "*");
+    List<Resource> matches =
+        metadata.getState().listResources(kind).stream()
+            .filter(resource -> Wildcards.matches(pattern, resource.getName()))
+            .toList();
+    if (matches.isEmpty() && !pattern.contains("*")) {
+      throw new ConvoyException(404, "resource_not_found_exception", "[" + pattern + "] not found");
+    }
+    return matches;
+  }
+
+  private CompletableFuture<RestResponse> putResource(RestRequest request, Resource.Kind kind) {
+    String name = request.getParameter("name");
+    if (request.getBoolean("create", false)
+        && metadata.getState().findResource(kind, name) != null) {
+      throw ConvoyException.illegalArgument("[" + name + "] already exists");
+    }
+    Resource.Builder resource =
+        Resource.newBuilder().setKind(kind).setName(name).setJson(request.parseBody().toString());
+    return CatalogEndpoints.submitCommands(
+        metadata, List.of(Command.newBuilder().setPutResource(resource)));
+  }
+
+  private RestResponse getTemplates(RestRequest request) {
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    ArrayNode entries = response.putArray("index_templates");
+    for (Resource resource : findResources(request, Resource.Kind.INDEX_TEMPLATE)) {
+      ObjectNode body = Json.MAPPER.readValue(resource.getJson(), ObjectNode.class);
+      JsonNode patterns = body.path("index_patterns");
+      if (patterns.isString()) {
+        body.putArray("index_patterns").add(patterns);
+      }
+      body.putArray("composed_of");
+      if (body.path("template") instanceof ObjectNode template && template.has("settings")) {
+        var settings = Settings.flattenIndexSettings(template.path("settings")).getUpdatedMap();
+        template.set("settings", SettingsFormat.formatSettings(request, settings));
+      }
+      entries.addObject().put("name", resource.getName()).set("index_template", body);
+    }
+    return RestResponse.ofJson(response);
+  }
+
+  private RestResponse getAutoFollowPatterns(RestRequest request) {
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    ArrayNode entries = response.putArray("patterns");
+    for (Resource resource : findResources(request, Resource.Kind.AUTO_FOLLOW_PATTERN)) {
+      ObjectNode pattern = entries.addObject().put("name", resource.getName()).putObject("pattern");
+      pattern.put("active", true).putArray("leader_index_exclusion_patterns");
+      pattern.setAll(Json.MAPPER.readValue(resource.getJson(), ObjectNode.class));
+    }
+    return RestResponse.ofJson(response);
+  }
+}
