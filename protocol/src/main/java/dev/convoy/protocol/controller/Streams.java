@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** Creates, rolls over and deletes data streams. */
-final class Streams {
+public final class Streams {
   static final String TIMESTAMP_FIELD = "@timestamp";
 
   private Streams() {}
@@ -137,7 +137,7 @@ final class Streams {
   }
 
   /** Two leaders never share an epoch, so they never produce the same name. */
-  private static String formatIndexName(String stream, long generation, long epoch) {
+  public static String formatIndexName(String stream, long generation, long epoch) {
     return String.format(
         Locale.ROOT,
         "%s%s-%06d%s",
