@@ -1,6 +1,8 @@
 package dev.convoy.index.document;
 
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only list of dictionary entries, one of which an operation selects. The selector is the
@@ -11,11 +13,17 @@ final class Choices<T> {
   private volatile long selectorFromSeqNo = Long.MAX_VALUE;
   private int size;
 
+  /** Most lists have one entry; this reference saves them the cache miss on the array. */
+  private @Nullable T first;
+
   /** Appends an entry that operation {@code seqNo} defines. */
   void add(T entry, long seqNo) {
     Object[] array = size < entries.length ? entries : Arrays.copyOf(entries, size * 2);
     array[size] = entry;
     entries = array;
+    if (size == 0) {
+      first = entry;
+    }
     if (++size == 2) {
       selectorFromSeqNo = seqNo;
     }
@@ -23,7 +31,7 @@ final class Choices<T> {
 
   @SuppressWarnings("unchecked")
   T get(int index) {
-    return (T) entries[index];
+    return index == 0 ? Objects.requireNonNull(first) : (T) entries[index];
   }
 
   int size() {

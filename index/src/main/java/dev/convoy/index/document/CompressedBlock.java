@@ -1,9 +1,13 @@
 package dev.convoy.index.document;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * Bytes that are compressed with zstd where that pays. Format, in varints: the remaining length,
@@ -13,11 +17,19 @@ final class CompressedBlock {
   private static final int MIN_COMPRESSIBLE_BYTES = 256;
   private static final int COMPRESSION_LEVEL = 1;
 
+  // Creating a context costs more than using it. A pool holds at most one per concurrent caller.
+  private static final Deque<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedDeque<>();
+  private static final Deque<ZstdDecompressCtx> IDLE_DECOMPRESSORS = new ConcurrentLinkedDeque<>();
+
   private CompressedBlock() {}
 
   static void writeTo(ByteWriter output, byte[] content, int length) {
     if (length >= MIN_COMPRESSIBLE_BYTES) {
-      byte[] compressed = Zstd.compress(Arrays.copyOf(content, length), COMPRESSION_LEVEL);
+      ZstdCompressCtx compressor =
+          Objects.requireNonNullElseGet(
+              IDLE_COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
+      byte[] compressed = compressor.compress(Arrays.copyOf(content, length));
+      IDLE_COMPRESSORS.push(compressor);
       // Every copy pays for decompression, so a small saving is not worth it.
       if (compressed.length < length - length / 8) {
         var block = new ByteWriter(compressed.length + 10);
@@ -40,8 +52,11 @@ final class CompressedBlock {
       return block;
     }
     byte[] content = new byte[originalLength];
-    Zstd.decompressByteArray(
+    ZstdDecompressCtx decompressor =
+        Objects.requireNonNullElseGet(IDLE_DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+    decompressor.decompressByteArray(
         content, 0, originalLength, block.array(), block.position(), block.remaining());
+    IDLE_DECOMPRESSORS.push(decompressor);
     return new ByteReader(content);
   }
 }

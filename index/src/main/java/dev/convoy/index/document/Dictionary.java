@@ -1,5 +1,6 @@
 package dev.convoy.index.document;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class Dictionary {
   static final byte[] INLINE = new byte[0];
 
   private static final int ENTRY_OVERHEAD_BYTES = 24;
+  private static final Interner<Binding> BINDINGS = Interner.newWeakInterner();
 
   private final List<Column> columns = new ArrayList<>();
   private final Column root = addColumn(new Binding(Binding.Role.VALUE, false, -1, List.of()));
@@ -43,10 +45,10 @@ final class Dictionary {
       heapBytes += ENTRY_OVERHEAD_BYTES;
       int tag = input.readByte();
       switch (tag) {
-        case DEFINE_COLUMN -> addColumn(Binding.readFrom(input));
+        case DEFINE_COLUMN -> addColumn(BINDINGS.intern(Binding.readFrom(input)));
         case DEFINE_EDGE ->
-            readColumn(input).edges.add(new Edge(readColumn(input), input.readByteArray()), seqNo);
-        case DEFINE_TEMPLATE -> readColumn(input).templates.add(input.readByteArray(), seqNo);
+            readColumn(input).edges.add(new Edge(readColumn(input), readText(input)), seqNo);
+        case DEFINE_TEMPLATE -> readColumn(input).templates.add(readText(input), seqNo);
         case DEFINE_TIME_BASE -> timeBaseSeconds = input.readZigZag();
         default ->
             throw new CorruptDataException("unknown definition " + tag + " at seqNo " + seqNo);
@@ -74,6 +76,10 @@ final class Dictionary {
   /** Returns an estimate of the entries' size in memory. */
   long getHeapBytes() {
     return heapBytes;
+  }
+
+  private static byte[] readText(ByteReader input) {
+    return SharedText.internText(input.readByteArray());
   }
 
   private Column readColumn(ByteReader input) {

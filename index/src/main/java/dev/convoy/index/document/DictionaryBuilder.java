@@ -4,12 +4,11 @@ import dev.convoy.index.document.Dictionary.Column;
 import dev.convoy.index.document.Dictionary.Edge;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.lucene.internal.hppc.LongIntHashMap;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -33,12 +32,15 @@ final class DictionaryBuilder {
   /** Beyond this count or size, a template is admitted only when it occurs for the second time. */
   private static final int EAGER_TEMPLATE_COUNT = 32;
 
-  private static final int EAGER_TEMPLATE_BYTES = 256;
+  static final int EAGER_TEMPLATE_BYTES = 256;
   private static final int CANDIDATE_SLOT_COUNT = 4096;
 
   private final Dictionary dictionary;
   private final Map<Binding, Column> columnsByBinding = new HashMap<>();
-  private final List<Map<BytesRef, Integer>> templateIndexesByColumn = new ArrayList<>();
+
+  /** Template indexes by {@link #computeTemplateKey}. A collision only hides the older template. */
+  private final LongIntHashMap templateIndexes = new LongIntHashMap();
+
   private final short[] candidateFingerprints = new short[CANDIDATE_SLOT_COUNT];
   private final ByteWriter definitions = new ByteWriter(64);
   private long seqNo;
@@ -106,12 +108,12 @@ final class DictionaryBuilder {
 
   /** Returns the index of {@code template}, or of the inline template. */
   int resolveTemplate(Column column, BytesRef template) {
-    Map<BytesRef, Integer> indexes = templateIndexesByColumn.get(column.id());
-    Integer existing = indexes.get(template);
-    if (existing != null) {
+    long key = computeTemplateKey(column, template);
+    int existing = templateIndexes.getOrDefault(key, -1);
+    if (existing >= 0 && template.bytesEquals(new BytesRef(column.templates().get(existing)))) {
       return existing;
     }
-    if (template.length > 0 && !admitTemplate(column, template)) {
+    if (template.length > 0 && !admitTemplate(column, template, (int) key)) {
       return resolveTemplate(column, new BytesRef(Dictionary.INLINE));
     }
     addDefinition(
@@ -120,9 +122,9 @@ final class DictionaryBuilder {
           output.writeVarLong(column.id());
           output.writeByteArray(BytesRef.deepCopyOf(template).bytes);
         });
-    int index = indexes.size();
+    int index = column.templates().size() - 1;
     addedSelectorCount += index == 1 ? 1 : 0;
-    indexes.put(new BytesRef(column.templates().get(index)), index);
+    templateIndexes.put(key, index);
     return index;
   }
 
@@ -134,7 +136,7 @@ final class DictionaryBuilder {
     }
   }
 
-  private boolean admitTemplate(Column column, BytesRef template) {
+  private boolean admitTemplate(Column column, BytesRef template, int hash) {
     int templateCount = column.templates().size();
     if (templateCount < EAGER_TEMPLATE_COUNT && template.length <= EAGER_TEMPLATE_BYTES) {
       return dictionary.getHeapBytes() < MAX_HEAP_BYTES;
@@ -143,7 +145,7 @@ final class DictionaryBuilder {
         || dictionary.getHeapBytes() >= MAX_HEAP_BYTES_FOR_LARGE_COLUMNS) {
       return false;
     }
-    int hash = StringHelper.murmurhash3_x86_32(template, column.id());
+
     int slot = Math.floorMod(hash, CANDIDATE_SLOT_COUNT);
     short fingerprint = (short) (hash >>> 16);
     boolean repeated = candidateFingerprints[slot] == fingerprint;
@@ -160,12 +162,20 @@ final class DictionaryBuilder {
         new ByteReader(definitions.array(), start, definitions.length() - start), seqNo);
   }
 
+  /** One bit keeps other templates from colliding with the inline one. */
+  private static long computeTemplateKey(Column column, BytesRef template) {
+    int hash = StringHelper.murmurhash3_x86_32(template, column.id());
+    return (2L * column.id() + Integer.signum(template.length)) << 32
+        | Integer.toUnsignedLong(hash);
+  }
+
   private void registerColumn(Column column) {
-    var indexes = new HashMap<BytesRef, Integer>();
+
     for (int index = 0; index < column.templates().size(); index++) {
-      indexes.put(new BytesRef(column.templates().get(index)), index);
+      templateIndexes.put(
+          computeTemplateKey(column, new BytesRef(column.templates().get(index))), index);
     }
-    templateIndexesByColumn.add(indexes);
+
     columnsByBinding.put(column.binding(), column);
   }
 }

@@ -3,6 +3,7 @@ package dev.convoy.index.document;
 import dev.convoy.index.document.Dictionary.Column;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.model.ByteWriter;
+import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
@@ -14,12 +15,21 @@ import org.apache.lucene.util.BytesRef;
  * the literals. An inline value puts its length in the bit stream and its text in the literals.
  */
 final class DocumentEncoder {
+  /**
+   * After this many consecutive inline values, only one long value in as many is tried as a
+   * template.
+   */
+  private static final int TEMPLATE_RETRY_INTERVAL = 64;
+
   private final Dictionary dictionary;
   private final DictionaryBuilder builder;
   private final TemplateBuilder templateBuilder = new TemplateBuilder();
 
   /** By column: the template of the previous value, which usually matches the next one. */
   private int[] recentTemplates = new int[0];
+
+  /** By column: the number of consecutive inline values. */
+  private int[] inlineCounts = new int[0];
 
   DocumentEncoder(Dictionary dictionary) {
     this.dictionary = dictionary;
@@ -98,13 +108,20 @@ final class DocumentEncoder {
     byte[] text = document.buffer;
     if (column.id() >= recentTemplates.length) {
       recentTemplates = ArrayUtil.grow(recentTemplates, column.id() + 1);
+      inlineCounts = Arrays.copyOf(inlineCounts, recentTemplates.length);
     }
+    int inlineCount = inlineCounts[column.id()];
+    inlineCounts[column.id()] = 0;
     BytesRef template;
     if (end - start > Templates.MAX_VALUE_BYTES) {
       template = new BytesRef(Dictionary.INLINE);
     } else if (column.templates().size() > 0
         && tryTemplate(column, recentTemplates[column.id()], text, start, end, bits)) {
       return;
+    } else if (end - start > DictionaryBuilder.EAGER_TEMPLATE_BYTES
+        && inlineCount > TEMPLATE_RETRY_INTERVAL
+        && inlineCount % TEMPLATE_RETRY_INTERVAL != 0) {
+      template = new BytesRef(Dictionary.INLINE);
     } else {
       template = templateBuilder.buildTemplate(text, start, end, isDateColumn(document, column));
       builder.offerTimeBase(templateBuilder.getTimestampSeconds());
@@ -112,6 +129,7 @@ final class DocumentEncoder {
     int index = builder.resolveTemplate(column, template);
     if (column.templates().get(index).length == 0) {
       column.templates().writeChoice(bits, index);
+      inlineCounts[column.id()] = inlineCount + 1;
       bits.writeGamma(end - start);
       literals.writeBytes(text, start, end - start);
     } else if (tryTemplate(column, index, text, start, end, bits)) {

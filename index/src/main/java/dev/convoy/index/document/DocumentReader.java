@@ -2,6 +2,8 @@ package dev.convoy.index.document;
 
 import dev.convoy.index.document.Dictionary.Column;
 import dev.convoy.index.document.Dictionary.Edge;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
@@ -35,7 +37,7 @@ final class DocumentReader {
       if (column.isRoot()) {
         return source.toByteArray();
       }
-      readValue(dictionary, column, operation.seqNo(), literals);
+      readValue(dictionary, column.templates().readChoice(bits, operation.seqNo()), literals);
       source.writeBytes(value.bytes, value.offset, value.length);
     }
   }
@@ -50,15 +52,43 @@ final class DocumentReader {
       if (column.isRoot()) {
         return;
       }
-      readValue(dictionary, column, operation.seqNo(), literals);
-      converter.convertValue(
-          mapping,
-          column.binding(),
-          value.bytes,
-          value.offset,
-          value.offset + value.length,
-          visitor);
+      byte[] template = column.templates().readChoice(bits, operation.seqNo());
+      if (!visitWithoutText(dictionary, mapping, column.binding(), template, visitor)) {
+        readValue(dictionary, template, literals);
+        int end = value.offset + value.length;
+        converter.convertValue(mapping, column.binding(), value.bytes, value.offset, end, visitor);
+      }
     }
+  }
+
+  /**
+   * A shortcut for plain numbers and timestamps. Returns false, having read nothing, for others.
+   */
+  private boolean visitWithoutText(
+      Dictionary dictionary,
+      Mapping mapping,
+      Binding binding,
+      byte[] template,
+      FieldVisitor visitor) {
+    if (binding.targets().size() != 1 || !binding.targets().get(0).coerce()) {
+      return false;
+    }
+    MappedField field = mapping.getField(binding.targets().get(0).ordinal());
+    FieldType type = field.type();
+    if (type.isIntegral() || type.isFloatingPoint() || binding.role() != Binding.Role.VALUE) {
+      double number = Templates.decodeNumber(template, bits);
+      if (!Double.isNaN(number)) {
+        converter.convertNumber(field, binding.role(), number, visitor);
+        return true;
+      }
+    } else if (type == FieldType.DATE && field.dateFormat().isIsoFirst()) {
+      long millis = Templates.decodeUtcMillis(template, bits, dictionary.getTimeBaseSeconds());
+      if (millis != IsoTimestamps.INVALID) {
+        visitor.visitLong(field, millis);
+        return true;
+      }
+    }
+    return false;
   }
 
   private ByteReader openDocument(Operation operation) {
@@ -78,8 +108,7 @@ final class DocumentReader {
   }
 
   /** Points {@link #value} at the next value's text. */
-  private void readValue(Dictionary dictionary, Column column, long seqNo, ByteReader literals) {
-    byte[] template = column.templates().readChoice(bits, seqNo);
+  private void readValue(Dictionary dictionary, byte[] template, ByteReader literals) {
     if (template.length > 0) {
       value.bytes = valueText;
       value.offset = 0;

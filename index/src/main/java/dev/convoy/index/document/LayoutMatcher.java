@@ -3,9 +3,8 @@ package dev.convoy.index.document;
 import dev.convoy.index.document.Dictionary.Column;
 import dev.convoy.index.document.Dictionary.Edge;
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.internal.hppc.LongHashSet;
 
 /**
  * Splits a source into values by walking the dictionary's edges, without a JSON parser.
@@ -19,7 +18,7 @@ final class LayoutMatcher {
 
   private final Column root;
   private final long initialHash = ThreadLocalRandom.current().nextLong();
-  private final Set<Long> acceptedLayouts = new HashSet<>();
+  private final LongHashSet acceptedLayouts = new LongHashSet();
 
   /** Excludes the columns of earlier mappings, whose edges can have the same text. */
   private final BitSet currentColumns = new BitSet();

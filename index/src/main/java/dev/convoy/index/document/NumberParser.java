@@ -7,7 +7,7 @@ import java.math.BigDecimal;
 /** Parses numbers in byte ranges. Plain decimals allocate nothing. */
 final class NumberParser {
   /** A mantissa and a power of ten of this many digits are exact, so their quotient rounds once. */
-  private static final int MAX_EXACT_DIGITS = 15;
+  static final int MAX_EXACT_DIGITS = 15;
 
   private NumberParser() {}
 

@@ -1,5 +1,6 @@
 package dev.convoy.index.document;
 
+import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
 
 /**
@@ -31,6 +32,7 @@ final class Templates {
   /** Longer values are stored inline. */
   static final int MAX_VALUE_BYTES = 4096;
 
+  private static final byte[] UTC_MILLIS = {DATE_TIME, 'T', '.', DECIMAL, 3, 'Z'};
   private static final int COUNT_BITS = 3;
   private static final int DELTA_GROUP_BITS = 5;
 
@@ -65,6 +67,41 @@ final class Templates {
       }
     }
     return offset;
+  }
+
+  /**
+   * Decodes a value whose template is a sign, digits and a fraction, without producing its text.
+   * Returns NaN, and reads nothing, for any other template.
+   */
+  static double decodeNumber(byte[] template, BitReader input) {
+    int start = template.length > 0 && template[0] == '-' ? 1 : 0;
+    int length = template.length - start;
+    boolean hasFraction =
+        length == 5 && template[start + 2] == '.' && template[start + 3] == DECIMAL;
+    if ((length != 2 && !hasFraction) || template[start] != DECIMAL) {
+      return Double.NaN;
+    }
+    int scale = hasFraction ? template[start + 4] : 0;
+    if (template[start + 1] + scale > NumberParser.MAX_EXACT_DIGITS) {
+      return Double.NaN;
+    }
+    double magnitude = (double) input.readBits(Digits.getBitWidth(template[start + 1]));
+    if (hasFraction) {
+      double divisor = (double) Digits.getPowerOfTen(scale);
+      magnitude =
+          (magnitude * divisor + (double) input.readBits(Digits.getBitWidth(scale))) / divisor;
+    }
+    return start == 0 ? magnitude : -magnitude;
+  }
+
+  /**
+   * Decodes an ISO 8601 timestamp with milliseconds in UTC, without producing its text. Returns
+   * {@link IsoTimestamps#INVALID}, and reads nothing, for any other template.
+   */
+  static long decodeUtcMillis(byte[] template, BitReader input, long timeBase) {
+    return Arrays.equals(template, UTC_MILLIS)
+        ? (timeBase + readDelta(input)) * 1000 + input.readBits(Digits.getBitWidth(3))
+        : IsoTimestamps.INVALID;
   }
 
   private static boolean isVariable(byte symbol) {

@@ -77,6 +77,18 @@ final class ValueConverter {
     }
   }
 
+  /** Like {@link #convertValue} for a logged number of a number field or a coordinate. */
+  void convertNumber(MappedField field, Role role, double number, FieldVisitor visitor) {
+    FieldType type = field.type();
+    if (role != Role.VALUE) {
+      convertCoordinate(field, role, number, visitor);
+    } else if (type.isFloatingPoint()) {
+      visitor.visitLong(field, type.encodeDouble(number));
+    } else if (type.isInRange((long) number)) {
+      visitor.visitLong(field, (long) number);
+    }
+  }
+
   private void convertForField(
       MappedField field,
       Target target,
@@ -98,11 +110,15 @@ final class ValueConverter {
         visitor.visitText(field, text, start, end - start);
       }
       case GEO_POINT -> {
-        if (readPointPart(binding.role(), text, start, end)) {
-          visitor.visitGeoPoint(
-              field,
-              GeoEncodingUtils.encodeLatitude(latitude),
-              GeoEncodingUtils.encodeLongitude(longitude));
+        if (binding.role() == Role.VALUE) {
+          GeoPoint point = parsePoint(text, start, end);
+          convertCoordinate(field, Role.LATITUDE, point.latitude(), visitor);
+          convertCoordinate(field, Role.LONGITUDE, point.longitude(), visitor);
+        } else if (!convertCoordinate(
+            field, binding.role(), parseCoordinate(text, start, end), visitor)) {
+          throw new MalformedValueException(
+              "coordinates must be numbers, with latitude [%s] in [-90, 90] and longitude [%s] in [-180, 180]"
+                  .formatted(latitude, longitude));
         }
       }
       default -> {
@@ -135,7 +151,7 @@ final class ValueConverter {
       boolean inRange =
           type.isFloatingPoint()
               ? Double.isFinite(type.decodeDouble(value))
-              : value <= type.getMaxValue() && value >= -type.getMaxValue() - 1;
+              : type.isInRange(value);
       if (!inRange) {
         throw new MalformedValueException("value is out of range");
       }
@@ -161,24 +177,11 @@ final class ValueConverter {
     return isTrue ? 1 : 0;
   }
 
-  /** Stores one part of a point and returns whether the point is now complete. */
-  private boolean readPointPart(Role role, byte[] text, int start, int end) {
-    if (role == Role.VALUE) {
-      try {
-        GeoPoint point = GeoPoint.parseText(new String(text, start, end - start, UTF_8));
-        latitude = point.latitude();
-        longitude = point.longitude();
-        return true;
-      } catch (IllegalArgumentException e) {
-        throw new MalformedValueException(e.getMessage());
-      }
-    }
-    double coordinate = parseCoordinate(text, start, end);
+  /** Visits a point at its second coordinate. Returns false if the point is invalid. */
+  private boolean convertCoordinate(
+      MappedField field, Role role, double coordinate, FieldVisitor visitor) {
     if (role == Role.ELEVATION) {
-      if (Double.isNaN(coordinate)) {
-        throw new MalformedValueException("the third coordinate must be a number");
-      }
-      return false;
+      return !Double.isNaN(coordinate);
     }
     if (role == Role.LATITUDE) {
       latitude = coordinate;
@@ -186,12 +189,22 @@ final class ValueConverter {
       longitude = coordinate;
     }
     hasFirstCoordinate = !hasFirstCoordinate;
-    if (!hasFirstCoordinate && !(Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180)) {
-      throw new MalformedValueException(
-          "latitude [%s] must be a number in [-90, 90] and longitude [%s] in [-180, 180]"
-              .formatted(latitude, longitude));
+    if (hasFirstCoordinate || !(Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180)) {
+      return hasFirstCoordinate;
     }
-    return !hasFirstCoordinate;
+    visitor.visitGeoPoint(
+        field,
+        GeoEncodingUtils.encodeLatitude(latitude),
+        GeoEncodingUtils.encodeLongitude(longitude));
+    return true;
+  }
+
+  private static GeoPoint parsePoint(byte[] text, int start, int end) {
+    try {
+      return GeoPoint.parseText(new String(text, start, end - start, UTF_8));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedValueException(e.getMessage());
+    }
   }
 
   private static double parseCoordinate(byte[] text, int start, int end) {

@@ -56,6 +56,11 @@ public enum FieldType {
     };
   }
 
+  /** Returns whether an integral type can hold {@code value}. */
+  public boolean isInRange(long value) {
+    return value <= getMaxValue() && value >= -getMaxValue() - 1;
+  }
+
   /** Returns the sortable long of a floating-point type's value, rounded to its precision. */
   public long encodeDouble(double value) {
     return this == FLOAT

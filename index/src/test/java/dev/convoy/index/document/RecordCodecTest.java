@@ -9,6 +9,7 @@ import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,13 +138,20 @@ class RecordCodecTest {
   @Test
   void parsesDecimalsLikeTheJdk() {
     var random = new Random(7);
-    for (int count = 0; count < 50_000; count++) {
+    var shard =
+        new InMemoryShard(toJson("{'properties':{'d':{'type':'double'},'n':{'type':'long'}}}"));
+    for (int count = 0; count < 20_000; count++) {
       String text =
           (random.nextLong() >> random.nextInt(20, 64))
               + "."
               + (random.nextLong() >>> random.nextInt(20, 64));
       assertThat(NumberParser.parseDouble(text.getBytes(UTF_8), 0, text.length()))
           .isEqualTo(Double.parseDouble(text));
+      long seqNo =
+          shard.appendDocument(toJson("{'d':%s,'n':%s}".formatted(text, text)).getBytes(UTF_8));
+      assertThat(shard.readValues(seqNo))
+          .containsExactly(
+              "d=" + Double.parseDouble(text), "n=" + new BigDecimal(text).longValue());
     }
   }
 
