@@ -15,6 +15,8 @@ import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataNode;
 import dev.convoy.server.reconcile.Reconciler;
 import dev.convoy.server.rest.CatalogEndpoints;
+import dev.convoy.server.rest.FailoverEndpoints;
+import dev.convoy.server.rest.MaintenanceEndpoints;
 import dev.convoy.server.rest.ResourceEndpoints;
 import dev.convoy.server.rest.RootEndpoint;
 import dev.convoy.server.search.SearchModule;
@@ -120,6 +122,8 @@ public final class Node implements Closeable {
     RootEndpoint.registerRoutes(router, config, metadata);
     new CatalogEndpoints(metadata).registerRoutes(router);
     new ResourceEndpoints(metadata).registerRoutes(router);
+    new FailoverEndpoints(metadata).registerRoutes(router);
+    new MaintenanceEndpoints(metadata).registerRoutes(router);
     admin.registerRoutes(router);
     security.registerRoutes(router, metadata);
     registerWriteRoutes(writes, admin);

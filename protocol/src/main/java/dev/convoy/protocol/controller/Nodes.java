@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.NodeInfo;
@@ -10,7 +11,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import java.util.List;
 
 /** Registration, liveness, drain and removal of nodes. */
-final class Nodes {
+public final class Nodes {
   private Nodes() {}
 
   static CommandResult register(Transaction transaction, RegisterNode request) {
@@ -58,20 +59,20 @@ final class Nodes {
 
   static void setDraining(Transaction transaction, SetNodeDraining request) {
     transaction.putNode(
-        getNode(transaction, request.getNode()).toBuilder()
+        getNode(transaction.getState(), request.getNode()).toBuilder()
             .setDraining(request.getDraining())
             .build());
   }
 
   static void setDiskLevel(Transaction transaction, SetDiskLevel request) {
     transaction.putNode(
-        getNode(transaction, request.getNode()).toBuilder()
+        getNode(transaction.getState(), request.getNode()).toBuilder()
             .setDiskLevel(request.getLevel())
             .build());
   }
 
   static void remove(Transaction transaction, String name) {
-    if (getNode(transaction, name).getAlive()) {
+    if (getNode(transaction.getState(), name).getAlive()) {
       throw ConvoyException.illegalArgument(
           "node [%s] is running: drain and stop it before removing it".formatted(name));
     }
@@ -108,8 +109,9 @@ final class Nodes {
     }
   }
 
-  private static NodeInfo getNode(Transaction transaction, String name) {
-    NodeInfo node = transaction.getState().nodes().get(name);
+  /** Returns the node, or fails with 404. */
+  public static NodeInfo getNode(ClusterState state, String name) {
+    NodeInfo node = state.nodes().get(name);
     if (node == null) {
       throw new ConvoyException(404, "resource_not_found_exception", "no such node [" + name + "]");
     }

@@ -1,0 +1,119 @@
+package dev.convoy.server.metadata;
+
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.server.config.ConfigParser;
+import dev.convoy.server.config.NodeConfig;
+import dev.convoy.transport.NettyTransport;
+import dev.convoy.transport.TransportSettings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Controllers in this JVM, with real sockets and Raft logs but no shards. */
+final class InProcessCluster implements Closeable {
+  private final String name;
+  private final Path directory;
+  private final List<Integer> ports = new ArrayList<>();
+  private final Map<Integer, MetadataNode> nodes = new TreeMap<>();
+  private final Map<Integer, NettyTransport> transports = new TreeMap<>();
+
+  InProcessCluster(String name, Path directory, int nodeCount) throws Exception {
+    this.name = name;
+    this.directory = directory;
+    while (ports.size() < nodeCount) {
+      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        if (!ports.contains(socket.getLocalPort())) {
+          ports.add(socket.getLocalPort());
+        }
+      }
+    }
+    for (int index = 0; index < nodeCount; index++) {
+      start(index);
+    }
+    for (MetadataNode node : nodes.values()) {
+      register(node, 0);
+    }
+  }
+
+  static MetadataService.Registration register(MetadataNode node, long previousSessionId)
+      throws Exception {
+    return node.register(previousSessionId).get(1, TimeUnit.MINUTES);
+  }
+
+  MetadataNode start(int index) throws IOException {
+    String nodeName = name + "-" + index;
+    String controllers =
+        IntStream.range(0, ports.size())
+            .mapToObj(i -> "{name: %s-%d, address: '%s'}".formatted(name, i, getAddress(i)))
+            .collect(Collectors.joining(","));
+    NodeConfig config =
+        ConfigParser.parse(
+            "{cluster_name: %s, node_name: %s, zone: z%d, data_dir: %s, transport: {port: %d}, controllers: [%s]}"
+                .formatted(name, nodeName, index, nodeName, ports.get(index), controllers),
+            directory);
+    var transport =
+        NettyTransport.start(
+            new TransportSettings(
+                name, nodeName, config.zone(), "127.0.0.1", ports.get(index), null, null, null));
+    transports.put(index, transport);
+    nodes.put(index, MetadataNode.start(config, transport));
+    return getNode(index);
+  }
+
+  void stop(int index) throws IOException {
+    transports.remove(index).close();
+    nodes.remove(index).close();
+  }
+
+  MetadataNode getNode(int index) {
+    return nodes.get(index);
+  }
+
+  Path getDataDirectory(int index) {
+    return directory.resolve(name + "-" + index);
+  }
+
+  String getAddress(int index) {
+    return "127.0.0.1:" + ports.get(index);
+  }
+
+  int findLeader() {
+    String address = nodes.values().iterator().next().getControllerLeaderAddress();
+    return IntStream.range(0, ports.size())
+        .filter(index -> getAddress(index).equals(address))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  CommandResult execute(Command.Builder command) {
+    return nodes.values().iterator().next().submit(command.build()).join();
+  }
+
+  void addRemote(InProcessCluster remote) {
+    execute(
+        Command.newBuilder()
+            .setUpdateClusterSettings(
+                SettingsChange.newBuilder()
+                    .putUpdated(
+                        "cluster.remote." + remote.name + ".seeds",
+                        remote.getAddress(remote.findLeader()))));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (int index : List.copyOf(nodes.keySet())) {
+      stop(index);
+    }
+  }
+}
