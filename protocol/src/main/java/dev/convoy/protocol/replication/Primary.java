@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.RetentionLeases;
 import dev.convoy.model.proto.ShardPlacement;
@@ -19,6 +21,7 @@ final class Primary {
   private final long term;
   private final LeaseKeeper leaseKeeper = new LeaseKeeper();
   private final ToLongFunction<String> durableEndOfVoter = this::findDurableEnd;
+  private final Set<String> bootstrappedVoters = new HashSet<>();
   private Phase phase = Phase.CANDIDATE;
   private long termStart;
   private boolean termDurable;
@@ -82,6 +85,14 @@ final class Primary {
           termDurable = true;
           updateCommittedEnd();
         });
+  }
+
+  /**
+   * Returns whether {@code voter} should download the stored commit instead of replaying history.
+   * Only an active primary uploads a lost commit again, so until then a voter gets one attempt.
+   */
+  boolean grantBootstrapAttempt(String voter) {
+    return isActive() || !Quorum.isVoter(copy.getPlacement(), voter) || bootstrappedVoters.add(voter);
   }
 
   /** Gives up the term for good and asks the controller for a new one. */

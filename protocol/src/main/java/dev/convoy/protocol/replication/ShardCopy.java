@@ -54,6 +54,10 @@ final class ShardCopy {
     return primary != null && primary.isElected();
   }
 
+  boolean grantBootstrapAttempt(String subscriber) {
+    return primary == null || primary.grantBootstrapAttempt(subscriber);
+  }
+
   boolean isWritable() {
     return writable;
   }
