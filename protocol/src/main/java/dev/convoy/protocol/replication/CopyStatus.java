@@ -19,6 +19,7 @@ public final class CopyStatus {
   private long freshAtNanos = NEVER;
   private long pendingAtNanos = NEVER;
   private long pendingEnd;
+  private long minFreshAtNanos = NEVER;
 
   /** Returns whether a copy that has applied up to {@code appliedEnd} has caught up once. */
   public boolean isReadable(long appliedEnd) {
@@ -54,7 +55,13 @@ public final class CopyStatus {
    * @param end at least the applied end at the time of the call
    */
   public synchronized long getFreshAtNanos(long end) {
-    return end >= pendingEnd ? Math.max(freshAtNanos, pendingAtNanos) : freshAtNanos;
+    long atNanos = end >= pendingEnd ? Math.max(freshAtNanos, pendingAtNanos) : freshAtNanos;
+    return atNanos >= minFreshAtNanos ? atNanos : NEVER;
+  }
+
+  /** Voids every mark dated before {@code nanos}, including those that have yet to arrive. */
+  synchronized void discardFreshnessBefore(long nanos) {
+    minFreshAtNanos = nanos;
   }
 
   synchronized void recordFreshness(long atNanos, long end, long appliedEnd) {

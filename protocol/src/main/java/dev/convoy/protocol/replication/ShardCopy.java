@@ -31,6 +31,9 @@ final class ShardCopy {
   private boolean writable;
   private boolean preferOwnZone = true;
 
+  // The epoch whose leader lists the index as complete, or 0.
+  private long completeEpoch;
+
   ShardCopy(NodeContext node, RecoveredCopy recovered, CopyHost host, boolean abstaining) {
     this.node = node;
     this.shardId = recovered.getShardId();
@@ -78,6 +81,7 @@ final class ShardCopy {
     boolean termChanged = newPlacement.getTerm() != placement.getTerm();
     placement = newPlacement;
     index = newIndex;
+    updateCompleteEpoch();
     if (termChanged) {
       detachFeeds();
       setWritable(false);
@@ -102,6 +106,7 @@ final class ShardCopy {
   void succeed(ShardCopy previous, boolean rebuilt) {
     placement = previous.placement;
     index = previous.index;
+    updateCompleteEpoch();
     if (rebuilt
         && previous.status.isReadable(previous.log.getCommittedEnd())
         && (index.hasFollow() || log.getEnd() >= previous.log.getCommittedEnd())) {
@@ -259,6 +264,16 @@ final class ShardCopy {
     setWritable(false);
     status.setActivePrimary(false);
     log.close();
+  }
+
+  /** A mark from before a former leader's tail was recovered does not cover that tail. */
+  private void updateCompleteEpoch() {
+    long previousEpoch = completeEpoch;
+    long epoch = index.hasFollow() ? index.getFollow().getListedEpoch() : node.state.cluster().getEpoch();
+    completeEpoch = index.getIncomplete() ? 0 : epoch;
+    if (completeEpoch != previousEpoch && completeEpoch > Math.max(1, index.getOrigin().getEpoch())) {
+      status.discardFreshnessBefore(node.host.getNanoTime());
+    }
   }
 
   private @Nullable SourceTarget findTarget() {
