@@ -9,6 +9,7 @@ public final class CopyStatus {
   private volatile long knownCommittedEnd;
   private volatile boolean stale;
   private volatile boolean activePrimary;
+  private volatile long upstreamMatchedTerm;
 
   // The last term in which this copy became the active primary, and its log end at that time.
   private long activatedTerm;
@@ -42,6 +43,18 @@ public final class CopyStatus {
    */
   public synchronized boolean isSettledPrimary(long term, long appliedEnd) {
     return activePrimary && activatedTerm == term && appliedEnd >= inheritedEnd;
+  }
+
+  /**
+   * Returns whether this follower primary found its log to be a prefix of its upstream's in {@code
+   * term}. Until then its end says nothing about which of the leader's operations it holds.
+   */
+  public boolean isPrefixOfUpstream(long term) {
+    return upstreamMatchedTerm == term;
+  }
+
+  void recordUpstreamMatch(long term) {
+    upstreamMatchedTerm = term;
   }
 
   public long getKnownCommittedEnd() {

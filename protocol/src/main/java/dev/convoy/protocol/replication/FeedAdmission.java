@@ -50,6 +50,10 @@ final class FeedAdmission {
             ? LeaseKeeper.isRetained(copy.getPlacement(), feed.session.clusterUuid, start)
                 || (start > 0 && precedesPromotion)
             : start > 0 && missingCount <= Math.max(node.settings.maxReplayOperations(), start / 2);
-    return missingCount <= 0 || retained || !copy.grantBootstrapAttempt(feed.session.receiver.node()) ? null : Wire.Refusal.HISTORY_GONE;
+    return missingCount <= 0
+            || retained
+            || !copy.grantBootstrapAttempt(feed.session.receiver.node())
+        ? null
+        : Wire.Refusal.HISTORY_GONE;
   }
 }

@@ -1,15 +1,16 @@
 package dev.convoy.protocol.replication;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.RetentionLeases;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.StoredCommit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ final class Primary {
   private long previousLogEnd;
   private @Nullable String nominee;
   private boolean reportDue;
+  private boolean restoreAttempted;
+  private boolean discardsCommit;
   private boolean pausedForHandover;
 
   private enum Phase {
@@ -66,7 +69,7 @@ final class Primary {
     if (!node.nodeName.equals(winner)) {
       nominate(winner);
     } else if (copy.log.getEnd() < placement.getCommit().getEnd()) {
-      copy.startRebuild(new RebuildRequest(term, false, "", null, placement.getCommit()));
+      restoreOrDiscardCommit();
     } else {
       startTerm(copy.log.getHistory());
     }
@@ -92,7 +95,9 @@ final class Primary {
    * Only an active primary uploads a lost commit again, so until then a voter gets one attempt.
    */
   boolean grantBootstrapAttempt(String voter) {
-    return isActive() || !Quorum.isVoter(copy.getPlacement(), voter) || bootstrappedVoters.add(voter);
+    return isActive()
+        || !Quorum.isVoter(copy.getPlacement(), voter)
+        || bootstrappedVoters.add(voter);
   }
 
   /** Gives up the term for good and asks the controller for a new one. */
@@ -169,6 +174,9 @@ final class Primary {
     if (nominee != null) {
       reports.add(createReport().setNominatePrimary(nominee).build());
     }
+    if (discardsCommit && phase == Phase.CANDIDATE) {
+      reports.add(createReport().setCommit(StoredCommit.getDefaultInstance()).build());
+    }
     if (!isActive()) {
       return;
     }
@@ -193,6 +201,21 @@ final class Primary {
   /** Makes the next tick report, so that a follower that just arrived gets its lease promptly. */
   void requestReport() {
     reportDue = true;
+  }
+
+  /**
+   * A stored commit beyond every log was imported and never installed, so no copy here can upload
+   * it again. After a failed download it is discarded if another region has its operations.
+   */
+  private void restoreOrDiscardCommit() {
+    ShardPlacement placement = copy.getPlacement();
+    if (restoreAttempted && (copy.getIndex().hasFollow() || placement.getTailSourcesCount() > 0)) {
+      reportDue |= !discardsCommit;
+      discardsCommit = true;
+    } else {
+      restoreAttempted = true;
+      copy.startRebuild(new RebuildRequest(term, false, "", null, placement.getCommit()));
+    }
   }
 
   private void nominate(@Nullable String voter) {

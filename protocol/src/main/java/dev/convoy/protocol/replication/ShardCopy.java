@@ -269,9 +269,11 @@ final class ShardCopy {
   /** A mark from before a former leader's tail was recovered does not cover that tail. */
   private void updateCompleteEpoch() {
     long previousEpoch = completeEpoch;
-    long epoch = index.hasFollow() ? index.getFollow().getListedEpoch() : node.state.cluster().getEpoch();
+    long epoch =
+        index.hasFollow() ? index.getFollow().getListedEpoch() : node.state.cluster().getEpoch();
     completeEpoch = index.getIncomplete() ? 0 : epoch;
-    if (completeEpoch != previousEpoch && completeEpoch > Math.max(1, index.getOrigin().getEpoch())) {
+    if (completeEpoch != previousEpoch
+        && completeEpoch > Math.max(1, index.getOrigin().getEpoch())) {
       status.discardFreshnessBefore(node.host.getNanoTime());
     }
   }

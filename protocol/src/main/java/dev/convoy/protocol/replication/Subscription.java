@@ -51,7 +51,9 @@ final class Subscription {
     }
     started = true;
     copy.status.setStale(false);
-    if (!isFollower()) {
+    if (isFollower()) {
+      copy.status.recordUpstreamMatch(target.term());
+    } else {
       copy.adoptSourceLog(start, target.mode() == Wire.Mode.VOTER);
     }
   }
