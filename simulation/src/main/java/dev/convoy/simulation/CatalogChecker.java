@@ -1,0 +1,57 @@
+package dev.convoy.simulation;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.Leadership;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks every cluster state that any region commits. */
+final class CatalogChecker {
+  private final Set<List<Long>> leaderOrders = new HashSet<>();
+  private final Map<Long, String> leadersByEpoch = new HashMap<>();
+
+  void checkState(ClusterState state) {
+    ClusterInfo cluster = state.cluster();
+    // Every cluster leads epoch 1 until it is told to follow.
+    if (cluster.getEpoch() > 1) {
+      String leader = leadersByEpoch.computeIfAbsent(cluster.getEpoch(), _ -> cluster.getLeader());
+      Invariant.SINGLE_WRITABLE_REGION.check(
+          leader.equals(cluster.getLeader()),
+          () ->
+              "%s and %s both lead epoch %d"
+                  .formatted(leader, cluster.getLeader(), cluster.getEpoch()));
+    }
+    for (StreamInfo stream : state.streams().values()) {
+      List<Long> order = List.copyOf(stream.getIndexUuidsList());
+      if (Leadership.isLeader(cluster)) {
+        leaderOrders.add(order);
+      }
+      Invariant.STREAM_ORDER.check(
+          !order.isEmpty()
+              && Set.copyOf(order).size() == order.size()
+              && leaderOrders.contains(order)
+              && order.stream().allMatch(uuid -> isUsable(state, uuid)),
+          () ->
+              "%s has stream %s with indices %s"
+                  .formatted(cluster.getName(), stream.getName(), order));
+    }
+  }
+
+  int getPromotionCount() {
+    return leadersByEpoch.size();
+  }
+
+  private static boolean isUsable(ClusterState state, long uuid) {
+    IndexInfo index = state.indices().get(uuid);
+    return index != null
+        && index.hasFollow() != Leadership.isLeader(state.cluster())
+        && state.shards().containsKey(new ShardId(uuid, index.getShardCount() - 1));
+  }
+}

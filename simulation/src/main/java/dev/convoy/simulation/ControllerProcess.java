@@ -1,0 +1,199 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.MILLISECOND;
+
+import com.google.protobuf.TextFormat;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.controller.Controller;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of a region's Raft leader: runs batches on the real {@link Controller} and commits them.
+ */
+final class ControllerProcess {
+  private static final long TICK_NANOS = 100 * MILLISECOND;
+  private static final long NODE_TIMEOUT_NANOS = 1000 * MILLISECOND;
+
+  final Region region;
+  final EventLoop loop;
+  final Controller controller;
+  final FailoverHost failover;
+  final CatalogHost catalog;
+  private final World world;
+  private final long startNanos;
+  private final Map<Long, Long> heartbeatNanosBySession = new HashMap<>();
+  private final Map<Long, CommandResult> batchReceipts = new HashMap<>();
+  private final List<Runnable> queuedTasks = new ArrayList<>();
+  private final List<Runnable> commitCallbacks = new ArrayList<>();
+  private @Nullable MetadataDelta uncommittedDelta;
+  private ClusterState committedState;
+  private long deposedAtNanos = Long.MAX_VALUE;
+
+  ControllerProcess(Region region) {
+    this.region = region;
+    world = region.world;
+    loop = new EventLoop(world.scheduler, new Host(region.name + "-controller", region.name));
+    startNanos = loop.getNanoTime();
+    committedState = region.getState();
+    controller =
+        new Controller(
+            region.name,
+            region.getState(),
+            (current, update, _, _) -> update.isEmpty() ? current : update,
+            world.scheduler.random.split());
+    failover = new FailoverHost(this);
+    catalog = new CatalogHost(this);
+    loop.scheduleRepeatedly(TICK_NANOS, () -> submitTask(this::runMaintenance));
+  }
+
+  ClusterState getCommittedState() {
+    return committedState;
+  }
+
+  /** Runs {@code task} in the next batch. */
+  void submitTask(Runnable task) {
+    queuedTasks.add(task);
+    if (queuedTasks.size() == 1) {
+      loop.schedule(0, this::runBatch);
+    }
+  }
+
+  void runAfterCommit(Runnable callback) {
+    commitCallbacks.add(callback);
+  }
+
+  /** Calls {@code callback} after the commit, unless the controller refuses the command. */
+  void executeCommand(long commandId, Command command, Consumer<CommandResult> callback) {
+    submitTask(
+        () -> {
+          try {
+            CommandResult known = region.metadata.receipts.get(commandId);
+            CommandResult result =
+                known != null
+                    ? known
+                    : batchReceipts.computeIfAbsent(
+                        commandId, _ -> controller.execute(command, loop.getWallTimeMillis()));
+            recordHeartbeat(result.getSessionId());
+            runAfterCommit(() -> callback.accept(result));
+          } catch (ConvoyException refusal) {
+            world.scheduler.trace(loop.host, () -> "refused: " + refusal.getMessage());
+          }
+        });
+  }
+
+  void recordHeartbeat(long sessionId) {
+    heartbeatNanosBySession.put(sessionId, loop.getNanoTime());
+  }
+
+  /** Returns the latest time at which no successor existed. */
+  long getConfirmedAtNanos() {
+    return Math.min(loop.getNanoTime(), deposedAtNanos);
+  }
+
+  boolean isDeposed() {
+    return deposedAtNanos != Long.MAX_VALUE;
+  }
+
+  /** An entry in flight may still commit, without anyone learning its results. */
+  void depose() {
+    deposedAtNanos = loop.getNanoTime();
+    if (uncommittedDelta != null && world.scheduler.random.nextBoolean()) {
+      appendToLog(uncommittedDelta);
+    }
+  }
+
+  private void runMaintenance() {
+    for (NodeInfo node : controller.getState().nodes().values()) {
+      Long heardNanos = heartbeatNanosBySession.get(node.getSessionId());
+      boolean alive =
+          heardNanos != null
+              ? loop.getNanoTime() - heardNanos < NODE_TIMEOUT_NANOS
+              : node.getAlive() && loop.getNanoTime() - startNanos < NODE_TIMEOUT_NANOS;
+      if (alive != node.getAlive()) {
+        controller.setNodeAlive(node.getName(), alive, loop.getWallTimeMillis());
+      }
+    }
+    controller.tick(loop.getWallTimeMillis());
+    catalog.tick();
+  }
+
+  private void runBatch() {
+    if (uncommittedDelta != null || queuedTasks.isEmpty()) {
+      return;
+    }
+    drainTasks(queuedTasks);
+    failover.tick();
+    MetadataDelta delta = controller.takeDelta();
+    uncommittedDelta = delta;
+    if (delta == null) {
+      drainTasks(commitCallbacks);
+    } else {
+      loop.schedule(
+          world.scheduler.sampleNanos(MILLISECOND, 30 * MILLISECOND), () -> finishCommit(delta));
+    }
+  }
+
+  private void finishCommit(MetadataDelta delta) {
+    if (isDeposed()) {
+      return;
+    }
+    appendToLog(delta);
+    uncommittedDelta = null;
+    committedState = region.getState();
+    for (Machine machine : region.machines) {
+      world.network.send(
+          loop.host,
+          machine.host,
+          () -> machine.execute(node -> node.metadata.fetchState(delta.getVersion())));
+    }
+    drainTasks(commitCallbacks);
+    runBatch();
+  }
+
+  private void appendToLog(MetadataDelta delta) {
+    if (delta.getCluster().getEpoch() > Math.max(1, region.getState().cluster().getEpoch())) {
+      world.scheduler.trace(
+          loop.host,
+          () ->
+              "EPOCH %d, led by %s"
+                  .formatted(delta.getCluster().getEpoch(), delta.getCluster().getLeader()));
+    }
+    region.metadata.append(delta);
+    world.scheduler.trace(loop.host, () -> formatDelta(delta));
+    if (delta.hasCluster()
+        || delta.getStreamsCount() + delta.getIndicesCount() + delta.getRemovedShardsCount() > 0) {
+      world.catalogs.checkState(region.getState());
+    }
+  }
+
+  private static void drainTasks(List<Runnable> tasks) {
+    List<Runnable> batch = List.copyOf(tasks);
+    tasks.clear();
+    batch.forEach(Runnable::run);
+  }
+
+  private static String formatDelta(MetadataDelta delta) {
+    TextFormat.Printer printer = TextFormat.printer().emittingSingleLine(true);
+    var text = new StringBuilder(printer.printToString(delta.toBuilder().clearShards()));
+    delta
+        .getShardsList()
+        .forEach(
+            shard ->
+                text.append('\n')
+                    .append(ShardId.fromKey(shard.getKey()))
+                    .append(' ')
+                    .append(printer.printToString(shard.toBuilder().clearKey())));
+    return text.toString();
+  }
+}

@@ -1,0 +1,123 @@
+package dev.convoy.simulation;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.IndexSettings;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Describes what keeps the regions from being available and equal. */
+record ConvergenceChecker(World world) {
+  /** Returns a write shard that has acknowledged nothing since {@code sinceNanos}. */
+  Optional<String> findUnwritableShard(long sinceNanos) {
+    ClusterState state = world.findLeader().getState();
+    if (state.streams().size() < world.scenario.streamCount()) {
+      return Optional.of("the leader has only the streams " + state.streams().keySet());
+    }
+    return state.shards().keySet().stream()
+        .filter(
+            shardId ->
+                isWriteIndex(state, shardId.indexUuid())
+                    && !world.histories.hasAcknowledgedSince(shardId, sinceNanos))
+        .findFirst()
+        .map(shardId -> "no write is acknowledged by " + world.findLeader() + "/" + shardId);
+  }
+
+  /**
+   * Returns a catalog, placement or copy that is unsettled or was not fresh at {@code sinceNanos}.
+   */
+  Optional<String> findDifference(long sinceNanos) {
+    ClusterState leader = world.findLeader().getState();
+    for (Region region : world.regions) {
+      ClusterState state = region.getState();
+      if (!state.streams().equals(leader.streams())
+          || !state.shards().keySet().equals(leader.shards().keySet())
+          || state.cluster().getEpoch() != leader.cluster().getEpoch()) {
+        return Optional.of("the catalog differs from the leader's in " + region);
+      }
+      if (state.nodes().values().stream().filter(NodeInfo::getAlive).count()
+          < region.machines.size()) {
+        return Optional.of("a running node counts as dead in " + region);
+      }
+      for (var shard : state.shards().entrySet()) {
+        Optional<String> difference =
+            findShardDifference(region, shard.getKey(), shard.getValue(), sinceNanos);
+        if (difference.isPresent()) {
+          return difference;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Call it once {@link #findDifference} is empty, when the leader's primaries stand for all
+   * copies.
+   */
+  void checkAcknowledgedWrites() {
+    for (ShardId shardId : world.histories.getWrittenShards()) {
+      Optional<SimulatedCopy> primary = findLeaderPrimary(shardId);
+      Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
+          primary.isPresent(), () -> "the leader lacks " + shardId);
+      world.histories.checkHoldsWrites(
+          Invariant.ACKNOWLEDGED_WRITES_SURVIVE,
+          primary.orElseThrow(),
+          0,
+          world.scheduler.getNowNanos() + 1);
+    }
+  }
+
+  private Optional<String> findShardDifference(
+      Region region, ShardId shardId, ShardPlacement placement, long sinceNanos) {
+    if (placement.getLearnersCount() + placement.getOutgoingVotersCount() > 0) {
+      return Optional.of("a voter change is unfinished in " + region + "/" + shardId);
+    }
+    if (placement.getTailSourcesCount() > 0) {
+      return Optional.of("a tail is not recovered in " + region + "/" + shardId);
+    }
+    Optional<History> expected = findLeaderPrimary(shardId).map(SimulatedCopy::getApplied);
+    for (String node :
+        Stream.concat(
+                placement.getVotersList().stream(), placement.getSearchReplicasList().stream())
+            .toList()) {
+      SimulatedCopy copy = region.findCopy(node, shardId);
+      if (copy == null || !copy.isStarted() || copy.getIndex().getIncomplete()) {
+        return Optional.of("a copy is not started or is incomplete: " + node + "/" + shardId);
+      }
+      if (!expected.equals(Optional.of(copy.getApplied()))) {
+        return Optional.of(
+            "contents differ: %s has %s, expected %s".formatted(copy, copy.getApplied(), expected));
+      }
+      if (copy.getFreshAtTrueNanos() < sinceNanos) {
+        return Optional.of("a copy is not fresh: " + copy);
+      }
+      if (placement.getVotersList().contains(node) && !copy.node.isReliable(copy)) {
+        return Optional.of("a voter still abstains: " + copy);
+      }
+      if (placement.getVotersCount()
+          != Math.min(
+              region.machines.size(),
+              IndexSettings.getReplicaCount(region.getState(), copy.getIndex()) + 1)) {
+        return Optional.of("the voter count differs from the setting: " + copy);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<SimulatedCopy> findLeaderPrimary(ShardId shardId) {
+    Region leader = world.findLeader();
+    return Optional.ofNullable(leader.getState().shards().get(shardId))
+        .map(placement -> leader.findCopy(placement.getPrimary(), shardId));
+  }
+
+  private static boolean isWriteIndex(ClusterState state, long uuid) {
+    IndexInfo index = Objects.requireNonNull(state.indices().get(uuid));
+    StreamInfo stream = state.streams().get(index.getStream());
+    return stream == null || stream.getIndexUuidsList().getLast() == uuid;
+  }
+}

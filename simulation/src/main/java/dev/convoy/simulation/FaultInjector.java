@@ -1,0 +1,238 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.MILLISECOND;
+import static dev.convoy.simulation.Scheduler.SECOND;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.SetNodeDraining;
+import dev.convoy.simulation.Network.Disruption;
+import dev.convoy.simulation.Network.Effect;
+import dev.convoy.simulation.Scenario.Fault;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Injects a scenario's faults at random times. Faults overlap, and each ends after a random time.
+ */
+final class FaultInjector {
+  private final World world;
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final Operator operator;
+  private final List<Runnable> pendingRepairs = new ArrayList<>();
+  private final Set<Region> regionsWithPendingRemoval = new HashSet<>();
+
+  FaultInjector(World world, Operator operator) {
+    this.world = world;
+    this.operator = operator;
+    scheduler = world.scheduler;
+    random = scheduler.random;
+  }
+
+  /** Runs the fault phase, and then ends every fault. */
+  void runFaultPhase() {
+    Scenario scenario = world.scenario;
+    // Faults interact only within a cluster, so most of them hit one region.
+    Region focus = world.regions.get(random.nextInt(2));
+    long endNanos = scheduler.getNowNanos() + scenario.faultPhaseNanos();
+    while (scheduler.getNowNanos() < endNanos && !scenario.faults().isEmpty()) {
+      Region region = scheduler.sampleBoolean(0.7) ? focus : scheduler.sampleElement(world.regions);
+      Machine machine = scheduler.sampleElement(region.machines);
+      Fault fault = scheduler.sampleElement(scenario.faults());
+      long durationNanos = scheduler.sampleNanos(20 * MILLISECOND, 12 * SECOND);
+      scheduler.trace(
+          "FAULT", () -> "%s on %s for %.3f s".formatted(fault, machine, durationNanos / 1e9));
+      world.countEvent("faults");
+      injectFault(fault, machine, durationNanos);
+      scheduler.runFor((long) (random.nextExponential() * scenario.faultIntervalNanos()));
+      Machine backedUp = scheduler.sampleElement(region.machines);
+      backedUp.backup = backedUp.disk.createSnapshot();
+    }
+    scheduler.trace("FAULT", () -> "all faults end");
+    while (!pendingRepairs.isEmpty()) {
+      pendingRepairs.removeFirst().run();
+    }
+  }
+
+  private void injectFault(Fault fault, Machine machine, long durationNanos) {
+    Region region = machine.region;
+    switch (fault) {
+      case CRASH -> crashMachine(machine, durationNanos);
+      case POWER_LOSS ->
+          region.machines.forEach(each -> crashMachine(each, random.nextLong(durationNanos)));
+      case CLEAN_RESTART -> {
+        NodeProcess process = machine.getProcess();
+        if (process != null) {
+          // A paused process shuts down only after it resumes, so the restart has to wait for that.
+          process.startShutdown(() -> scheduleRepair(durationNanos, machine::startProcess));
+        }
+      }
+      case PAUSE -> {
+        NodeProcess process = machine.getProcess();
+        EventLoop loop =
+            process == null || scheduler.sampleBoolean(0.2)
+                ? region.getController().loop
+                : process.loop;
+        loop.pause();
+        scheduleRepair(durationNanos, loop::resume);
+      }
+      case PARTITION -> {
+        long salt = random.nextLong() | 1;
+        partitionHosts(
+            host -> host.region.equals(region.name) && host.name.hashCode() * salt < 0,
+            durationNanos);
+      }
+      case ISOLATION -> partitionHosts(machine.host::equals, durationNanos);
+      case LINK_FAILURE -> {
+        Host other =
+            random.nextBoolean()
+                ? region.getController().loop.host
+                : scheduler.sampleElement(region.machines).host;
+        blockLinks(machine.host::equals, other::equals, durationNanos);
+      }
+      case UNRELIABLE_NETWORK ->
+          scheduleRepair(
+              durationNanos,
+              world.network.addDisruption(
+                  new Disruption(
+                      (source, destination) ->
+                          source.region.equals(region.name)
+                              || destination.region.equals(region.name),
+                      scheduler.sampleElement(List.of(Effect.values())),
+                      random.nextDouble(0.3))));
+      case CLOCK_JUMP -> {
+        Host host = random.nextBoolean() ? machine.host : region.getController().loop.host;
+        long jumpMillis = random.nextLong(-7_200_000, 7_200_000);
+        host.wallClockOffsetMillis += jumpMillis;
+        scheduleRepair(durationNanos, () -> host.wallClockOffsetMillis -= jumpMillis);
+      }
+      case SLOW_DISK -> {
+        machine.diskDelayNanos = scheduler.sampleNanos(20 * MILLISECOND, 2 * SECOND);
+        scheduleRepair(durationNanos, () -> machine.diskDelayNanos = 0);
+      }
+      case OLD_DISK, EMPTY_DISK, CORRUPT_COPY, NODE_REMOVAL ->
+          destroyData(fault, machine, durationNanos);
+      case STORE_OUTAGE -> {
+        region.store.available = false;
+        scheduleRepair(durationNanos, () -> region.store.available = true);
+      }
+      case STORE_DATA_LOSS -> region.store.deleteAllObjects();
+      case CONTROLLER_FAILOVER ->
+          region.replaceController(durationNanos / 4, random.nextBoolean() ? 0 : durationNanos / 2);
+      case DRAIN ->
+          region.submitCommand(
+              Command.newBuilder()
+                  .setSetNodeDraining(
+                      SetNodeDraining.newBuilder()
+                          .setNode(machine.host.name)
+                          .setDraining(random.nextBoolean())));
+      case REPLICA_COUNT_CHANGE -> operator.changeReplicaCounts(region);
+      case FOLLOW_PAUSE -> {
+        operator.setFollowPaused(region, true);
+        scheduleRepair(durationNanos, () -> operator.setFollowPaused(region, false));
+      }
+      case ROLLOVER -> operator.rollOverStreams();
+      case REGION_OUTAGE -> injectRegionOutage(region, durationNanos);
+      case PROMOTION -> {
+        if (world.scenario.hasFailoverGroup()) {
+          scheduler.sampleElement(world.regions).getController().failover.requestPromotion();
+        }
+      }
+    }
+  }
+
+  private void injectRegionOutage(Region region, long durationNanos) {
+    String name = (random.nextBoolean() ? world.findLeader() : region).name;
+    // Only an outage that outlasts the write lease leads to an election.
+    long outageNanos =
+        durationNanos
+            + (world.scenario.hasFailoverGroup() && random.nextBoolean() ? 15 * SECOND : 0);
+    String reachable =
+        scheduler.sampleElement(List.of(name, name, scheduler.sampleElement(World.REGION_NAMES)));
+    blockLinks(
+        host -> host.region.equals(name),
+        host -> !host.region.equals(name) && !host.region.equals(reachable),
+        outageNanos);
+  }
+
+  private void crashMachine(Machine machine, long durationNanos) {
+    machine.stopProcess(false);
+    scheduleRepair(durationNanos, machine::startProcess);
+  }
+
+  /** Losing a second disk before the first is replaced could destroy every copy of a write. */
+  private void destroyData(Fault fault, Machine machine, long durationNanos) {
+    Region region = machine.region;
+    if (regionsWithPendingRemoval.contains(region) || !hasOnlyReliableVoters(region)) {
+      return;
+    }
+    world.countEvent("data losses");
+    scheduler.trace(machine, () -> "loses data");
+    NodeProcess process = machine.getProcess();
+    if (fault == Fault.CORRUPT_COPY && process != null && !process.copies.isEmpty()) {
+      ShardId shardId = scheduler.sampleElement(List.copyOf(process.copies.keySet()));
+      process.callReplication(replication -> replication.onCopyLost(shardId));
+      return;
+    }
+    crashMachine(machine, fault == Fault.NODE_REMOVAL ? durationNanos + 2 * SECOND : durationNanos);
+    machine.disk = fault == Fault.OLD_DISK ? machine.backup.createSnapshot() : new Disk();
+    if (fault == Fault.NODE_REMOVAL) {
+      regionsWithPendingRemoval.add(region);
+      scheduleRepair(
+          1500 * MILLISECOND,
+          () -> {
+            regionsWithPendingRemoval.remove(region);
+            region.submitCommand(Command.newBuilder().setRemoveNode(machine.host.name));
+          });
+    }
+  }
+
+  private static boolean hasOnlyReliableVoters(Region region) {
+    return region.getState().shards().entrySet().stream()
+        .allMatch(
+            shard ->
+                Stream.concat(
+                        shard.getValue().getVotersList().stream(),
+                        shard.getValue().getOutgoingVotersList().stream())
+                    .allMatch(
+                        voter -> {
+                          SimulatedCopy copy = region.findCopy(voter, shard.getKey());
+                          return copy != null && copy.node.isReliable(copy);
+                        }));
+  }
+
+  private void partitionHosts(Predicate<Host> side, long durationNanos) {
+    blockLinks(side, side.negate(), durationNanos);
+  }
+
+  /** Blocks one direction, the other, or both. */
+  private void blockLinks(Predicate<Host> first, Predicate<Host> second, long durationNanos) {
+    int openDirection = random.nextInt(4);
+    scheduleRepair(
+        durationNanos,
+        world.network.addDisruption(
+            new Disruption(
+                (source, destination) ->
+                    (openDirection != 0 && first.test(source) && second.test(destination))
+                        || (openDirection != 1 && second.test(source) && first.test(destination)),
+                Effect.DROP,
+                1)));
+  }
+
+  private void scheduleRepair(long delayNanos, Runnable repair) {
+    pendingRepairs.add(repair);
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (pendingRepairs.remove(repair)) {
+            repair.run();
+          }
+        });
+  }
+}

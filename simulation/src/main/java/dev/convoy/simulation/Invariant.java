@@ -1,0 +1,43 @@
+package dev.convoy.simulation;
+
+import java.util.function.Supplier;
+
+/** The properties that every run must have. */
+enum Invariant {
+  /** A primary holds every write acknowledged in its epoch, and in the end so does every copy. */
+  ACKNOWLEDGED_WRITES_SURVIVE,
+  /**
+   * A copy applies each record exactly once, directly after the one that its primary logged before.
+   */
+  GAP_FREE_PREFIX,
+  /** Within an epoch, no two records are committed at one position of a shard. */
+  SINGLE_COMMITTED_HISTORY,
+  /** A stream always has a write index, and its order of indices is one that the leader had. */
+  STREAM_ORDER,
+  /** A commit in an object store, and a copy built from it, equal a committed prefix. */
+  BOOTSTRAP_EQUALS_SOURCE,
+  /** A reader that claims freshness as of some time has every write acknowledged before it. */
+  NO_SILENT_GAP,
+  /** An epoch has one leader, and acknowledges no write after a later epoch has. */
+  SINGLE_WRITABLE_REGION,
+  /** Once faults stop, writes succeed, and all copies become equal and fresh. */
+  LIVENESS,
+  /** The protocol throws no exception, including those of its own assertions. */
+  NO_EXCEPTION;
+
+  void check(boolean condition, Supplier<String> description) {
+    if (!condition) {
+      throw new ViolationException(this, description.get());
+    }
+  }
+
+  /** Ends a run. */
+  static final class ViolationException extends RuntimeException {
+    final Invariant invariant;
+
+    private ViolationException(Invariant invariant, String description) {
+      super(description);
+      this.invariant = invariant;
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.SECOND;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CreateIndex;
+import dev.convoy.model.proto.FailoverGroup;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.Rollover;
+import dev.convoy.model.proto.SetFollowPaused;
+import dev.convoy.model.proto.SetNodeDraining;
+import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.model.proto.UpdateIndexSettings;
+import dev.convoy.protocol.controller.IndexSettings;
+import java.util.List;
+
+/** The administrative commands and client writes of a run. */
+final class Operator {
+  private static final String PLAIN_INDEX = "plain";
+
+  private final World world;
+  private final Scheduler scheduler;
+
+  Operator(World world) {
+    this.world = world;
+    scheduler = world.scheduler;
+  }
+
+  /**
+   * Starts the nodes, makes the other regions follow home, and creates the streams and an index.
+   */
+  void setUpRegions() {
+    world.regions.forEach(region -> region.machines.forEach(Machine::startProcess));
+    scheduler.runFor(SECOND / 10);
+    world.regions.forEach(this::configureRegion);
+    Region home = world.regions.getFirst();
+    putResource(
+        home,
+        Resource.Kind.INDEX_TEMPLATE,
+        """
+        {"index_patterns": ["stream-*"], "data_stream": {}}
+        """);
+    for (int index = 0; index < world.scenario.streamCount(); index++) {
+      home.submitCommand(Command.newBuilder().setCreateStream("stream-" + index));
+    }
+    home.submitCommand(
+        Command.newBuilder()
+            .setCreateIndex(
+                CreateIndex.newBuilder()
+                    .setName(PLAIN_INDEX)
+                    .putSettings(
+                        IndexSettings.SHARD_COUNT,
+                        Integer.toString(scheduler.random.nextInt(1, 3)))));
+  }
+
+  /**
+   * Offers a write to every copy of a random write shard, so that a deposed primary gets it too.
+   */
+  void sendWrite() {
+    int streamIndex = scheduler.random.nextInt(world.scenario.streamCount() + 1);
+    for (Region region : world.regions) {
+      ClusterState state = region.getState();
+      StreamInfo stream = state.streams().get("stream-" + streamIndex);
+      IndexInfo index =
+          stream == null
+              ? state.indicesByName().get(PLAIN_INDEX)
+              : state.indices().get(stream.getIndexUuidsList().getLast());
+      if (index != null) {
+        var shardId = new ShardId(index.getUuid(), scheduler.random.nextInt(index.getShardCount()));
+        for (Machine machine : region.machines) {
+          machine.execute(
+              node -> {
+                SimulatedCopy copy = node.copies.get(shardId);
+                SimulatedWriter writer = copy == null ? null : copy.getWriter();
+                if (writer != null) {
+                  writer.writeRecord();
+                }
+              });
+        }
+      }
+    }
+  }
+
+  void rollOverStreams() {
+    Region leader = world.findLeader();
+    for (StreamInfo stream : leader.getState().streams().values()) {
+      leader.submitCommand(
+          Command.newBuilder()
+              .setRollover(
+                  Rollover.newBuilder()
+                      .setStream(stream.getName())
+                      .setExpectedWriteIndex(stream.getIndexUuidsList().getLast())));
+    }
+  }
+
+  void changeReplicaCounts(Region region) {
+    int nodeCount = Math.min(5, region.machines.size());
+    int voterCount = scheduler.random.nextInt(2, nodeCount + 1);
+    SettingsChange.Builder change =
+        SettingsChange.newBuilder()
+            .putUpdated(IndexSettings.REPLICA_COUNT, Integer.toString(voterCount - 1))
+            .putUpdated(
+                IndexSettings.SEARCH_REPLICA_COUNT,
+                Integer.toString(scheduler.random.nextInt(nodeCount - voterCount + 1)));
+    region.submitCommand(
+        Command.newBuilder()
+            .setUpdateIndexSettings(
+                UpdateIndexSettings.newBuilder()
+                    .addAllIndexUuids(region.getState().indices().keySet())
+                    .setChange(change)));
+  }
+
+  void setFollowPaused(Region region, boolean paused) {
+    List<Long> uuids =
+        region.getState().indices().values().stream()
+            .filter(index -> index.hasFollow() && index.getFollow().getPaused() != paused)
+            .map(IndexInfo::getUuid)
+            .toList();
+    if (!uuids.isEmpty()) {
+      region.submitCommand(
+          Command.newBuilder()
+              .setSetFollowPaused(
+                  SetFollowPaused.newBuilder().addAllIndexUuids(uuids).setPaused(paused)));
+    }
+  }
+
+  /** Reverts the pauses and drains that are still in force. */
+  void resumeNormalOperation() {
+    for (Region region : world.regions) {
+      setFollowPaused(region, false);
+      region.getState().nodes().values().stream()
+          .filter(NodeInfo::getDraining)
+          .forEach(
+              node ->
+                  region.submitCommand(
+                      Command.newBuilder()
+                          .setSetNodeDraining(
+                              SetNodeDraining.newBuilder().setNode(node.getName()))));
+    }
+  }
+
+  private void configureRegion(Region region) {
+    SettingsChange.Builder settings =
+        SettingsChange.newBuilder()
+            .putUpdated(
+                "cluster.routing.allocation.node_left.delayed_timeout",
+                scheduler.sampleElement(List.of("1ms", "2s", "1m")));
+    for (Region remote : world.regions) {
+      if (!remote.equals(region)) {
+        settings.putUpdated(
+            "cluster.remote." + remote.name + ".seeds",
+            remote.machines.getFirst().info.getTransportAddress());
+      }
+    }
+    region.submitCommand(Command.newBuilder().setUpdateClusterSettings(settings));
+    if (!region.equals(world.regions.getFirst())) {
+      putResource(
+          region,
+          Resource.Kind.AUTO_FOLLOW_PATTERN,
+          """
+          {"remote_cluster": "home", "leader_index_patterns": ["*"]}
+          """);
+    }
+    if (world.scenario.hasFailoverGroup()) {
+      region.submitCommand(
+          Command.newBuilder()
+              .setSetFailoverGroup(FailoverGroup.newBuilder().addAllClusters(World.REGION_NAMES)));
+    }
+  }
+
+  private static void putResource(Region region, Resource.Kind kind, String json) {
+    region.submitCommand(
+        Command.newBuilder()
+            .setPutResource(
+                Resource.newBuilder().setKind(kind).setName("simulation").setJson(json)));
+  }
+}

@@ -1,0 +1,169 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.CopyHost;
+import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.replication.RebuildRequest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard copy whose index is a {@link History}. It applies, flushes and reads asynchronously. */
+final class SimulatedCopy implements CopyHost {
+  final NodeProcess node;
+  final ShardId shardId;
+  private final World world;
+  private final long copyId;
+  private final CopyStatus status = new CopyStatus();
+  private final StoreClient store;
+  private History applied;
+  private History delivered;
+  private @Nullable SimulatedWriter writer;
+  private boolean deleted;
+
+  SimulatedCopy(NodeProcess node, ShardId shardId, long copyId) {
+    this.node = node;
+    this.shardId = shardId;
+    this.copyId = copyId;
+    world = node.world;
+    applied = node.machine.disk.readCopy(copyId);
+    delivered = applied;
+    store = new StoreClient(this);
+  }
+
+  History getApplied() {
+    return applied;
+  }
+
+  History getFlushed() {
+    return node.machine.disk.readCopy(copyId);
+  }
+
+  ShardPlacement getPlacement() {
+    return node.getState().shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance());
+  }
+
+  IndexInfo getIndex() {
+    return requireNonNull(node.getState().indices().get(shardId.indexUuid()));
+  }
+
+  /** Returns whether the REST API would show this copy as {@code started}. */
+  boolean isStarted() {
+    return status.isReadable(applied.getEnd()) && !status.isStale();
+  }
+
+  /** Returns the true time as of which a search of this copy would claim to be fresh, or NEVER. */
+  long getFreshAtTrueNanos() {
+    long freshAtNanos =
+        Math.min(status.getFreshAtNanos(applied.getEnd()), node.metadata.getCatalogFreshAtNanos());
+    return isStarted() && freshAtNanos != CopyStatus.NEVER
+        ? node.loop.toTrueNanos(freshAtNanos)
+        : CopyStatus.NEVER;
+  }
+
+  @Nullable SimulatedWriter getWriter() {
+    return writer;
+  }
+
+  void tick() {
+    // An incomplete index tells its readers that it may lack the writes of earlier epochs.
+    long minEpoch = getIndex().getIncomplete() ? node.getState().cluster().getEpoch() : 0;
+    world.histories.checkHoldsWrites(
+        Invariant.NO_SILENT_GAP, this, minEpoch, getFreshAtTrueNanos());
+    if (world.scheduler.sampleBoolean(0.1)) {
+      node.machine.disk.writeCopy(copyId, shardId, applied);
+    }
+    store.uploadIfDue();
+    if (writer != null) {
+      writer.requestTails();
+    }
+  }
+
+  @Override
+  public long getCopyId() {
+    return copyId;
+  }
+
+  @Override
+  public CopyStatus getStatus() {
+    return status;
+  }
+
+  @Override
+  public long getAppliedEnd() {
+    return applied.getEnd();
+  }
+
+  @Override
+  public void apply(RecordBatch batch) {
+    History target = world.histories.recordApplied(this, delivered, batch);
+    delivered = target;
+    world.scheduler.trace(this, () -> "applies " + target);
+    node.loop.schedule(
+        sampleIndexDelay(), () -> applied = target.getEnd() > applied.getEnd() ? target : applied);
+  }
+
+  @Override
+  public void readHistory(long fromSeqNo, int maxBytes, Consumer<@Nullable HistorySlice> callback) {
+    world.countEvent("history reads");
+    HistorySlice slice = applied.readSlice(fromSeqNo, maxBytes);
+    node.loop.schedule(
+        sampleIndexDelay(),
+        () -> {
+          // Reading a deleted index may fail, and then there is no callback.
+          if (!deleted || world.scheduler.random.nextBoolean()) {
+            node.callReplication(_ -> callback.accept(slice));
+          }
+        });
+  }
+
+  @Override
+  public void startWrites(long term, long logEnd) {
+    world.countEvent("writable terms");
+    world.scheduler.trace(this, () -> "starts writes in term " + term + " at " + logEnd);
+    writer = new SimulatedWriter(this, term, logEnd);
+  }
+
+  @Override
+  public void stopWrites() {
+    writer = null;
+  }
+
+  @Override
+  public void acknowledgeWrites(long committedEnd) {
+    requireNonNull(writer).acknowledgeWrites(committedEnd);
+  }
+
+  @Override
+  public void startRebuild(RebuildRequest request) {
+    store.startRebuild(request);
+  }
+
+  @Override
+  public void cancelRebuild() {
+    store.cancelRebuild();
+  }
+
+  @Override
+  public void delete() {
+    deleted = true;
+    node.copies.remove(shardId, this);
+    node.loop.schedule(sampleIndexDelay(), () -> node.machine.disk.deleteCopy(copyId));
+  }
+
+  @Override
+  public String toString() {
+    return node.machine + "/" + shardId;
+  }
+
+  private long sampleIndexDelay() {
+    return world.scheduler.sampleNanos(MILLISECOND / 10, 50 * MILLISECOND)
+        + node.machine.diskDelayNanos;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.SECOND;
+
+import java.io.PrintStream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One run: writes under faults with safety checks throughout, then liveness without faults. */
+public final class Simulation {
+  /** Allows for a pending manual promotion, a write lease and an election. */
+  private static final long LIVENESS_TIMEOUT_NANOS = 90 * SECOND;
+
+  private final World world;
+  private final Scheduler scheduler;
+  private final Operator operator;
+  private boolean writing = true;
+
+  /**
+   * The outcome of a run.
+   *
+   * @param failure the violated invariant's name and a description, or null if the run passed
+   */
+  public record Result(long seed, @Nullable String failure, Map<String, Long> counters) {}
+
+  private Simulation(World world) {
+    this.world = world;
+    scheduler = world.scheduler;
+    operator = new Operator(world);
+  }
+
+  /**
+   * Runs one seed.
+   *
+   * @param nodeCount the total number of data nodes, or 0 for a small random scenario
+   */
+  public static Result runSeed(long seed, int nodeCount, @Nullable PrintStream traceOutput) {
+    var scheduler = new Scheduler(seed, traceOutput);
+    var world =
+        new World(
+            scheduler,
+            nodeCount == 0
+                ? Scenario.sampleScenario(scheduler)
+                : Scenario.createLargeScenario(nodeCount));
+    scheduler.trace("seed " + seed, world.scenario::toString);
+    String failure = null;
+    try {
+      new Simulation(world).runPhases();
+    } catch (Invariant.ViolationException violation) {
+      failure = violation.invariant + ": " + violation.getMessage();
+    } catch (RuntimeException exception) {
+      failure = Invariant.NO_EXCEPTION + ": " + exception;
+      if (traceOutput != null) {
+        exception.printStackTrace(traceOutput);
+      }
+    }
+    world.counters.put("events", scheduler.getEventCount());
+    world.counters.put("region promotions", (long) world.catalogs.getPromotionCount());
+    world.counters.put("simulated seconds", scheduler.getNowNanos() / SECOND);
+    return new Result(
+        seed,
+        failure == null
+            ? null
+            : "%s, at %.6f s after %d promotions"
+                .formatted(
+                    failure, scheduler.getNowNanos() / 1e9, world.catalogs.getPromotionCount()),
+        world.counters);
+  }
+
+  private void runPhases() {
+    var convergence = new ConvergenceChecker(world);
+    operator.setUpRegions();
+    scheduleWrite();
+    scheduler.runFor(SECOND / 2);
+    waitUntilEmpty(convergence::findUnwritableShard);
+    new FaultInjector(world, operator).runFaultPhase();
+    waitUntilEmpty(convergence::findUnwritableShard);
+    writing = false;
+    waitUntilEmpty(convergence::findDifference);
+    convergence.checkAcknowledgedWrites();
+  }
+
+  private void scheduleWrite() {
+    scheduler.schedule(
+        (long) (scheduler.random.nextExponential() * world.scenario.writeIntervalNanos()),
+        () -> {
+          if (writing) {
+            operator.sendWrite();
+            scheduleWrite();
+          }
+        });
+  }
+
+  private void waitUntilEmpty(LongFunction<Optional<String>> findProblemSince) {
+    long startNanos = scheduler.getNowNanos();
+    boolean resolved =
+        scheduler.runUntil(
+            () -> {
+              operator.resumeNormalOperation();
+              return findProblemSince.apply(startNanos).isEmpty();
+            },
+            LIVENESS_TIMEOUT_NANOS);
+    Invariant.LIVENESS.check(resolved, () -> findProblemSince.apply(startNanos).orElseThrow());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.convoy.simulation;
+
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code bin/simulate}. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description =
+        "Runs seeded fault simulations of the replication, controller and failover protocols.")
+public final class SimulationCommand implements Callable<Integer> {
+  @Option(names = "--seed", description = "The first seed.")
+  long firstSeed = 1;
+
+  @Option(names = "--count", description = "The number of consecutive seeds.")
+  int seedCount = 1;
+
+  @Option(names = "--threads", description = "Seeds to run concurrently.")
+  int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--nodes", description = "Simulate 400 streams on this many nodes, at least 15.")
+  int nodeCount;
+
+  @Option(names = "--trace", description = "Print every fault, metadata change and write.")
+  boolean tracing;
+
+  private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SimulationCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    int passCount = 0;
+    try (var executor = Executors.newFixedThreadPool(threadCount)) {
+      for (Future<Boolean> passed :
+          LongStream.range(firstSeed, firstSeed + seedCount)
+              .mapToObj(seed -> executor.submit(() -> runSeed(seed)))
+              .toList()) {
+        passCount += passed.get() ? 1 : 0;
+      }
+    }
+    System.out.println(totals);
+    System.out.println(passCount + " of " + seedCount + " seeds passed");
+    return passCount == seedCount ? 0 : 1;
+  }
+
+  private boolean runSeed(long seed) {
+    Simulation.Result result = Simulation.runSeed(seed, nodeCount, tracing ? System.out : null);
+    result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
+    if (result.failure() != null) {
+      System.out.println("seed " + seed + ": " + result.failure());
+    }
+    return result.failure() == null;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.convoy.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Everything that one run's components share. */
+final class World {
+  static final List<String> REGION_NAMES = List.of("home", "east", "west");
+
+  final Scheduler scheduler;
+  final Scenario scenario;
+  final Network network;
+  final HistoryChecker histories;
+  final CatalogChecker catalogs = new CatalogChecker();
+  final List<Region> regions = new ArrayList<>();
+
+  /** How often each notable event occurred, which shows what a set of seeds covers. */
+  final Map<String, Long> counters = new TreeMap<>();
+
+  private final Map<String, Machine> machinesByAddress = new HashMap<>();
+
+  World(Scheduler scheduler, Scenario scenario) {
+    this.scheduler = scheduler;
+    this.scenario = scenario;
+    this.network = new Network(scheduler);
+    this.histories = new HistoryChecker(scheduler);
+    for (String name : REGION_NAMES) {
+      var region = new Region(this, name, scenario.nodeCounts().get(regions.size()));
+      regions.add(region);
+      region.machines.forEach(
+          machine -> machinesByAddress.put(machine.info.getTransportAddress(), machine));
+    }
+  }
+
+  Region getRegion(String name) {
+    return regions.get(REGION_NAMES.indexOf(name));
+  }
+
+  Machine getMachine(String address) {
+    return requireNonNull(machinesByAddress.get(address), address);
+  }
+
+  /** Returns the leader of the highest epoch. */
+  Region findLeader() {
+    Region newest =
+        Collections.max(
+            regions, Comparator.comparingLong(region -> region.getState().cluster().getEpoch()));
+    return getRegion(newest.getState().cluster().getLeader());
+  }
+
+  void countEvent(String name) {
+    counters.merge(name, 1L, Long::sum);
+  }
+}
