@@ -86,6 +86,7 @@ public final class LocalCluster {
         throw new UncheckedIOException(e);
       }
     }
+    setup.waitUntilWritable();
   }
 
   /** Stops every process gracefully and keeps the data. */

@@ -40,6 +40,24 @@ record RegionSetup(ClusterManifest manifest, ProcessSupervisor supervisor) {
                 Map.of("remote_cluster", HOME_REGION, "leader_index_patterns", List.of("*")));
       }
     }
+    // With two regions a majority would need both, so the follower could stop the leader.
+    if (manifest.regions().size() > 2) {
+      Map<String, List<String>> group = Map.of("clusters", manifest.layout().listRegions());
+      manifest.regions().forEach(region -> region.createClient().put("/_failover/group", group));
+    }
+  }
+
+  void waitUntilWritable() {
+    Polling.waitUntil(
+        "a region accepts writes",
+        STARTUP_TIMEOUT,
+        () -> manifest.regions().stream().anyMatch(RegionSetup::isWritable));
+  }
+
+  private static boolean isWritable(Region region) {
+    return region.nodes().stream()
+        .allMatch(
+            node -> node.createClient().send("GET", "/_failover/writable", null).isSuccessful());
   }
 
   private Map<String, List<String>> listSeeds(Region region) {
