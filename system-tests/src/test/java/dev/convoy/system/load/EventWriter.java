@@ -7,6 +7,7 @@ import dev.convoy.system.history.History.Outcome;
 import dev.convoy.system.history.History.Position;
 import dev.convoy.system.history.History.Write;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,8 +41,10 @@ final class EventWriter {
   /**
    * Writes to every stream. Like a log shipper, it also resends events whose outcome is unknown,
    * but only those with a client id, because only they can be deduplicated.
+   *
+   * @return whether any event was created
    */
-  void sendBulk(String region, RestClient client) {
+  boolean sendBulk(String region, RestClient client) {
     List<Event> events = new ArrayList<>();
     int retryCount = retryQueue.drainTo(events, MIN_BULK_SIZE);
     int newCount = Math.max(MIN_BULK_SIZE, streams.size());
@@ -77,15 +80,16 @@ final class EventWriter {
     if (!created.isEmpty()) {
       latestCheckpoint = new Checkpoint(json.required("_checkpoint").asString(), created);
     }
+    return !created.isEmpty();
   }
 
-  /** Reports a missing response as status 504, as a gateway would. */
+  /** Reports a refused connection as status 421, and any other missing response as 504. */
   static RestClient.Response sendOrTimeOut(
       RestClient client, String method, String path, Object body) {
     try {
       return client.send(method, path, body);
     } catch (UncheckedIOException e) {
-      return new RestClient.Response(504, "{}");
+      return new RestClient.Response(e.getCause() instanceof ConnectException ? 421 : 504, "{}");
     }
   }
 

@@ -20,6 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -39,6 +41,7 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   public static final String FIXED_STREAM = "events-0";
 
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration WRITE_BACKOFF = Duration.ofMillis(200);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final String TEMPLATE =
       """
@@ -59,6 +62,7 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   private final History history = new History();
   private final EventWriter writer;
   private final ClientThreads clients = new ClientThreads();
+  private final Set<String> unwrittenRegions = ConcurrentHashMap.newKeySet();
   private String testName;
 
   public RecordedLoad(TestCluster cluster, int streamCount) {
@@ -101,6 +105,10 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
     }
     waitForWrites("home");
     waitForFreshReads();
+  }
+
+  public void stopWritingTo(String region) {
+    unwrittenRegions.add(region);
   }
 
   /**
@@ -181,10 +189,10 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   private void startClients(String region, String node, Set<Activity> activities) {
     RestClient client = cluster.getClient(node).withTimeout(WRITE_TIMEOUT);
     var reader = new StreamReader(history, writer, node, client.withTimeout(READ_TIMEOUT));
-    Duration bulkInterval = Duration.ofMillis(Math.max(40, 3L * streams.size()));
-    clients.startClient(bulkInterval, _ -> writer.sendBulk(region, client));
-    // Two, so that sampling continues while one read waits for a checkpoint.
+    Duration bulkInterval = Duration.ofMillis(Math.max(30, 5L * streams.size()));
+    // Two of each, so that requests overlap and one that waits does not stop the sampling.
     for (int i = 0; i < 2; i++) {
+      clients.startClient(bulkInterval, _ -> writeOrBackOff(region, client));
       clients.startClient(
           Duration.ofMillis(100), random -> reader.readStream(selectStream(random, 0), random));
     }
@@ -203,6 +211,12 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
       var counter = new CounterClient(client);
       clients.startClient(
           Duration.ofMillis(100), _ -> history.increments().add(counter.incrementCounter()));
+    }
+  }
+
+  private void writeOrBackOff(String region, RestClient client) {
+    if (unwrittenRegions.contains(region) || !writer.sendBulk(region, client)) {
+      LockSupport.parkNanos(WRITE_BACKOFF.toNanos());
     }
   }
 

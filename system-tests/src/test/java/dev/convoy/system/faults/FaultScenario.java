@@ -1,0 +1,46 @@
+package dev.convoy.system.faults;
+
+import static dev.convoy.system.load.RecordedLoad.FIXED_STREAM;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import dev.convoy.cli.local.LocalCluster;
+import dev.convoy.system.fixture.TestCluster;
+import dev.convoy.system.load.RecordedLoad;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+
+/** Gives each test its own cluster and recorded load. */
+@Execution(CONCURRENT)
+abstract class FaultScenario {
+  /** Longer than failure detection plus an election. */
+  static final Duration FAULT_DURATION = Duration.ofSeconds(6);
+
+  @RegisterExtension final TestCluster cluster;
+  @RegisterExtension final RecordedLoad load;
+  LocalCluster control;
+
+  FaultScenario(int regionCount, int nodesPerRegion) {
+    this(regionCount, nodesPerRegion, 4);
+  }
+
+  FaultScenario(int regionCount, int nodesPerRegion, int streamCount) {
+    cluster = new TestCluster(regionCount, nodesPerRegion);
+    load = new RecordedLoad(cluster, streamCount);
+  }
+
+  @BeforeEach
+  void initializeControl() {
+    control = cluster.getControl();
+  }
+
+  String findPrimary(String region) {
+    return cluster.listCopyNodes(region, FIXED_STREAM).getFirst();
+  }
+
+  /** Waits until {@code region} acknowledges writes in every stream, and reports the delay. */
+  void waitForWritesAfter(String fault, String region) {
+    load.reportDuration(fault + ", " + region + " acknowledged writes", load.waitForWrites(region));
+  }
+}
