@@ -40,8 +40,11 @@ final class Rebalancer {
   }
 
   private static boolean isAnyCopyMoving(Transaction transaction) {
-    return transaction.getTopology().getDataNodes().stream()
-        .anyMatch(node -> transaction.getCounts().getLearnerCount(node) > 0);
+    return transaction.getState().shards().values().stream()
+        .anyMatch(
+            shard ->
+                shard.getLearnersCount() + shard.getOutgoingVotersCount() > 0
+                    && transaction.getTopology().hasLiveMajority(shard.getVotersList()));
   }
 
   /** In this order a stream's generations are adjacent, so they move to the same node. */

@@ -1,0 +1,172 @@
+package dev.convoy.protocol.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.SetFollowPaused;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.model.proto.Unfollow;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CatalogFollowingTest {
+  private final ControllerFixture home = new ControllerFixture("home", 3, "east", "west");
+  private final ControllerFixture east = new ControllerFixture("east", 6, "home", "west");
+  private final ControllerFixture west = new ControllerFixture("west", 3, "home", "east");
+
+  @BeforeEach
+  void followHome() {
+    home.putStreamTemplate("{}");
+    home.createStreams(2);
+    home.create("orders");
+    east.follow(home, "*");
+  }
+
+  @Test
+  void mirrorsRolloversDeletionsAndPrimaries() {
+    home.rollOver("events-0");
+    home.rollOver("events-0");
+    home.deleteIndex(".ds-events-0-000001");
+    home.execute(Command.newBuilder().setDeleteStream("events-1"));
+    home.create("events-1");
+    home.deleteIndex("orders");
+    home.create("orders");
+    east.mirror(home);
+    home.setAlive(home.getShard("orders").getPrimary(), false);
+    east.mirror(home);
+
+    assertSameCatalog(home, east);
+    assertThat(east.getShard("orders").getUpstream().getTransportAddress())
+        .isEqualTo(home.getShard("orders").getPrimary().replace('-', ':'));
+  }
+
+  @Test
+  void updateSizeTracksTheChange() {
+    home.rollOver("events-0");
+    int smallCatalogBytes = east.mirror(home).getSerializedSize();
+    home.createStreams(2_000);
+    east.mirror(home);
+    home.rollOver("events-1");
+    assertThat(east.mirror(home).getSerializedSize()).isLessThan(smallCatalogBytes + 20);
+
+    home.report(
+        home.getShard("orders"),
+        ShardReport.newBuilder().setCommit(StoredCommit.newBuilder().setEnd(5)));
+    assertThat(east.mirror(home).hasCluster()).isFalse();
+  }
+
+  @Test
+  void followerRefusesChangesButKeepsItsOwnCopyCountsAndPause() {
+    CatalogTest.assertFails(
+        "status_exception", "leader cluster [home]", () -> east.rollOver("events-0"));
+    CatalogTest.assertFails(
+        "status_exception", "leader cluster [home]", () -> east.create("events-new"));
+    CatalogTest.assertFails(
+        "status_exception", "leader cluster [home]", () -> east.putStreamTemplate("{}"));
+    east.putIndexSetting(".ds-events-0-000001", IndexSettings.SEARCH_REPLICA_COUNT, "2");
+    east.execute(
+        Command.newBuilder()
+            .setSetFollowPaused(
+                SetFollowPaused.newBuilder()
+                    .addIndexUuids(east.getIndex(".ds-events-0-000001").getUuid())
+                    .setPaused(true)));
+
+    String writeIndex = home.rollOver("events-0").getNewIndex();
+    east.mirror(home);
+
+    assertThat(east.getIndex(writeIndex).getFollow().getPaused()).isTrue();
+    assertThat(east.getShard(writeIndex).getSearchReplicasList()).hasSize(2);
+  }
+
+  @Test
+  void unfollowedIndexIgnoresTheLeader() {
+    east.execute(
+        Command.newBuilder()
+            .setUnfollow(Unfollow.newBuilder().addIndexUuids(east.getIndex("orders").getUuid())));
+    home.deleteIndex("orders");
+    east.mirror(home);
+
+    assertThat(east.getIndex("orders").hasFollow()).isFalse();
+    assertThat(east.getShard("orders").hasUpstream()).isFalse();
+  }
+
+  @Test
+  void newLeaderAdoptsWhatOnlyTheOldLeaderKnew() {
+    home.rollOver("events-0");
+    home.create("events-late");
+    home.create("invoices");
+    long homeInvoices = home.getIndex("invoices").getUuid();
+    east.promote(2);
+    east.create("invoices");
+    east.deleteIndex("orders");
+
+    east.adopt(home);
+    home.mirror(east);
+
+    assertSameCatalog(east, home);
+    assertThat(east.listBackingIndices("events-0"))
+        .containsExactly(".ds-events-0-000001", ".ds-events-0-000002", ".ds-events-0-000002-e2");
+    assertThat(east.listBackingIndices("events-late"))
+        .containsExactly(".ds-events-late-000001", ".ds-events-late-000002-e2");
+    assertThat(home.getState().indices().get(homeInvoices).getName())
+        .startsWith("invoices-recovered-");
+    assertThat(home.getIndex("orders")).isNull();
+  }
+
+  @Test
+  void oldLeaderGetsNoUpstreamUntilItsTailIsRecovered() {
+    east.promote(2);
+    east.adopt(home);
+    home.mirror(east);
+    assertThat(home.getIndex("orders").getIncomplete()).isTrue();
+    assertThat(home.getShard("orders").hasUpstream()).isFalse();
+    assertThat(home.getShard(".ds-events-0-000002-e2").hasUpstream()).isTrue();
+    assertThat(east.getShard("orders").getTailSources(0).getTransportAddress()).startsWith("home:");
+
+    east.report(east.getShard("orders"), ShardReport.newBuilder().setTailRecovered("home"));
+    home.mirror(east);
+
+    assertThat(home.getIndex("orders").getIncomplete()).isFalse();
+    assertThat(home.getShard("orders").getUpstream().getCluster()).isEqualTo("east");
+  }
+
+  @Test
+  void secondPromotionRemembersTheFirstLeaderUntilItsLossIsAccepted() {
+    west.follow(home, "*");
+    east.promote(2);
+    east.adopt(west);
+    west.mirror(east);
+    west.promote(3);
+    assertThat(west.getIndex("orders").getIncompleteClustersList()).containsExactly("home", "east");
+    assertThat(west.getIndex(".ds-events-0-000002-e2").getIncompleteClustersList())
+        .containsExactly("east");
+
+    west.execute(Command.newBuilder().setAcceptLoss(true));
+
+    assertThat(west.getState().indices().values()).noneMatch(IndexInfo::getIncomplete);
+    assertThat(west.getShard("orders").getTailSourcesList()).hasSize(2);
+  }
+
+  @Test
+  void promotingAPartialFollowerDeletesNothingOnTheOldLeader() {
+    west.follow(home, "events-*");
+    west.promote(2);
+    west.adopt(home);
+    home.mirror(west);
+
+    assertThat(west.getIndex("orders")).isNull();
+    assertThat(home.getIndex("orders")).isNotNull();
+  }
+
+  private static void assertSameCatalog(ControllerFixture leader, ControllerFixture follower) {
+    assertThat(follower.getState().streams()).isEqualTo(leader.getState().streams());
+    assertThat(follower.getState().indicesByName().values())
+        .allMatch(IndexInfo::hasFollow)
+        .map(index -> index.toBuilder().clearFollow().build())
+        .containsExactlyElementsOf(leader.getState().indicesByName().values());
+    assertThat(follower.getState().shards().keySet())
+        .isEqualTo(leader.getState().shards().keySet());
+  }
+}

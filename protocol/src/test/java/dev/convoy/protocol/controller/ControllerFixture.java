@@ -1,0 +1,280 @@
+package dev.convoy.protocol.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Json;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.RegisterNode;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.Rollover;
+import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.ShardReports;
+import dev.convoy.model.proto.ShardSample;
+import dev.convoy.model.proto.UpdateIndexSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A controller whose commits succeed at once, with primaries that do what they are asked. */
+public final class ControllerFixture {
+  private static final MappingMerger MERGER =
+      (current, update, _, _) -> {
+        ObjectNode merged = Json.MAPPER.createObjectNode();
+        ObjectNode properties = merged.putObject("properties");
+        for (String json : List.of(current, update)) {
+          Json.MAPPER
+              .readTree(json)
+              .path("properties")
+              .properties()
+              .forEach(field -> properties.putIfAbsent(field.getKey(), field.getValue()));
+        }
+        return merged.toString();
+      };
+
+  private final String name;
+  private final SplittableRandom random;
+  private final List<ClusterState> states = new ArrayList<>(List.of(ClusterState.EMPTY));
+  private final List<MetadataDelta> deltas = new ArrayList<>();
+  private Controller controller;
+  private long nowMillis = 1_000_000;
+
+  /** Node {@code i} is called {@code NAME-i} and is in zone {@code i % 3}. */
+  public ControllerFixture(String name, int nodeCount, String... remotes) {
+    this.name = name;
+    random = new SplittableRandom(name.hashCode());
+    restartController();
+    IntStream.range(0, nodeCount).forEach(this::register);
+    for (String remote : remotes) {
+      putSetting("cluster.remote." + remote + ".seeds", remote + ":9300");
+    }
+  }
+
+  public Controller getController() {
+    return controller;
+  }
+
+  /** Commits, and returns the state as a replica computes it from the deltas. */
+  public ClusterState getState() {
+    MetadataDelta delta = controller.takeDelta();
+    if (delta != null) {
+      deltas.add(delta);
+      states.add(states.getLast().apply(delta));
+    }
+    return states.getLast();
+  }
+
+  /** Discards uncommitted changes and everything that the controller kept in memory. */
+  public void restartController() {
+    controller = new Controller(name, states.getLast(), MERGER, random);
+  }
+
+  public CommandResult execute(Command.Builder command) {
+    CommandResult result = controller.execute(command.build(), nowMillis);
+    assertThat(getState().version()).isEqualTo(result.getVersion());
+    return result;
+  }
+
+  void register(int index) {
+    execute(
+        Command.newBuilder()
+            .setRegisterNode(
+                RegisterNode.newBuilder()
+                    .setNode(
+                        NodeInfo.newBuilder()
+                            .setName(name + "-" + index)
+                            .setZone("zone-" + index % 3)
+                            .setTransportAddress(name + ":" + index)
+                            .setHoldsData(true))));
+  }
+
+  void setAlive(String node, boolean alive) {
+    controller.setNodeAlive(node, alive, nowMillis);
+  }
+
+  void putSetting(String key, String value) {
+    execute(
+        Command.newBuilder()
+            .setUpdateClusterSettings(SettingsChange.newBuilder().putUpdated(key, value)));
+  }
+
+  /** Single quotes in {@code json} stand for double quotes. */
+  void putResource(Resource.Kind kind, String resourceName, String json) {
+    execute(
+        Command.newBuilder()
+            .setPutResource(
+                Resource.newBuilder()
+                    .setKind(kind)
+                    .setName(resourceName)
+                    .setJson(json.replace('\'', '"'))));
+  }
+
+  void putStreamTemplate(String settingsJson) {
+    putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        "events",
+        "{'index_patterns':'events-*','data_stream':{},'template':{'settings':"
+            + settingsJson
+            + "}}");
+  }
+
+  void createStreams(int count) {
+    for (int i = 0; i < count; i++) {
+      create("events-" + i);
+    }
+  }
+
+  void create(String target) {
+    execute(Command.newBuilder().setAutoCreate(target));
+  }
+
+  CommandResult rollOver(String stream) {
+    return execute(Command.newBuilder().setRollover(Rollover.newBuilder().setStream(stream)));
+  }
+
+  void deleteIndex(String index) {
+    execute(Command.newBuilder().setDeleteIndex(getIndex(index).getUuid()));
+  }
+
+  void putIndexSetting(String index, String key, String value) {
+    execute(
+        Command.newBuilder()
+            .setUpdateIndexSettings(
+                UpdateIndexSettings.newBuilder()
+                    .addIndexUuids(getIndex(index).getUuid())
+                    .setChange(SettingsChange.newBuilder().putUpdated(key, value))));
+  }
+
+  IndexInfo getIndex(String index) {
+    return getState().indicesByName().get(index);
+  }
+
+  ShardPlacement getShard(String index) {
+    return getState().shards().get(new ShardId(getIndex(index).getUuid(), 0));
+  }
+
+  List<String> listBackingIndices(String stream) {
+    return getState().streams().get(stream).getIndexUuidsList().stream()
+        .map(uuid -> getState().indices().get(uuid).getName())
+        .toList();
+  }
+
+  void report(ShardPlacement shard, ShardReport.Builder report) {
+    execute(
+        Command.newBuilder()
+            .setReportShards(
+                ShardReports.newBuilder()
+                    .addReports(report.setKey(shard.getKey()).setTerm(shard.getTerm()))));
+  }
+
+  void recordSample(String index, long operationCount) {
+    controller.recordSamples(
+        List.of(
+            ShardSample.newBuilder()
+                .setKey(getShard(index).getKey())
+                .setEnd(operationCount)
+                .setDocumentCount(operationCount)
+                .setSizeBytes(100 * operationCount)
+                .build()),
+        nowMillis);
+  }
+
+  void advance(Duration duration) {
+    nowMillis += duration.toMillis();
+    controller.tick(nowMillis);
+  }
+
+  /** Lets every primary that has a majority take one step. */
+  void stepPrimaries() {
+    var topology = new Topology(getState().nodes().values());
+    for (ShardPlacement shard : getState().shards().values()) {
+      if (!topology.hasLiveMajority(shard.getVotersList())) {
+        continue;
+      }
+      if (shard.getOutgoingVotersCount() > 0) {
+        report(shard, ShardReport.newBuilder().setVoterChangeCommitted(true));
+      } else if (!shard.getPreferredPrimary().isEmpty()) {
+        report(shard, ShardReport.newBuilder().setNominatePrimary(shard.getPreferredPrimary()));
+      } else if (shard.getLearnersCount() > 0 && topology.isAlive(shard.getLearners(0))) {
+        report(shard, ShardReport.newBuilder().setLearnerCaughtUp(shard.getLearners(0)));
+      }
+    }
+  }
+
+  void runUntilStable() {
+    for (int round = 0; round < 200; round++) {
+      long version = getState().version();
+      advance(Duration.ofSeconds(5));
+      stepPrimaries();
+      if (getState().version() == version) {
+        assertThat(getState()).isEqualTo(controller.getState());
+        return;
+      }
+    }
+    throw new AssertionError("the placement does not converge");
+  }
+
+  List<ClusterState> listStates() {
+    return states;
+  }
+
+  void update(Consumer<Transaction> change) {
+    controller.update(nowMillis, change);
+  }
+
+  void follow(ControllerFixture leader, String pattern) {
+    putResource(
+        Resource.Kind.AUTO_FOLLOW_PATTERN,
+        "pattern",
+        "{'remote_cluster':'%s','leader_index_patterns':['%s']}".formatted(leader.name, pattern));
+    update(
+        transaction ->
+            transaction.updateCluster(
+                cluster ->
+                    cluster
+                        .getCatalogBuilder()
+                        .setLineage(leader.getState().cluster().getCatalog().getLineage())));
+    mirror(leader);
+  }
+
+  /** Applies the leader's catalog changes and returns them. */
+  MetadataDelta mirror(ControllerFixture leader) {
+    MetadataDelta update =
+        leader.exportCatalog((int) CatalogMirror.getAppliedVersion(getState().cluster()), name);
+    update(transaction -> CatalogMirror.apply(transaction, update));
+    return update;
+  }
+
+  void promote(long epoch) {
+    update(transaction -> Leadership.promote(transaction, epoch, false));
+  }
+
+  /** Makes {@code source} follow this cluster, and adopts its indices. */
+  void adopt(ControllerFixture source) {
+    source.update(
+        transaction -> Leadership.followLeader(transaction, getState().cluster().getEpoch(), name));
+    MetadataDelta snapshot = source.exportCatalog(0, name);
+    update(transaction -> CatalogAdoption.apply(transaction, snapshot));
+  }
+
+  private MetadataDelta exportCatalog(int knownVersion, String reader) {
+    ClusterState state = getState();
+    ClusterState base = states.get(knownVersion);
+    return CatalogExport.export(
+        base,
+        state,
+        ChangedKeys.mergeDeltas(base, state, deltas.subList(knownVersion, deltas.size())),
+        reader);
+  }
+}

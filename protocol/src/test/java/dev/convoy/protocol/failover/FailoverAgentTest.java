@@ -1,0 +1,318 @@
+package dev.convoy.protocol.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.FailoverGroup;
+import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.ShardSurvey;
+import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.Transaction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs agents over a lossy network and checks at every step that at most one holds a lease. */
+class FailoverAgentTest {
+  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final List<String> NAMES = List.of("home", "east", "west", "north", "south");
+
+  private final Map<String, Region> regions = new LinkedHashMap<>();
+  private final Set<List<String>> cutLinks = new HashSet<>();
+  private final Map<Long, List<Runnable>> eventsByStep = new HashMap<>();
+  private SplittableRandom random;
+  private long step;
+  private int maxDelaySteps;
+
+  @Test
+  void electsTheNextClusterOnlyAfterTheLeaseHasExpired() {
+    startGroup(3, 0);
+    isolate("home");
+    runSeconds(13);
+    assertThat(listWritable()).containsExactly("home");
+    runSeconds(4);
+    assertThat(listWritable()).containsExactly("east");
+
+    cutLinks.clear();
+    runSeconds(5);
+    assertAllFollow("east", 2);
+  }
+
+  @Test
+  void skipsAClusterThatIsBehind() {
+    startGroup(3, 0);
+    regions.get("east").isBehind = true;
+    isolate("home");
+    runSeconds(25);
+    assertThat(listWritable()).containsExactly("west");
+  }
+
+  @Test
+  void losingEitherFollowerNeverStopsTheLeader() {
+    startGroup(3, 0);
+    for (String follower : List.of("east", "west")) {
+      cutLinks.clear();
+      isolate(follower);
+      for (int second = 0; second < 60; second++) {
+        runSeconds(1);
+        assertThat(listWritable()).containsExactly("home");
+      }
+    }
+    assertAllFollow("home", 1);
+  }
+
+  @Test
+  void replacesALeaderThatSendsButCannotReceive() {
+    startGroup(3, 0);
+    cutLinks.addAll(List.of(List.of("east", "home"), List.of("west", "home")));
+    runSeconds(22);
+    assertThat(listWritable()).containsExactly("east");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void switchoverDoesNotWaitForTheLease(int regionCount) {
+    startGroup(regionCount, 0);
+    regions.get("west").promote(false);
+    runSeconds(2);
+    assertThat(listWritable()).containsExactly("west");
+    assertAllFollow("west", 2);
+  }
+
+  @Test
+  void leaderResumesWhenItsSuccessorDisappears() {
+    startGroup(3, 0);
+    regions.get("west").promote(false);
+    while (!listWritable().isEmpty()) {
+      runStep();
+    }
+    isolate("west");
+    runSeconds(5);
+    assertThat(listWritable()).containsExactly("home");
+  }
+
+  @Test
+  void onlyAForcedPromotionSucceedsWithoutAMajority() {
+    startGroup(3, 0);
+    regions.keySet().forEach(this::isolate);
+    regions.get("west").promote(false);
+    runSeconds(60);
+    assertThat(listWritable()).isEmpty();
+
+    regions.get("west").promote(true);
+    runSeconds(1);
+    assertThat(listWritable()).containsExactly("west");
+  }
+
+  @Test
+  void leasesNeverOverlapAndOneLeaderEmergesAfterRandomFaults() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
+      startGroup(seed % 2 == 0 ? 3 : 5, seed);
+      maxDelaySteps = random.nextInt(2, 20);
+      for (int round = 0; round < 40; round++) {
+        Region region = regions.get(NAMES.get(random.nextInt(regions.size())));
+        switch (random.nextInt(6)) {
+          case 0 -> isolate(region.name);
+          case 1 -> cutLinks.clear();
+          case 2 -> region.restartController();
+          case 3 -> region.promote(false);
+          case 4 -> region.crashesOnNextChange = true;
+          default -> cutLinks.add(List.of(region.name, NAMES.get(random.nextInt(regions.size()))));
+        }
+        runSeconds(random.nextInt(3) == 0 ? random.nextInt(20) : random.nextInt(2));
+      }
+      cutLinks.clear();
+      maxDelaySteps = 2;
+      runSeconds(80);
+      assertThat(listWritable()).as("seed %d", seed).hasSize(1);
+      ClusterInfo leader = regions.get(listWritable().getFirst()).getCluster();
+      assertAllFollow(leader.getName(), leader.getEpoch());
+    }
+  }
+
+  private void startGroup(int regionCount, int seed) {
+    random = new SplittableRandom(seed);
+    maxDelaySteps = 2;
+    regions.clear();
+    eventsByStep.clear();
+    List<String> group = NAMES.subList(0, regionCount);
+    group.forEach(name -> regions.put(name, new Region(name, group)));
+    runSeconds(3);
+    assertThat(listWritable()).containsExactly("home");
+  }
+
+  private void isolate(String name) {
+    regions
+        .keySet()
+        .forEach(other -> cutLinks.addAll(List.of(List.of(name, other), List.of(other, name))));
+  }
+
+  private void runSeconds(int seconds) {
+    for (long i = 0; i < TimeUnit.SECONDS.toNanos(seconds) / STEP_NANOS; i++) {
+      runStep();
+    }
+  }
+
+  private void runStep() {
+    Objects.requireNonNullElse(eventsByStep.remove(++step), List.<Runnable>of())
+        .forEach(Runnable::run);
+    regions.values().forEach(Region::tick);
+    assertThat(listWritable()).hasSizeLessThan(2);
+  }
+
+  private void schedule(long delaySteps, Runnable event) {
+    eventsByStep.computeIfAbsent(step + delaySteps, _ -> new ArrayList<>()).add(event);
+  }
+
+  private List<String> listWritable() {
+    return regions.values().stream().filter(Region::isWritable).map(region -> region.name).toList();
+  }
+
+  private void assertAllFollow(String leader, long epoch) {
+    assertThat(regions.values())
+        .map(Region::getCluster)
+        .allMatch(cluster -> cluster.getLeader().equals(leader) && cluster.getEpoch() == epoch);
+  }
+
+  private final class Region {
+    private static final int TIMEOUT_STEPS = 40;
+
+    final String name;
+    final ControllerFixture fixture;
+    final double clockRate = random.nextDouble(0.98, 1.02);
+    final long clockOffsetNanos = random.nextLong(-1L << 50, 1L << 50);
+    FailoverAgent agent = new FailoverAgent(getNanos());
+    boolean isBehind;
+    boolean crashesOnNextChange;
+
+    /** The lease of a data node that hears of a fence only when the fence is confirmed. */
+    long nodeLeaseExpiryNanos = Long.MIN_VALUE;
+
+    Region(String name, List<String> group) {
+      this.name = name;
+      fixture = new ControllerFixture(name, 1, group.toArray(String[]::new));
+      fixture.execute(
+          Command.newBuilder()
+              .setSetFailoverGroup(FailoverGroup.newBuilder().addAllClusters(group)));
+    }
+
+    long getNanos() {
+      return clockOffsetNanos + (long) (step * clockRate * STEP_NANOS);
+    }
+
+    ClusterInfo getCluster() {
+      return fixture.getState().cluster();
+    }
+
+    boolean isWritable() {
+      return getNanos() < nodeLeaseExpiryNanos
+          || (Leadership.isLeader(getCluster()) && !Leadership.hasGroup(getCluster()));
+    }
+
+    void promote(boolean force) {
+      agent.requestPromotion(force, getNanos());
+    }
+
+    void restartController() {
+      fixture.restartController();
+      agent = new FailoverAgent(getNanos());
+    }
+
+    /** Returns the result of {@code change}, unless the controller crashes around its commit. */
+    <T> Optional<T> commit(Function<Transaction, T> change) {
+      long version = fixture.getState().version();
+      T result = fixture.getController().compute(0, change);
+      if (!crashesOnNextChange || fixture.getController().getState().version() == version) {
+        fixture.getState();
+        return Optional.of(result);
+      }
+      crashesOnNextChange = false;
+      if (random.nextBoolean()) {
+        fixture.getState();
+      }
+      restartController();
+      return Optional.empty();
+    }
+
+    void tick() {
+      commit(transaction -> agent.tick(transaction, getNanos(), () -> isBehind))
+          .orElse(List.of())
+          .forEach(this::send);
+      if (agent.getLease().epoch() == getCluster().getEpoch()
+          && !Leadership.isFenced(getCluster())) {
+        nodeLeaseExpiryNanos = Math.max(nodeLeaseExpiryNanos, agent.getLease().expiresAtNanos());
+      }
+      long fenceVersion = agent.getFence().getUnconfirmedVersion();
+      if (fenceVersion != 0
+          && Leadership.isFenced(getCluster())
+          && random.nextInt(maxDelaySteps * maxDelaySteps) < 4) {
+        nodeLeaseExpiryNanos = Long.MIN_VALUE;
+        agent.getFence().confirm(fenceVersion, ShardSurvey.getDefaultInstance());
+      }
+      ManualPromotion promotion = agent.getPromotion();
+      if (promotion != null && promotion.needsLocalEnds()) {
+        promotion.recordLocalEnds(Map.of());
+        fixture
+            .getController()
+            .update(
+                0,
+                transaction ->
+                    transaction.updateCluster(
+                        cluster ->
+                            cluster
+                                .getCatalogBuilder()
+                                .setAppliedEpoch(cluster.getEpoch())
+                                .setAppliedVersion(promotion.getSwitchoverVersion())));
+      }
+    }
+
+    void send(PeerRequest request) {
+      FailoverAgent sender = agent;
+      Region target = regions.get(request.cluster());
+      schedule(
+          random.nextInt(1, maxDelaySteps),
+          () -> {
+            Optional<FailoverMessage> response =
+                Optional.of(request.message())
+                    .filter(_ -> !cutLinks.contains(List.of(name, target.name)))
+                    .flatMap(
+                        message ->
+                            target.commit(
+                                transaction ->
+                                    target.agent.handleRequest(
+                                        transaction,
+                                        message,
+                                        target.getNanos(),
+                                        target.getNanos())))
+                    .filter(_ -> !cutLinks.contains(List.of(target.name, name)));
+            schedule(
+                response.isEmpty() ? TIMEOUT_STEPS : random.nextInt(1, maxDelaySteps),
+                () -> {
+                  if (sender.equals(agent)) {
+                    fixture
+                        .getController()
+                        .update(
+                            0,
+                            transaction ->
+                                agent.handleResponse(
+                                    transaction, request, response.orElse(null), getNanos()));
+                  }
+                });
+          });
+    }
+  }
+}
