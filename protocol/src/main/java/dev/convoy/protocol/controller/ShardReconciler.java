@@ -157,7 +157,14 @@ final class ShardReconciler {
                 .thenComparing(node -> !node.equals(shard.getPrimary()))
                 .thenComparingInt(transaction.getCounts()::getCopyCount));
     List<String> remaining = Lists.copyWithout(voters, removed);
-    if (topology.hasLiveMajority(remaining)) {
+    List<String> successors = remaining.stream().filter(topology::isAvailable).toList();
+    if (removed.equals(shard.getPrimary()) && topology.isAlive(removed) && !successors.isEmpty()) {
+      // A successor that has not caught up would nominate this voter and so reverse the change.
+      shard.setLeavingVoter(removed);
+      if (shard.getPreferredPrimary().isEmpty()) {
+        shard.setPreferredPrimary(Allocator.selectPrimary(transaction, successors));
+      }
+    } else if (topology.hasLiveMajority(remaining)) {
       String primary =
           remaining.contains(shard.getPrimary())
               ? shard.getPrimary()
