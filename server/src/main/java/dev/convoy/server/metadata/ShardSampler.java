@@ -4,6 +4,7 @@ import dev.convoy.index.ShardStatistics;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
@@ -42,24 +43,31 @@ final class ShardSampler {
     for (ShardService.LocalCopy copy : shards.listCopies()) {
       ShardPlacement placement =
           copy.isActivePrimary() ? state.shards().get(copy.getShardId()) : null;
-      if (placement == null || !placement.getPrimary().equals(nodeName)) {
+      if (placement == null || !copy.isSettledPrimary(placement.getTerm())) {
         continue;
       }
-      ShardSample sample =
-          ShardSample.newBuilder()
-              .setKey(placement.getKey())
-              .setTerm(placement.getTerm())
-              .setEnd(copy.getKnownCommittedEnd())
+      var sample = ShardSample.newBuilder().setKey(placement.getKey()).setTerm(placement.getTerm());
+      if (request.getEndsOnly()) {
+        survey.addSamples(
+            sample.setEnd(getComparableEnd(state.cluster(), copy, placement.getTerm())));
+        continue;
+      }
+      ShardSample position =
+          sample
+              .setEnd(copy.getIndex().getAppliedEnd())
               .setStale(copy.getState() == ShardService.State.STALE)
               .build();
-      if (!Leadership.isLeader(state.cluster())) {
-        // A follower's known end includes operations that only its source holds.
-        sample = sample.toBuilder().setEnd(copy.getIndex().getAppliedEnd()).build();
-      }
-      if (request.getEndsOnly()) {
-        survey.addSamples(sample);
-      } else {
-        addIfChanged(copy, sample, request.getAllShards(), samples, survey);
+      try {
+        if (request.getAllShards() || !position.equals(reportedSamples.get(copy.getShardId()))) {
+          ShardStatistics statistics = copy.getIndex().getStatistics();
+          survey.addSamples(
+              sample
+                  .setDocumentCount(statistics.documentCount())
+                  .setSizeBytes(statistics.sizeBytes()));
+        }
+        samples.put(copy.getShardId(), position);
+      } catch (IOException | IllegalStateException failure) {
+        LOGGER.debug("shard {} is left to the next survey", copy.getShardId(), failure);
       }
     }
     if (!request.getEndsOnly()) {
@@ -68,25 +76,12 @@ final class ShardSampler {
     return survey.build();
   }
 
-  private void addIfChanged(
-      ShardService.LocalCopy copy,
-      ShardSample committed,
-      boolean addUnchanged,
-      Map<ShardId, ShardSample> samples,
-      ShardSurvey.Builder survey) {
-    // The statistics follow the applied end.
-    ShardSample sample = committed.toBuilder().setEnd(copy.getIndex().getAppliedEnd()).build();
-    try {
-      if (addUnchanged || !sample.equals(reportedSamples.get(copy.getShardId()))) {
-        ShardStatistics statistics = copy.getIndex().getStatistics();
-        survey.addSamples(
-            sample.toBuilder()
-                .setDocumentCount(statistics.documentCount())
-                .setSizeBytes(statistics.sizeBytes()));
-      }
-      samples.put(copy.getShardId(), sample);
-    } catch (IOException | IllegalStateException failure) {
-      LOGGER.debug("shard {} is left to the next survey", copy.getShardId(), failure);
+  /** A forked follower log can be as long as the leader's without holding its operations. */
+  private static long getComparableEnd(
+      ClusterInfo cluster, ShardService.LocalCopy copy, long term) {
+    if (Leadership.isLeader(cluster)) {
+      return copy.getKnownCommittedEnd();
     }
+    return copy.isPrefixOfUpstream(term) ? copy.getIndex().getAppliedEnd() : 0;
   }
 }

@@ -91,6 +91,11 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   }
 
   @Override
+  public boolean isPrefixOfUpstream(long term) {
+    return status.isPrefixOfUpstream(term);
+  }
+
+  @Override
   public CompletableFuture<ShardWriteResponse> runOnWriter(long term, WriterTask task) {
     PrimaryWrites currentWrites = writes;
     if (currentWrites == null) {

@@ -35,6 +35,12 @@ public interface ShardService {
      */
     boolean isSettledPrimary(long term);
 
+    /**
+     * Returns whether this follower primary found its log to be a prefix of the leader's in {@code
+     * term}.
+     */
+    boolean isPrefixOfUpstream(long term);
+
     /** Runs {@code task} on the primary of {@code term} and commits its record like a write's. */
     CompletableFuture<ShardWriteResponse> runOnWriter(long term, WriterTask task);
 
