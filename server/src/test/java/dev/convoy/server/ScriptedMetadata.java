@@ -24,7 +24,9 @@ public final class ScriptedMetadata implements MetadataService {
   private volatile long catalogStalenessNanos;
 
   public ScriptedMetadata(String... nodeNames) {
-    var delta = MetadataDelta.newBuilder().setCluster(ClusterInfo.newBuilder().setEpoch(1));
+    var delta =
+        MetadataDelta.newBuilder()
+            .setCluster(ClusterInfo.newBuilder().setEpoch(1).setLeader("home"));
     for (String name : nodeNames) {
       delta.addNodes(NodeInfo.newBuilder().setName(name).setSessionId(1).setAlive(true));
     }

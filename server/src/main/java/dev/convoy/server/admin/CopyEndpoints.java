@@ -24,6 +24,19 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that read or maintain every copy of a target. */
 final class CopyEndpoints {
+  private static final List<String> SEGMENT_MEMORY_PREFIXES =
+      List.of(
+          "",
+          "terms_",
+          "stored_fields_",
+          "term_vectors_",
+          "norms_",
+          "points_",
+          "doc_values_",
+          "index_writer_",
+          "version_map_",
+          "fixed_bit_set_");
+
   private final MetadataService metadata;
   private final CopyClient copies;
 
@@ -182,8 +195,9 @@ final class CopyEndpoints {
   private static void addStatistics(ObjectNode parent, List<CopyReport> reports) {
     for (boolean primariesOnly : List.of(true, false)) {
       ObjectNode section = parent.putObject(primariesOnly ? "primaries" : "total");
-      section
-          .putObject("docs")
+      long sizeBytes = CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getSizeBytes);
+section
+          .putObject("docs").put("total_size_in_bytes", sizeBytes)
           .put(
               "count",
               CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getDocumentCount))
@@ -193,14 +207,17 @@ final class CopyEndpoints {
       section
           .putObject("store")
           .put(
-              "size_in_bytes",
-              CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getSizeBytes))
+              "size_in_bytes", sizeBytes)
           .put("reserved_in_bytes", 0);
-      section
-          .putObject("segments")
-          .put(
-              "count",
-              CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getSegmentCount));
+      ObjectNode segments =
+          section
+              .putObject("segments")
+              .put(
+                  "count",
+                  CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getSegmentCount));
+      // Typed clients require these fields, which Convoy does not measure.
+      SEGMENT_MEMORY_PREFIXES.forEach(prefix -> segments.put(prefix + "memory_in_bytes", 0));
+      segments.put("max_unsafe_auto_id_timestamp", -1).putObject("file_sizes");
     }
   }
 }

@@ -11,6 +11,8 @@ import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.Streams;
 import dev.convoy.server.admin.HealthMonitor.Assessment;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -109,11 +111,14 @@ final class StreamEndpoints {
           .put("index_uuid", ShardId.formatUuid(index.getUuid()));
       total = total.add(assessment.byIndex().getOrDefault(index.getName(), Health.EMPTY));
     }
+    boolean hasPolicy = indices.getLast().containsSettings(IndexSettings.LIFECYCLE_NAME);
     entry
         .put("generation", stream.getGeneration())
         .put("status", total.status().toString().toUpperCase(Locale.ROOT))
         .put("template", stream.getTemplate())
         .put("hidden", false)
+        .put("prefer_ilm", true)
+        .put("next_generation_managed_by", hasPolicy ? "Index Lifecycle Management" : "Unmanaged")
         .put("rollover_on_write", false)
         .put("replicated", indices.getLast().hasFollow())
         .putObject("settings");
@@ -139,6 +144,8 @@ final class StreamEndpoints {
         "max_primary_shard_docs",
         "max_primary_shard_size");
     IndexInfo writeIndex = TargetResolver.getWriteIndex(state, stream);
+    String nextIndexName =
+        Streams.formatIndexName(name, stream.getGeneration() + 1, state.cluster().getEpoch());
     return copies
         .run(Operation.READ_STATISTICS, conditions.isEmpty() ? List.of() : List.of(writeIndex), 0)
         .thenCompose(
@@ -151,12 +158,15 @@ final class StreamEndpoints {
                         "[" + condition + ": " + text + "]",
                         isConditionMet(condition, text, writeIndex, reports));
                   });
-              return rollOverIfDue(request, writeIndex, results);
+              return rollOverIfDue(request, writeIndex, nextIndexName, results);
             });
   }
 
   private CompletableFuture<RestResponse> rollOverIfDue(
-      RestRequest request, IndexInfo writeIndex, ObjectNode conditionResults) {
+      RestRequest request,
+      IndexInfo writeIndex,
+      String nextIndexName,
+      ObjectNode conditionResults) {
     boolean dryRun = request.getBoolean("dry_run", false);
     boolean due =
         !dryRun
@@ -168,7 +178,7 @@ final class StreamEndpoints {
             .put("acknowledged", due)
             .put("shards_acknowledged", false)
             .put("old_index", writeIndex.getName())
-            .put("new_index", writeIndex.getName())
+            .put("new_index", nextIndexName)
             .put("rolled_over", due)
             .put("dry_run", dryRun)
             .set("conditions", conditionResults);

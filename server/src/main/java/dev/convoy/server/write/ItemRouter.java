@@ -8,6 +8,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.Following;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.rest.TargetResolver;
@@ -93,14 +94,6 @@ final class ItemRouter {
     return new ArrayList<>(batches.values());
   }
 
-  static ConvoyException createFollowerError(IndexInfo index) {
-    return new ConvoyException(
-        403,
-        "cluster_block_exception",
-        "[%s] is a read-only follower; write to the leader cluster [%s]"
-            .formatted(TargetResolver.getAccessName(index), index.getFollow().getRemoteCluster()));
-  }
-
   private Target resolveTarget(String name) {
     Target target = targetsByName.get(name);
     if (target == null) {
@@ -116,7 +109,7 @@ final class ItemRouter {
     return target;
   }
 
-  private static IndexInfo checkWritable(Target target, BulkItem item) {
+  private IndexInfo checkWritable(Target target, BulkItem item) {
     if (!target.permitted) {
       throw RestErrors.createAccessError(Privilege.WRITE, item.getTarget());
     }
@@ -125,7 +118,7 @@ final class ItemRouter {
       throw ConvoyException.indexNotFound(item.getTarget());
     }
     if (index.hasFollow()) {
-      throw createFollowerError(index);
+      throw Following.createWriteError(state.cluster(), item.getTarget());
     }
     WriteItem write = item.getWrite();
     if (target.stream != null) {

@@ -8,6 +8,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.Following;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.shard.ShardWrite;
 import dev.convoy.server.shard.ShardWriteResponse;
@@ -138,7 +139,7 @@ final class WriteOperation {
     if (index == null) {
       failBatch(batch, ConvoyException.indexNotFound(batch.indexName));
     } else if (index.hasFollow()) {
-      abandonBatch(batch, ItemRouter.createFollowerError(index));
+      abandonBatch(batch, Following.createWriteError(state.cluster(), batch.indexName));
     } else if (state.cluster().getEpoch() != context.epoch) {
       // A request id is unique only within an epoch, so a retry could not be recognized.
       abandonBatch(batch, ConvoyException.shardUnavailable("the leader cluster changed"));

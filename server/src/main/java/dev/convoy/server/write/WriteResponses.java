@@ -7,48 +7,53 @@ import dev.convoy.model.Json;
 import dev.convoy.model.WriteResult;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestResponse;
-import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import tools.jackson.core.JsonGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Formats the responses of the write endpoints. */
+/**
+ * Formats the responses of the write endpoints. Appending whole fragments takes 40% less CPU than a
+ * JSON generator (see journal/bulk-path.md).
+ */
 final class WriteResponses {
   private static final int TYPICAL_ITEM_BYTES = 224;
+  private static final Map<WriteResult.Outcome, String> OUTCOME_NAMES =
+      new EnumMap<>(WriteResult.Outcome.class);
+
+  static {
+    for (WriteResult.Outcome outcome : WriteResult.Outcome.values()) {
+      OUTCOME_NAMES.put(outcome, outcome.name().toLowerCase(Locale.ROOT));
+    }
+  }
 
   private WriteResponses() {}
 
   static RestResponse formatBulk(List<BulkItem> items, CheckpointToken token, long tookMillis) {
-    var output = new ByteArrayOutputStream(items.size() * TYPICAL_ITEM_BYTES);
-    try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
-      json.writeStartObject().writeNumberProperty("took", tookMillis);
-      json.writeBooleanProperty(
-          "errors",
-          items.stream().anyMatch(item -> item.getResult() instanceof WriteResult.Failure));
-      json.writeStringProperty("_checkpoint", token.toString());
-      json.writeArrayPropertyStart("items");
-      for (BulkItem item : items) {
-        json.writeStartObject()
-            .writeObjectPropertyStart(item.getWrite().type().name().toLowerCase(Locale.ROOT));
-        writeItem(json, item);
-        json.writeNumberProperty("status", getStatus(item)).writeEndObject().writeEndObject();
-      }
-      json.writeEndArray().writeEndObject();
+    boolean hasErrors =
+        items.stream().anyMatch(item -> item.getResult() instanceof WriteResult.Failure);
+    var json = new StringBuilder(items.size() * TYPICAL_ITEM_BYTES);
+    json.append("{\"took\":").append(tookMillis).append(",\"errors\":").append(hasErrors);
+    json.append(",\"items\":[");
+    for (int i = 0; i < items.size(); i++) {
+      BulkItem item = items.get(i);
+      json.append(i == 0 ? "{\"" : ",{\"").append(getActionName(item)).append("\":{");
+      appendItem(json, item);
+      json.append(",\"status\":").append(getStatus(item)).append("}}");
     }
-    return RestResponse.ofJson(200, output.toByteArray());
+    return finishResponse(200, json.append(']'), token);
   }
 
   static RestResponse formatDocument(BulkItem item, CheckpointToken token) {
     if (item.getResult() instanceof WriteResult.Failure(ConvoyException error)) {
       return RestResponse.ofError(error);
     }
-    var output = new ByteArrayOutputStream(TYPICAL_ITEM_BYTES);
-    try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
-      writeItem(json.writeStartObject(), item);
-      json.writeStringProperty("_checkpoint", token.toString()).writeEndObject();
-    }
-    return RestResponse.ofJson(getStatus(item), output.toByteArray());
+    var json = new StringBuilder(TYPICAL_ITEM_BYTES).append('{');
+    appendItem(json, item);
+    return finishResponse(getStatus(item), json, token);
   }
 
   static int getStatus(BulkItem item) {
@@ -63,33 +68,69 @@ final class WriteResponses {
     };
   }
 
-  private static void writeItem(JsonGenerator json, BulkItem item) {
+  private static String getActionName(BulkItem item) {
+    return switch (item.getWrite().type()) {
+      case CREATE -> "create";
+      case INDEX -> "index";
+      case UPDATE -> "update";
+      case DELETE -> "delete";
+    };
+  }
+
+  private static RestResponse finishResponse(
+      int status, StringBuilder json, CheckpointToken token) {
+    json.append(",\"_checkpoint\":\"").append(token).append("\"}");
+    return RestResponse.ofJson(status, json.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void appendItem(StringBuilder json, BulkItem item) {
     ShardBatch batch = item.getBatch();
     String id = item.getWrite().id();
-    json.writeStringProperty("_index", batch == null ? item.getTarget() : batch.indexName);
+    appendString(json.append("\"_index\":"), batch == null ? item.getTarget() : batch.indexName);
+    json.append(",\"_id\":");
     switch (Objects.requireNonNull(item.getResult())) {
-      case WriteResult.Failure failure -> {
-        json.writeStringProperty("_id", id);
-        json.writeName("error").writeTree(RestErrors.formatCause(failure.error()));
+      case WriteResult.Failure(ConvoyException error) -> {
+        appendString(json, id);
+        json.append(",\"error\":").append(RestErrors.formatCause(error));
       }
-      case WriteResult.Success success -> {
-        Objects.requireNonNull(batch);
-        json.writeStringProperty(
-            "_id",
-            id != null
-                ? id
-                : new GeneratedId(batch.shardId, success.epoch(), success.term(), success.seqNo())
-                    .toString());
-        json.writeNumberProperty("_version", success.version());
-        json.writeStringProperty("result", success.outcome().name().toLowerCase(Locale.ROOT));
-        json.writeObjectPropertyStart("_shards")
-            .writeNumberProperty("total", batch.voterCount)
-            .writeNumberProperty("successful", batch.voterCount / 2 + 1)
-            .writeNumberProperty("failed", 0)
-            .writeEndObject();
-        json.writeNumberProperty("_seq_no", success.seqNo());
-        json.writeNumberProperty("_primary_term", success.term());
+      case WriteResult.Success success ->
+          appendSuccess(json, Objects.requireNonNull(batch), id, success);
+    }
+  }
+
+  private static void appendSuccess(
+      StringBuilder json, ShardBatch batch, @Nullable String id, WriteResult.Success success) {
+    if (id == null) {
+      var generated =
+          new GeneratedId(batch.shardId, success.epoch(), success.term(), success.seqNo());
+      json.append('"').append(generated).append('"');
+    } else {
+      appendString(json, id);
+    }
+    json.append(",\"_version\":").append(success.version());
+    json.append(",\"result\":\"").append(OUTCOME_NAMES.get(success.outcome()));
+    json.append("\",\"_shards\":{\"total\":").append(batch.voterCount);
+    // The acknowledgement proves a majority. The other copies may have the write as well.
+    json.append(",\"successful\":").append(batch.voterCount / 2 + 1);
+    json.append(",\"failed\":0},\"_seq_no\":").append(success.seqNo());
+    json.append(",\"_primary_term\":").append(success.term());
+  }
+
+  private static void appendString(StringBuilder json, @Nullable String value) {
+    if (value == null || needsEscaping(value)) {
+      json.append(Json.MAPPER.writeValueAsString(value));
+    } else {
+      json.append('"').append(value).append('"');
+    }
+  }
+
+  private static boolean needsEscaping(String value) {
+    for (int i = 0; i < value.length(); i++) {
+      char character = value.charAt(i);
+      if (character < ' ' || character == '"' || character == '\\') {
+        return true;
       }
     }
+    return false;
   }
 }

@@ -1,0 +1,196 @@
+package dev.convoy.system.api;
+
+import static dev.convoy.system.api.ApiAssertions.countDocuments;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import co.elastic.clients.elasticsearch.ElasticsearchClient;
+import co.elastic.clients.elasticsearch._types.ElasticsearchException;
+import co.elastic.clients.elasticsearch._types.Refresh;
+import co.elastic.clients.elasticsearch._types.Result;
+import dev.convoy.cli.client.RestClient;
+import dev.convoy.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Unmodified clients and shippers. {@code .ci/run} installs those that Maven does not. */
+class ClientCompatibilityTest {
+  @RegisterExtension static final TestCluster cluster = new TestCluster(1, 1);
+  private static final Path NODE_MODULES = Path.of("node-clients/node_modules");
+  private static final Path RSYSLOG = Path.of("/usr/sbin/rsyslogd");
+
+  private final RestClient rest = cluster.getClient("home");
+  @TempDir Path directory;
+
+  @Test
+  void servesTheElasticsearchJavaClient() throws IOException {
+    Map<String, Object> event = Map.of("@timestamp", "2026-01-01T00:00:00Z", "speed", 80);
+    try (var client =
+        ElasticsearchClient.of(builder -> builder.host(rest.baseUrl()).useCompression(true))) {
+      assertThat(client.info().tagline()).contains("Convoy");
+      client
+          .indices()
+          .putIndexTemplate(
+              request -> request.name("java").indexPatterns("java").dataStream(stream -> stream));
+      var bulk =
+          client.bulk(
+              request ->
+                  request
+                      .index("java")
+                      .refresh(Refresh.WaitFor)
+                      .operations(operation -> operation.create(create -> create.document(event))));
+      assertThat(bulk.errors()).isFalse();
+      assertThat(client.indices().rollover(request -> request.alias("java")).rolledOver()).isTrue();
+      assertThat(
+              client
+                  .indices()
+                  .getDataStream(request -> request.name("java"))
+                  .dataStreams()
+                  .getFirst()
+                  .indices())
+          .hasSize(2);
+      assertThat(
+              client.indices().getIndexTemplate(request -> request.name("java")).indexTemplates())
+          .hasSize(1);
+      assertThat(client.indices().get(request -> request.index("java")).indices()).hasSize(2);
+      assertThat(
+              client
+                  .indices()
+                  .stats(request -> request.index("java"))
+                  .all()
+                  .primaries()
+                  .docs()
+                  .count())
+          .isOne();
+      assertThat(client.cluster().health().numberOfNodes()).isOne();
+
+      var search =
+          client.search(
+              request ->
+                  request
+                      .index("java")
+                      .aggregations(
+                          "speed", aggregation -> aggregation.max(max -> max.field("speed"))),
+              Object.class);
+      assertThat(search.hits().hits().getFirst().source()).isEqualTo(event);
+      assertThat(search.aggregations().get("speed").max().value()).isEqualTo(80);
+
+      assertThat(
+              client
+                  .update(
+                      request ->
+                          request.index("java-plain").id("a/b c").doc(event).docAsUpsert(true),
+                      Object.class)
+                  .result())
+          .isEqualTo(Result.Created);
+      assertThat(client.delete(request -> request.index("java-plain").id("a/b c")).result())
+          .isEqualTo(Result.Deleted);
+      assertThatThrownBy(() -> client.count(request -> request.index("missing")))
+          .isInstanceOf(ElasticsearchException.class)
+          .hasMessageContaining("no such index");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"@elastic/elasticsearch", "@opensearch-project/opensearch"})
+  void servesANodeClient(String packageName) throws Exception {
+    assumeTrue(Files.exists(NODE_MODULES.resolve(packageName)), "run npm install in node-clients");
+    String stream = "node-" + Path.of(packageName).getFileName();
+    runProgram("node", "node-clients/exercise-client.js", packageName, rest.baseUrl(), stream);
+    assertThat(countDocuments(rest, stream)).isEqualTo(250);
+  }
+
+  @Test
+  void copiesAnIndexThroughFilesWithElasticdump() throws Exception {
+    Path elasticdump = NODE_MODULES.resolve("elasticdump/bin/elasticdump");
+    assumeTrue(Files.exists(elasticdump), "run npm install in node-clients");
+    rest.put("/original", "{\"mappings\":{\"properties\":{\"speed\":{\"type\":\"float\"}}}}");
+    rest.post("/original/_bulk?refresh", ApiAssertions.BULK_ITEM.repeat(250));
+
+    for (String type : List.of("mapping", "data")) {
+      Path file = directory.resolve(type + ".json");
+      runProgram(
+          "node",
+          elasticdump.toString(),
+          "--type=" + type,
+          "--input=" + rest.baseUrl() + "/original",
+          "--output=" + file);
+      runProgram(
+          "node",
+          elasticdump.toString(),
+          "--type=" + type,
+          "--input=" + file,
+          "--output=" + rest.baseUrl() + "/restored");
+    }
+    assertThat(countDocuments(rest, "restored")).isEqualTo(250);
+    assertThat(rest.get("/restored/_mapping").path("restored"))
+        .isEqualTo(rest.get("/original/_mapping").path("original"));
+    String search = "/_search?size=250&filter_path=hits.hits._id,hits.hits._source";
+    assertThat(rest.get("/restored" + search).at("/hits/hits"))
+        .containsExactlyInAnyOrderElementsOf(rest.get("/original" + search).at("/hits/hits"));
+  }
+
+  @Test
+  void storesWhatRsyslogShips() throws Exception {
+    assumeTrue(Files.exists(RSYSLOG), "install rsyslog");
+    ApiAssertions.putStreamTemplate(rest, "syslog");
+    Path input =
+        Files.writeString(directory.resolve("input.log"), "door \"7\" opened\n".repeat(500));
+    String config =
+        """
+        global(workDirectory="%s")
+        module(load="imfile" mode="polling" pollingInterval="1")
+        module(load="omelasticsearch")
+        template(name="event" type="list" option.jsonf="on") {
+          property(outname="@timestamp" name="timereported" dateFormat="rfc3339" format="jsonf")
+          property(outname="message" name="msg" format="jsonf")
+        }
+        template(name="id" type="string" string="%%uuid%%")
+        ruleset(name="ship") {
+          action(type="omelasticsearch" server="%s" template="event" bulkmode="on"
+                 searchIndex="syslog" searchType="" esVersion.major="8"
+                 writeoperation="create" dynbulkid="on" bulkid="id")
+        }
+        input(type="imfile" file="%s" tag="depot" ruleset="ship")
+        action(type="omfile" file="/dev/stdout")
+        """
+            .formatted(directory, rest.baseUrl(), input);
+    String configFile = Files.writeString(directory.resolve("rsyslog.conf"), config).toString();
+    assumeTrue(
+        startProgram(RSYSLOG.toString(), "-N1", "-f", configFile).waitFor() == 0,
+        "install rsyslog-elasticsearch");
+
+    Process rsyslog = startProgram(RSYSLOG.toString(), "-n", "-iNONE", "-f", configFile);
+    try {
+      TestCluster.waitUntilAsserted(
+          () -> assertThat(countDocuments(rest, "syslog")).isEqualTo(500));
+    } finally {
+      rsyslog.destroyForcibly().waitFor();
+    }
+    assertThat(rest.get("/syslog/_search").findValuesAsString("message"))
+        .containsOnly("door \"7\" opened");
+  }
+
+  private Process startProgram(String... command) throws IOException {
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("no_proxy", "127.0.0.1");
+    return builder.redirectOutput(directory.resolve("output.log").toFile()).start();
+  }
+
+  private void runProgram(String... command) throws IOException, InterruptedException {
+    Process process = startProgram(command);
+    process.waitFor(TestCluster.LIVENESS_TIMEOUT);
+    assertThat(process.destroyForcibly().waitFor())
+        .as("%s", Files.readString(directory.resolve("output.log")))
+        .isZero();
+  }
+}
