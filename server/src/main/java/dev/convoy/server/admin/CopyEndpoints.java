@@ -196,19 +196,16 @@ final class CopyEndpoints {
     for (boolean primariesOnly : List.of(true, false)) {
       ObjectNode section = parent.putObject(primariesOnly ? "primaries" : "total");
       long sizeBytes = CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getSizeBytes);
-section
-          .putObject("docs").put("total_size_in_bytes", sizeBytes)
+      section
+          .putObject("docs")
+          .put("total_size_in_bytes", sizeBytes)
           .put(
               "count",
               CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getDocumentCount))
           .put(
               "deleted",
               CopyReport.sumStatistic(reports, primariesOnly, CopyStatus::getDeletedCount));
-      section
-          .putObject("store")
-          .put(
-              "size_in_bytes", sizeBytes)
-          .put("reserved_in_bytes", 0);
+      section.putObject("store").put("size_in_bytes", sizeBytes).put("reserved_in_bytes", 0);
       ObjectNode segments =
           section
               .putObject("segments")

@@ -52,7 +52,7 @@ public final class WriteCoordinator implements Closeable {
     metadata.addListener(this::onStateChanged);
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> operations.forEach(WriteOperation::expireIfOverdue),
+            () -> operations.forEach(WriteOperation::checkDeadlines),
             EXPIRY_INTERVAL_MILLIS,
             EXPIRY_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);

@@ -42,12 +42,14 @@ final class WriteOperation {
   private final RequestId requestId;
   private final List<ShardBatch> batches;
   private final long deadlineNanos;
+  private final long isolationNanos;
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
 
   private int unfinishedCount;
   private int round;
   private long backoffMillis = INITIAL_BACKOFF_MILLIS;
   private boolean retryScheduled;
+  private boolean isolated;
 
   WriteOperation(
       Context context, RequestId requestId, List<ShardBatch> batches, long deadlineNanos) {
@@ -55,6 +57,7 @@ final class WriteOperation {
     this.requestId = requestId;
     this.batches = batches;
     this.deadlineNanos = deadlineNanos;
+    this.isolationNanos = deadlineNanos - (deadlineNanos - System.nanoTime()) / 2;
     this.unfinishedCount = batches.size();
     for (ShardBatch batch : batches) {
       batch.retryFromSeqNo = context.committedEnds.getOrDefault(batch.shardId, 0L);
@@ -74,10 +77,35 @@ final class WriteOperation {
     sendRequests(prepareRequests(false));
   }
 
-  void expireIfOverdue() {
-    if (System.nanoTime() - deadlineNanos < 0) {
-      return;
+  /** Called periodically. */
+  void checkDeadlines() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - deadlineNanos >= 0) {
+      expireBatches();
+    } else if (nowNanos - isolationNanos >= 0) {
+      sendRequests(isolateBatches());
     }
+  }
+
+  /**
+   * A node answers a request only when all of its shards have. Asking once more, shard by shard,
+   * keeps a shard without a majority from turning the other shards' commits into timeouts.
+   */
+  private synchronized Collection<NodeRequest> isolateBatches() {
+    if (isolated) {
+      return List.of();
+    }
+    isolated = true;
+    for (ShardBatch batch : batches) {
+      if (batch.phase == Phase.SENT) {
+        batch.possiblyLogged = true;
+        batch.phase = Phase.WAITING;
+      }
+    }
+    return prepareRequests(true);
+  }
+
+  private void expireBatches() {
     synchronized (this) {
       for (ShardBatch batch : batches) {
         if (batch.phase != Phase.DONE) {
@@ -94,7 +122,7 @@ final class WriteOperation {
 
   private synchronized Collection<NodeRequest> prepareRequests(boolean backoffElapsed) {
     ClusterState state = context.stateSupplier.get();
-    Map<String, NodeRequest> requestsByNode = new HashMap<>();
+    Map<String, NodeRequest> requests = new HashMap<>();
     retryScheduled &= !backoffElapsed;
     round++;
     for (ShardBatch batch : batches) {
@@ -124,13 +152,13 @@ final class WriteOperation {
       }
       batch.phase = Phase.SENT;
       NodeRequest request =
-          requestsByNode.computeIfAbsent(
-              primary.getName(),
+          requests.computeIfAbsent(
+              isolated ? batch.shardId.toString() : primary.getName(),
               _ -> new NodeRequest(primary, round, new ArrayList<>(), new ArrayList<>()));
       request.batches.add(batch);
       request.writes.add(createShardWrite(batch));
     }
-    return requestsByNode.values();
+    return requests.values();
   }
 
   /** Returns null, and fails the batch, if its shard no longer takes this request. */

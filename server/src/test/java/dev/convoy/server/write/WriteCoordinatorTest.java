@@ -127,6 +127,22 @@ class WriteCoordinatorTest {
   }
 
   @Test
+  void acknowledgesAShardThatSharesARequestWithAStalledOne() throws InterruptedException {
+    timeout = Duration.ofSeconds(10);
+    startWrite("events", "plain");
+    assertThat(attempts.take().writes).hasSize(2);
+    for (Attempt retry : List.of(attempts.take(), attempts.take())) {
+      assertThat(retry.writes).map(ShardWrite::retryFromSeqNo).containsExactly(0L);
+      if (retry.getWrite().shardId().equals(STREAM_SHARD)) {
+        retry.commit(1);
+      } else {
+        retry.answer(new ShardWriteResponse.Failed(ConvoyException.shardUnavailable("stalled")));
+      }
+    }
+    assertThat(awaitStatuses()).containsExactly(201, 503);
+  }
+
+  @Test
   void doesNotRetryInAnotherEpoch() throws InterruptedException {
     startWrite("events");
     attempts.take();
