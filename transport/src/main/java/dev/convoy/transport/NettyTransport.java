@@ -195,7 +195,12 @@ public final class NettyTransport implements Transport, Closeable {
     long delayMillis = unreachableKeys.remove(key) ? RECONNECT_DELAY_MILLIS : 0;
     CompletableFuture.delayedExecutor(
             delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-        .execute(() -> connection.connect(clientTemplate, settings));
+        .execute(
+            () -> {
+              if (!closed) {
+                connection.connect(clientTemplate, settings);
+              }
+            });
     return connection;
   }
 

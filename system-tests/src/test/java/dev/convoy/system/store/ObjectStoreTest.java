@@ -1,0 +1,118 @@
+package dev.convoy.system.store;
+
+import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.convoy.cli.client.RestClient;
+import dev.convoy.server.config.ConfigParser;
+import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
+import dev.convoy.server.store.StoreModule;
+import dev.convoy.storage.object.ObjectStore;
+import dev.convoy.storage.object.S3ObjectStore;
+import dev.convoy.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the client, and a cluster's bootstrap, repair and cleanup, against two S3 servers. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ObjectStoreTest {
+  private static final int DOCUMENT_COUNT = 500;
+
+  @RegisterExtension static final TestCluster cluster = new TestCluster(1, 3);
+
+  @Test
+  @Order(1)
+  void worksWithS3Proxy() throws IOException {
+    verifyStore(readStoreConfig("home-0"));
+  }
+
+  @Test
+  @Order(2)
+  void worksWithMinio(@TempDir Path directory) throws IOException {
+    try (MinioServer minio = MinioServer.start(directory)) {
+      for (String node : cluster.listNodes("home")) {
+        ObjectStoreConfig previous = readStoreConfig(node);
+        Files.writeString(
+            getConfigFile(node),
+            Files.readString(getConfigFile(node))
+                .replace(previous.endpoint(), minio.config().endpoint())
+                .replace(previous.accessKey(), minio.config().accessKey())
+                .replace(previous.secretKey(), minio.config().secretKey()));
+      }
+      cluster.getControl().kill("home");
+      cluster.getControl().up();
+      verifyStore(minio.config());
+    }
+  }
+
+  private static void verifyStore(ObjectStoreConfig config) throws IOException {
+    try (S3ObjectStore store = StoreModule.createClient(config)) {
+      verifyOperations(store);
+      verifyBootstrapFromCorruptObjects(store);
+    }
+  }
+
+  private static void verifyOperations(ObjectStore store) throws IOException {
+    // One more than a list page and a delete request hold.
+    List<String> keys = IntStream.range(0, 1001).mapToObj(n -> "test/" + n % 2 + "/" + n).toList();
+    keys.parallelStream()
+        .forEach(
+            key ->
+                assertThatCode(() -> store.putObject(key, new byte[] {1, 2, 3}))
+                    .doesNotThrowAnyException());
+    assertThat(store.getObject(keys.getFirst(), 100)).containsExactly(1, 2, 3);
+    assertThat(store.getObject("test/missing", 100)).isNull();
+    assertThat(store.listObjects("test/")).containsOnlyKeys(keys).containsValue(3L);
+    assertThat(store.listDirectories("test/")).containsExactly("test/0/", "test/1/");
+    store.deleteObjects(keys);
+    store.deleteObjects(List.of("test/missing"));
+    assertThat(store.listObjects("test/")).isEmpty();
+  }
+
+  private static void verifyBootstrapFromCorruptObjects(ObjectStore store) throws IOException {
+    RestClient client = cluster.getClient("home");
+    client.put("/parcels", Map.of("settings", Map.of("number_of_replicas", 0)));
+    client.post(
+        "/parcels/_bulk", "{\"index\":{}}\n{\"depot\":\"Bergen\"}\n".repeat(DOCUMENT_COUNT));
+    client.post("/parcels/_flush", null);
+    waitUntilAsserted(() -> assertThat(store.listObjects("")).hasSizeGreaterThan(1));
+    Map<String, Long> corrupted = store.listObjects("");
+    for (Map.Entry<String, Long> object : corrupted.entrySet()) {
+      store.putObject(object.getKey(), new byte[object.getValue().intValue()]);
+    }
+
+    client.put("/parcels/_settings", Map.of("number_of_search_replicas", 2));
+    for (String node : cluster.listNodes("home")) {
+      String path = "/parcels/_count?preference=_only_nodes:" + node;
+      waitUntilAsserted(
+          () -> assertThat(client.get(path).path("count").asInt()).isEqualTo(DOCUMENT_COUNT));
+    }
+    waitUntilAsserted(
+        () ->
+            assertThat(store.listObjects("").keySet())
+                .isNotEmpty()
+                .doesNotContainAnyElementsOf(corrupted.keySet()));
+
+    client.delete("/parcels");
+    waitUntilAsserted(() -> assertThat(store.listObjects("")).isEmpty());
+  }
+
+  private static ObjectStoreConfig readStoreConfig(String node) throws IOException {
+    return ConfigParser.parse(Files.readString(getConfigFile(node)), Path.of(".")).objectStore();
+  }
+
+  private static Path getConfigFile(String node) {
+    return cluster.getControl().getDirectory().resolve(node).resolve("node.yaml");
+  }
+}
