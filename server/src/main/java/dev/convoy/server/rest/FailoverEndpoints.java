@@ -118,6 +118,10 @@ public final class FailoverEndpoints {
             .put("epoch", cluster.getEpoch())
             .put("writable", isWritable())
             .put("cluster", cluster.getName());
+    String controllerAddress = metadata.getControllerLeaderAddress();
+    state.nodes().values().stream()
+        .filter(node -> node.getTransportAddress().equals(controllerAddress))
+        .forEach(node -> status.put("controller", node.getName()));
     cluster.getFailover().getGroupList().forEach(status.putArray("group")::add);
     status.put(
         "automatic_failover",

@@ -2,16 +2,23 @@ package dev.convoy.server.metadata;
 
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.ControllerHeartbeat;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.RegisterNode;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.transport.Action;
 import dev.convoy.transport.NettyTransport;
+import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +107,63 @@ final class InProcessCluster implements Closeable {
     return nodes.values().iterator().next().submit(command.build()).join();
   }
 
-  void addRemote(InProcessCluster remote) {
+  /** Registers data nodes that exist only as heartbeats, which {@code timer} sends. */
+  void addSimulatedNodes(int count, Async timer) throws IOException {
+    var transport = NettyTransport.start(TransportSettings.forLoopback(name, "simulated", "z0"));
+    transports.put(-1, transport);
+    for (int i = 0; i < count; i++) {
+      var node =
+          NodeInfo.newBuilder()
+              .setName("simulated-" + i)
+              .setZone("z" + i % 3)
+              .setHoldsData(true)
+              .setTransportAddress(transport.getLocalPeer().address());
+      long sessionId =
+          execute(Command.newBuilder().setRegisterNode(RegisterNode.newBuilder().setNode(node)))
+              .getSessionId();
+      byte[] heartbeat =
+          ControllerHeartbeat.newBuilder()
+              .setNode(node.getName())
+              .setSessionId(sessionId)
+              .build()
+              .toByteArray();
+      timer.scheduleRepeatedly(
+          Duration.ofMillis(250),
+          () -> {
+            for (int index = 0; index < ports.size(); index++) {
+              var _ =
+                  transport.request(
+                      getAddress(index),
+                      Action.CONTROLLER_HEARTBEAT,
+                      heartbeat,
+                      Duration.ofSeconds(2));
+            }
+          });
+    }
+  }
+
+  long sumBytesSentTo(String cluster) {
+    return transports.values().stream()
+        .flatMap(transport -> transport.getTraffic().listTotals().stream())
+        .filter(total -> total.cluster().equals(cluster))
+        .mapToLong(TrafficCounters.Total::sentBytes)
+        .sum();
+  }
+
+  void follow(InProcessCluster leader) {
+    addRemote(leader);
+    execute(
+        Command.newBuilder()
+            .setPutResource(
+                Resource.newBuilder()
+                    .setKind(Resource.Kind.AUTO_FOLLOW_PATTERN)
+                    .setName("all")
+                    .setJson(
+                        "{\"remote_cluster\":\"%s\",\"leader_index_patterns\":[\"*\"]}"
+                            .formatted(leader.name))));
+  }
+
+  private void addRemote(InProcessCluster remote) {
     execute(
         Command.newBuilder()
             .setUpdateClusterSettings(
@@ -110,10 +173,15 @@ final class InProcessCluster implements Closeable {
                         remote.getAddress(remote.findLeader()))));
   }
 
-  @Override
-  public void close() throws IOException {
+  void stopAll() throws IOException {
     for (int index : List.copyOf(nodes.keySet())) {
       stop(index);
     }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopAll();
+    transports.values().forEach(NettyTransport::close);
   }
 }

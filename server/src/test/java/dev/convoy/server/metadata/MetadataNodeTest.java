@@ -8,7 +8,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.CreateIndex;
-import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,14 +140,7 @@ class MetadataNodeTest {
     try (var home = new InProcessCluster("home", directory, 3);
         var east = new InProcessCluster("east", directory, 1)) {
       home.execute(createIndex("existing"));
-      east.addRemote(home);
-      east.execute(
-          Command.newBuilder()
-              .setPutResource(
-                  Resource.newBuilder()
-                      .setKind(Resource.Kind.AUTO_FOLLOW_PATTERN)
-                      .setName("all")
-                      .setJson("{\"remote_cluster\":\"home\",\"leader_index_patterns\":[\"*\"]}")));
+      east.follow(home);
       MetadataNode follower = east.getNode(0);
       waitUntilFresh(follower);
       assertThat(follower.getState().indicesByName()).containsOnlyKeys("existing");
