@@ -4,9 +4,9 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardStatistics;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.column.History;
+import dev.convoy.index.engine.segment.DecoderState;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentName;
-import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
@@ -23,59 +23,27 @@ import org.jspecify.annotations.Nullable;
  * that takes records. Guarded by the engine's state lock.
  */
 final class LoadedShard {
-  private final RecordDecoder decoder;
+  private final DecoderReference decoder;
   private final List<FrozenTail> frozenTails = new ArrayList<>();
   private List<Segment> segments;
   private SeqNoSet flushedDeletions;
   private Tail tail;
 
   /** A tail that takes no more records, with the shard's state at its end. */
-  record FrozenTail(Tail tail, History history, SeqNoSet deletions, byte[] decoderState) {}
+  record FrozenTail(Tail tail, History history, SeqNoSet deletions, DecoderState decoderState) {}
 
-  /** The records of a tail, whose columns the indexer has yet to bring up to date. */
-  record TailView(History history, TailIndexer indexer) {}
-
-  /** Everything that a view needs. It is turned into one outside the state lock. */
-  record Capture(
-      List<Segment> segments,
-      List<TailView> tails,
-      SeqNoSet deletions,
-      RecordDecoder decoder,
-      ShardSnapshot.@Nullable LoggedMapping mapping) {
-    ShardView createView(ShardId shardId) {
-      var leaves = new ArrayList<ShardView.Leaf>(segments.size() + tails.size());
-      for (Segment segment : segments) {
-        leaves.add(new ShardView.Leaf(segment.getHistory(), segment, segment.getPurgedCount()));
-      }
-      for (TailView tail : tails) {
-        leaves.add(
-            new ShardView.Leaf(tail.history, tail.indexer.indexHistory(tail.history, decoder), 0));
-      }
-      return new ShardView(shardId, leaves, segments, deletions, decoder, mapping);
-    }
-  }
-
-  private LoadedShard(List<Segment> segments, @Nullable RecordDecoder currentDecoder) {
+  private LoadedShard(List<Segment> segments, DecoderReference decoder) {
     this.segments = List.copyOf(segments);
     flushedDeletions = SeqNoSet.EMPTY;
     for (Segment segment : segments) {
       long[] replaced = segment.readReplacedSeqNos();
       flushedDeletions = flushedDeletions.withAll(replaced, 0, replaced.length);
     }
-    if (currentDecoder != null) {
-      decoder = currentDecoder;
-    } else {
-      decoder =
-          segments.isEmpty()
-              ? new RecordDecoder()
-              : RecordDecoder.load(segments.getLast().readDecoderState());
-    }
+    this.decoder = decoder;
     tail = new Tail(getFlushedEnd(), getFlushedDigest(), flushedDeletions);
   }
 
-  /** Maps the segments. {@code currentDecoder}, if given, has scanned exactly their records. */
-  static LoadedShard load(
-      ShardDirectory directory, ShardId shardId, @Nullable RecordDecoder currentDecoder)
+  static LoadedShard load(ShardDirectory directory, ShardId shardId, DecoderReference decoder)
       throws IOException {
     var segments = new ArrayList<Segment>();
     try {
@@ -89,7 +57,7 @@ final class LoadedShard {
                   + directory.getPath());
         }
       }
-      return new LoadedShard(segments, currentDecoder);
+      return new LoadedShard(segments, decoder);
     } catch (IOException | RuntimeException failure) {
       segments.forEach(Segment::release);
       throw failure;
@@ -99,7 +67,7 @@ final class LoadedShard {
   void applyBatch(RecordBatch batch) {
     RecordCursor record = batch.openCursor();
     while (record.next()) {
-      tail.appendRecord(record, decoder);
+      tail.appendRecord(record, decoder.pinDecoder(segments));
       if (tail.shouldFreeze()) {
         freezeTail();
       }
@@ -114,7 +82,10 @@ final class LoadedShard {
     if (!tail.isEmpty()) {
       var frozen =
           new FrozenTail(
-              tail, tail.getHistory().createView(), tail.getDeletions(), decoder.saveState());
+              tail,
+              tail.getHistory().createView(),
+              tail.getDeletions(),
+              new DecoderState(getTailMapping(), getDecoder().saveState()));
       frozenTails.add(frozen);
       tail = new Tail(frozen.history.end(), frozen.history.endDigest(), frozen.deletions);
     }
@@ -128,6 +99,9 @@ final class LoadedShard {
   void addFlushedSegment(Segment segment) {
     flushedDeletions = frozenTails.removeFirst().deletions;
     segments = Stream.concat(segments.stream(), Stream.of(segment)).toList();
+    if (frozenTails.isEmpty() && tail.isEmpty()) {
+      decoder.unpinDecoder();
+    }
   }
 
   /** Replaces the segments that {@code merged} covers. */
@@ -150,7 +124,7 @@ final class LoadedShard {
   }
 
   RecordDecoder getDecoder() {
-    return decoder;
+    return decoder.getDecoder(segments);
   }
 
   SeqNoSet getFlushedDeletions() {
@@ -196,24 +170,26 @@ final class LoadedShard {
     return tail.getHistory().createView();
   }
 
-  Capture captureState() {
-    var tails = new ArrayList<TailView>(frozenTails.size() + 1);
+  ShardCapture captureState() {
+    var tails = new ArrayList<ShardCapture.TailView>(frozenTails.size() + 1);
     for (FrozenTail frozen : frozenTails) {
-      tails.add(new TailView(frozen.history, frozen.tail.getIndexer()));
+      tails.add(new ShardCapture.TailView(frozen.tail, frozen.history));
     }
     if (!tail.isEmpty()) {
-      tails.add(new TailView(tail.getHistory().createView(), tail.getIndexer()));
+      tails.add(new ShardCapture.TailView(tail, tail.getHistory().createView()));
     }
-    boolean isEmpty = segments.isEmpty() && tails.isEmpty();
-    return new Capture(
-        segments,
-        tails,
-        tail.getDeletions(),
-        decoder,
-        isEmpty
-            ? null
-            : new ShardSnapshot.LoggedMapping(
-                decoder.getMappingVersion(), decoder.getMapping().toJson()));
+    ShardSnapshot.LoggedMapping mapping = null;
+    if (!tails.isEmpty()) {
+      mapping = getTailMapping();
+    } else if (!segments.isEmpty()) {
+      mapping = segments.getLast().getMapping();
+    }
+    return new ShardCapture(segments, tails, tail.getDeletions(), decoder.copyReference(), mapping);
+  }
+
+  private ShardSnapshot.LoggedMapping getTailMapping() {
+    return new ShardSnapshot.LoggedMapping(
+        getDecoder().getMappingVersion(), getDecoder().getMapping().toJson());
   }
 
   /** Needs no columns, so monitoring does not make an unsearched copy index its tail. */

@@ -1,37 +1,55 @@
 package dev.convoy.index.engine;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /**
- * Bounds the number of loaded shards, and with it the process's memory mappings and the heap that
- * decoders take, by second-chance eviction. A shard with unflushed operations stays loaded.
+ * Bounds the number of mapped segments, and with it their heap, by second-chance eviction of whole
+ * shards. A shard with unflushed operations stays loaded.
  */
 final class LoadedShardLimiter {
+  /** Half of Linux's default {@code vm.max_map_count}. */
+  private static final int MAX_MAPPING_COUNT = 32_768;
+
+  /** A searched segment of 20 fields takes about a tenth of this. */
+  private static final int HEAP_BYTES_PER_SEGMENT = 128 << 10;
+
+  private static final int MAX_FAILED_PROBE_COUNT = 64;
+
   /** Shared by all engines, because the kernel limits mappings per process. */
-  static final LoadedShardLimiter PROCESS_WIDE = new LoadedShardLimiter(2048);
+  static final LoadedShardLimiter PROCESS_WIDE =
+      new LoadedShardLimiter(
+          Math.min(MAX_MAPPING_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SEGMENT));
 
-  private static final int MAX_PROBE_COUNT = 64;
+  private final long maxSegmentCount;
+  private final LinkedHashMap<ShardEngine, Integer> segmentCounts = new LinkedHashMap<>();
+  private long totalSegmentCount;
 
-  private final int maxLoadedCount;
-  private final SequencedSet<ShardEngine> engines = new LinkedHashSet<>();
-
-  LoadedShardLimiter(int maxLoadedCount) {
-    this.maxLoadedCount = maxLoadedCount;
+  LoadedShardLimiter(long maxSegmentCount) {
+    this.maxSegmentCount = maxSegmentCount;
   }
 
-  /** The caller may hold its own locks: other engines' locks are only tried. */
-  synchronized void registerEngine(ShardEngine engine) {
-    for (int probe = 0; probe < MAX_PROBE_COUNT && engines.size() >= maxLoadedCount; probe++) {
-      ShardEngine oldest = engines.removeFirst();
-      if (!oldest.tryUnload()) {
-        engines.addLast(oldest);
+  /** Never unloads {@code engine}. The caller may hold its locks: other engines' are only tried. */
+  synchronized void registerEngine(ShardEngine engine, int segmentCount) {
+    removeEngine(engine);
+    totalSegmentCount += segmentCount;
+    int failedProbeCount = 0;
+    while (totalSegmentCount > maxSegmentCount
+        && failedProbeCount < MAX_FAILED_PROBE_COUNT
+        && !segmentCounts.isEmpty()) {
+      Map.Entry<ShardEngine, Integer> oldest = segmentCounts.firstEntry();
+      if (oldest.getKey().tryUnload()) {
+        removeEngine(oldest.getKey());
+      } else {
+        segmentCounts.putLast(oldest.getKey(), oldest.getValue());
+        failedProbeCount++;
       }
     }
-    engines.addLast(engine);
+    segmentCounts.put(engine, segmentCount);
   }
 
   synchronized void removeEngine(ShardEngine engine) {
-    engines.remove(engine);
+    totalSegmentCount -= Objects.requireNonNullElse(segmentCounts.remove(engine), 0);
   }
 }

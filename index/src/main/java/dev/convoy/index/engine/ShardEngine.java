@@ -12,6 +12,7 @@ import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentContent;
 import dev.convoy.index.engine.segment.SegmentWriter;
+import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.index.write.DocumentLookup;
 import dev.convoy.index.write.PrimaryWriter;
 import dev.convoy.model.ConvoyException;
@@ -21,7 +22,6 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -44,25 +44,51 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private final Object mergeLock = new Object();
   private final Object flushLock = new Object();
 
-  /** Held from capturing a tail until it is indexed, so no indexer gets ahead of a capture. */
-  private final Object indexingLock = new Object();
+  private final ViewCache searchViews = new ViewCache(TailIndexer.Scope.ALL_FIELDS);
+
+  /** Separate, so that a primary's id lookups neither index other fields nor wait for a flush. */
+  private final ViewCache lookupViews = new ViewCache(TailIndexer.Scope.IDS);
 
   private final ReentrantLock stateLock = new ReentrantLock();
+  private final DecoderReference decoder = new DecoderReference();
   private @Nullable LoadedShard loadedShard;
 
-  /** An open writer keeps using its decoder, so a reload must not create a second one. */
-  private WeakReference<@Nullable RecordDecoder> lastDecoder = new WeakReference<>(null);
+  /** What the shard reported when it was unloaded. */
+  private volatile @Nullable IdleSummary idleSummary;
 
-  /** Increases when {@link #cachedView} becomes outdated. */
+  /** Increases when the cached views become outdated. */
   private long stateVersion;
 
-  private @Nullable ShardView cachedView;
   private boolean isRecentlyUsed;
 
   private boolean isClosed;
   private boolean hasApplyFailed;
   private volatile long appliedEnd;
   private volatile boolean shouldFlush;
+
+  private record IdleSummary(long end, long digest, ShardStatistics statistics) {}
+
+  /**
+   * The newest view of one scope, guarded by the state lock. The monitor is the scope's indexing
+   * lock. It is held from capturing a tail until it is indexed, so no indexer gets ahead of a
+   * capture.
+   */
+  private static final class ViewCache {
+    final TailIndexer.Scope scope;
+    @Nullable ShardView view;
+
+    ViewCache(TailIndexer.Scope scope) {
+      this.scope = scope;
+    }
+
+    @Nullable ShardSnapshot acquireSnapshot(LoadedShard shard) {
+      if (view == null) {
+        return null;
+      }
+      shard.getSegments().forEach(Segment::retain);
+      return view.openSnapshot();
+    }
+  }
 
   private record Merge(List<Segment> sources, SegmentWriter.@Nullable Purge purge) {}
 
@@ -125,7 +151,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public ShardSnapshot.@Nullable StoredDocument findDocument(String id) throws IOException {
-    try (ShardSnapshot snapshot = acquireSnapshot()) {
+    try (ShardSnapshot snapshot = acquireScopedSnapshot(lookupViews)) {
       long seqNo = snapshot.findSeqNo(id);
       return seqNo < 0 ? null : snapshot.readDocument(seqNo);
     }
@@ -138,14 +164,17 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public ShardSnapshot acquireSnapshot() throws IOException {
-    ShardSnapshot snapshot = this.<@Nullable ShardSnapshot>readShard(this::acquireCachedSnapshot);
-    return snapshot != null ? snapshot : acquireNewSnapshot();
+    return acquireScopedSnapshot(searchViews);
   }
 
   @Override
   public @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) throws IOException {
     if (fromSeqNo < 0 || fromSeqNo > appliedEnd) {
       return null;
+    }
+    IdleSummary summary = idleSummary;
+    if (summary != null && summary.end == fromSeqNo) {
+      return new HistorySlice(summary.digest, RecordBatch.empty(fromSeqNo));
     }
     RetainedHistory retained = readShard(shard -> retainHistory(shard, fromSeqNo));
     try {
@@ -212,7 +241,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public ShardStatistics getStatistics() throws IOException {
-    return readShard(LoadedShard::computeStatistics);
+    IdleSummary summary = idleSummary;
+    return summary != null ? summary.statistics : readShard(LoadedShard::computeStatistics);
   }
 
   /** Waits for a running flush or merge and discards the tail. Open snapshots stay usable. */
@@ -221,6 +251,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     stateLock.lock();
     try {
       isClosed = true;
+      idleSummary = null;
       unloadShard();
     } finally {
       stateLock.unlock();
@@ -239,9 +270,12 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       return false;
     }
     try {
-      boolean isIdle = !isRecentlyUsed && getFlushedEnd() == appliedEnd;
+      boolean isIdle = !isRecentlyUsed && !hasApplyFailed && getFlushedEnd() == appliedEnd;
       isRecentlyUsed = false;
-      if (isIdle) {
+      if (isIdle && loadedShard != null) {
+        idleSummary =
+            new IdleSummary(
+                appliedEnd, loadedShard.getFlushedDigest(), loadedShard.computeStatistics());
         unloadShard();
       }
       return isIdle;
@@ -259,7 +293,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   private void invalidateView() {
-    cachedView = null;
+    searchViews.view = null;
+    lookupViews.view = null;
     stateVersion++;
   }
 
@@ -298,24 +333,21 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
     isRecentlyUsed = true;
     if (loadedShard == null) {
-      loadedShard = LoadedShard.load(directory, shardId, lastDecoder.get());
-      lastDecoder = new WeakReference<>(loadedShard.getDecoder());
-      limiter.registerEngine(this);
+      loadedShard = LoadedShard.load(directory, shardId, decoder);
+      idleSummary = null;
+      limiter.registerEngine(this, loadedShard.getSegments().size());
     }
     return loadedShard;
   }
 
-  private @Nullable ShardSnapshot acquireCachedSnapshot(LoadedShard shard) {
-    if (cachedView == null) {
-      return null;
-    }
-    shard.getSegments().forEach(Segment::retain);
-    return cachedView.openSnapshot();
+  private ShardSnapshot acquireScopedSnapshot(ViewCache cache) throws IOException {
+    ShardSnapshot snapshot = this.<@Nullable ShardSnapshot>readShard(cache::acquireSnapshot);
+    return snapshot != null ? snapshot : acquireNewSnapshot(cache);
   }
 
-  private ShardSnapshot acquireNewSnapshot() throws IOException {
-    synchronized (indexingLock) {
-      LoadedShard.Capture capture;
+  private ShardSnapshot acquireNewSnapshot(ViewCache cache) throws IOException {
+    synchronized (cache) {
+      ShardCapture capture;
       long version;
       stateLock.lock();
       try {
@@ -326,8 +358,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
         stateLock.unlock();
       }
       try {
-        ShardView view = capture.createView(shardId);
-        cacheView(view, version);
+        ShardView view = capture.createView(shardId, cache.scope);
+        cacheView(cache, view, version);
         return view.openSnapshot();
       } catch (RuntimeException failure) {
         capture.segments().forEach(Segment::release);
@@ -336,11 +368,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
   }
 
-  private void cacheView(ShardView view, long version) {
+  private void cacheView(ViewCache cache, ShardView view, long version) {
     stateLock.lock();
     try {
       if (version == stateVersion) {
-        cachedView = view;
+        cache.view = view;
       }
     } finally {
       stateLock.unlock();
@@ -358,10 +390,14 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   private void flushFrozenTails() throws IOException {
     for (LoadedShard.FrozenTail frozen : readShard(LoadedShard::listFrozenTails)) {
-      RecordDecoder decoder = readShard(LoadedShard::getDecoder);
+      RecordDecoder pinnedDecoder = readShard(LoadedShard::getDecoder);
       ColumnSet columns;
-      synchronized (indexingLock) {
-        columns = frozen.tail().getIndexer().indexHistory(frozen.history(), decoder);
+      synchronized (searchViews) {
+        columns =
+            frozen
+                .tail()
+                .getIndexer(searchViews.scope)
+                .indexHistory(frozen.history(), pinnedDecoder);
       }
       var content =
           new SegmentContent(
@@ -430,6 +466,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
             segment.retain();
             install.accept(shard, segment);
             directory.replaceSegments(shard.getSegments().stream().map(Segment::getName).toList());
+            limiter.registerEngine(this, shard.getSegments().size());
           });
     } finally {
       segment.release();

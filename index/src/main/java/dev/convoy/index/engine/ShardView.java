@@ -2,7 +2,6 @@ package dev.convoy.index.engine;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.Operation;
-import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
@@ -10,7 +9,6 @@ import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.segment.Segment;
-import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
@@ -30,29 +28,19 @@ import org.jspecify.annotations.Nullable;
 final class ShardView {
   private final ShardId shardId;
   private final List<Leaf> leaves;
-  private final List<Segment> segments;
+  private final ShardCapture capture;
   private final SeqNoSet deletions;
-  private final RecordDecoder decoder;
-  private final ShardSnapshot.@Nullable LoggedMapping mapping;
   private volatile @Nullable IndexReader reader;
 
   /** A segment or tail. Its columns lack {@code purgedCount} deleted documents. */
   record Leaf(History history, ColumnSet columns, int purgedCount) {}
 
-  /** {@code leaves} are in sequence number order and start with {@code segments}. */
-  ShardView(
-      ShardId shardId,
-      List<Leaf> leaves,
-      List<Segment> segments,
-      SeqNoSet deletions,
-      RecordDecoder decoder,
-      ShardSnapshot.@Nullable LoggedMapping mapping) {
+  /** {@code leaves} are in sequence number order. */
+  ShardView(ShardId shardId, List<Leaf> leaves, ShardCapture capture) {
     this.shardId = shardId;
     this.leaves = leaves;
-    this.segments = segments;
-    this.deletions = deletions;
-    this.decoder = decoder;
-    this.mapping = mapping;
+    this.capture = capture;
+    this.deletions = capture.deletions();
   }
 
   /** Returns a snapshot that takes over one reference to each segment. */
@@ -124,7 +112,7 @@ final class ShardView {
   private long findExplicitId(BytesRef id) {
     for (int index = leaves.size() - 1; index >= 0; index--) {
       ColumnSet columns = leaves.get(index).columns;
-      Column column = columns.findColumn(TailIndexer.ID_FIELD);
+      Column column = columns.findColumn(ColumnSet.ID_FIELD);
       InvertedIndex ids = column == null ? null : column.terms();
       int termId = ids == null ? -1 : ids.findTerm(id);
       if (ids != null && termId >= 0) {
@@ -174,7 +162,7 @@ final class ShardView {
 
     @Override
     public @Nullable LoggedMapping getMapping() {
-      return mapping;
+      return capture.mapping();
     }
 
     @Override
@@ -192,7 +180,7 @@ final class ShardView {
           seqNo,
           generatedId.term(),
           operation.version(),
-          decoder.readSource(operation));
+          capture.getDecoder().readSource(operation));
     }
 
     @Override
@@ -207,7 +195,7 @@ final class ShardView {
     @Override
     public void close() {
       if (!isClosed.getAndSet(true)) {
-        segments.forEach(Segment::release);
+        capture.segments().forEach(Segment::release);
       }
     }
   }

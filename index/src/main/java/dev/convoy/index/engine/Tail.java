@@ -12,7 +12,7 @@ import org.apache.lucene.util.LongsRef;
 
 /**
  * Operations that will become one segment. The engine's state lock guards everything but the
- * indexer, which its indexing lock guards.
+ * indexers, which their indexing locks guard.
  */
 final class Tail implements Consumer<Operation> {
   private static final int FLUSH_OPERATION_COUNT = 32_768;
@@ -22,7 +22,8 @@ final class Tail implements Consumer<Operation> {
   private static final int FREEZE_FACTOR = 4;
 
   private final TailHistory history;
-  private final TailIndexer indexer = new TailIndexer();
+  private final TailIndexer indexer = new TailIndexer(TailIndexer.Scope.ALL_FIELDS);
+  private final TailIndexer idIndexer = new TailIndexer(TailIndexer.Scope.IDS);
   private long[] replacedSeqNos = LongsRef.EMPTY_LONGS;
   private int replacedCount;
   private int publishedReplacedCount;
@@ -67,8 +68,8 @@ final class Tail implements Consumer<Operation> {
     return history;
   }
 
-  TailIndexer getIndexer() {
-    return indexer;
+  TailIndexer getIndexer(TailIndexer.Scope scope) {
+    return scope == TailIndexer.Scope.IDS ? idIndexer : indexer;
   }
 
   int getDocumentCount() {
@@ -88,7 +89,7 @@ final class Tail implements Consumer<Operation> {
   }
 
   long getHeapBytes() {
-    return history.getHeapBytes() + indexer.getHeapBytes();
+    return history.getHeapBytes() + indexer.getHeapBytes() + idIndexer.getHeapBytes();
   }
 
   private boolean hasReachedLimit(int factor) {

@@ -115,7 +115,7 @@ class ShardEngineTest {
 
   @Test
   void idleShardsAreUnloadedAndKeepTheirWriters() throws IOException {
-    var limiter = new LoadedShardLimiter(1);
+    var limiter = new LoadedShardLimiter(0);
     try (var log = new RandomLog(ShardEngine.open(directory, SHARD_ID, limiter), 3)) {
       log.appendOperations(200);
       log.getPrimary().flush();

@@ -56,6 +56,9 @@ public final class EngineBenchmark implements Callable<Integer> {
   @Option(names = "--lucene", description = "measure an alternative in place of the engine")
   LuceneCopy.Variant luceneVariant;
 
+  @Option(names = "--idle-shards", description = "then open this many clones of the first stream")
+  int idleShardCount;
+
   private record ShardRecord(int stream, RecordBatch record) {}
 
   public static void main(String[] arguments) {
@@ -74,6 +77,11 @@ public final class EngineBenchmark implements Callable<Integer> {
       for (int round = 0; round < roundCount; round++) {
         IOUtils.rm(directory);
         runRound(log, directory);
+      }
+      if (idleShardCount > 0) {
+        try (Stream<Path> files = Files.list(directory.resolve("copy-0"))) {
+          new IdleShardBenchmark(idleShardCount).measureShards(directory, files.toList());
+        }
       }
     } finally {
       IOUtils.rm(directory);

@@ -99,7 +99,11 @@ final class LuceneCopy implements MeasuredCopy, FieldVisitor {
   public void flush() throws IOException {
     History history = tail.createView();
     if (variant == Variant.ADD_INDEXES && history.operationCount() > 0) {
-      var leaf = new ColumnLeafReader(new TailIndexer().indexHistory(history, decoder), null, 0);
+      var leaf =
+          new ColumnLeafReader(
+              new TailIndexer(TailIndexer.Scope.ALL_FIELDS).indexHistory(history, decoder),
+              null,
+              0);
       writer.addIndexes(SortingCodecReader.wrap(SlowCodecReaderWrapper.wrap(leaf), SORT));
     }
     tail = new TailHistory(history.end(), history.endDigest());

@@ -10,6 +10,9 @@ public interface ColumnSet {
   /** The field by which segments are sorted. */
   String TIMESTAMP_FIELD = "@timestamp";
 
+  /** The keyword field that holds explicit ids. */
+  String ID_FIELD = "_id";
+
   /** Returns the number of documents, deleted ones included. */
   int getDocumentCount();
 

@@ -7,6 +7,12 @@ public interface LongArray {
   /** Copies the first {@code count} elements to {@code target}, starting at {@code offset}. */
   void copyTo(long[] target, int offset, int count);
 
+  /** Copies {@code count} elements, which must fit an int, from index {@code from} on. */
+  void copyRange(int from, int count, int[] target);
+
+  /** Copies the elements at the first {@code count} of {@code indexes}. */
+  void gather(int[] indexes, int count, long[] target);
+
   /** A view of a {@code long[]}. */
   record OfLongs(long[] values) implements LongArray {
     @Override
@@ -17,6 +23,20 @@ public interface LongArray {
     @Override
     public void copyTo(long[] target, int offset, int count) {
       System.arraycopy(values, 0, target, offset, count);
+    }
+
+    @Override
+    public void copyRange(int from, int count, int[] target) {
+      for (int index = 0; index < count; index++) {
+        target[index] = (int) values[from + index];
+      }
+    }
+
+    @Override
+    public void gather(int[] indexes, int count, long[] target) {
+      for (int index = 0; index < count; index++) {
+        target[index] = values[indexes[index]];
+      }
     }
   }
 
@@ -31,6 +51,18 @@ public interface LongArray {
     public void copyTo(long[] target, int offset, int count) {
       for (int index = 0; index < count; index++) {
         target[offset + index] = values[index];
+      }
+    }
+
+    @Override
+    public void copyRange(int from, int count, int[] target) {
+      System.arraycopy(values, from, target, 0, count);
+    }
+
+    @Override
+    public void gather(int[] indexes, int count, long[] target) {
+      for (int index = 0; index < count; index++) {
+        target[index] = values[indexes[index]];
       }
     }
   }

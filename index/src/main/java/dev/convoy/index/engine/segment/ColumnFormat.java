@@ -101,7 +101,7 @@ final class ColumnFormat {
   private void writeTerms(FieldSources sources, boolean hasPositions) throws IOException {
     int termCount =
         TermMerger.writeDictionary(
-            sources.listTerms(), buffer, hasPositions ? Integer.SIZE : 0, output, metadata);
+            sources, buffer, hasPositions ? Integer.SIZE : 0, output, metadata);
     SegmentInvertedIndex.write(buffer, termCount, hasPositions, output, metadata);
   }
 

@@ -56,6 +56,43 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
     }
   }
 
+  @Override
+  public void copyRange(int from, int count, int[] target) {
+    for (int index = 0; index < count; ) {
+      int header = headersOffset + ((from + index) >>> BLOCK_SHIFT) * HEADER_BYTES;
+      long minimum = buffer.getLong(header);
+      int location = buffer.getInt(header + Long.BYTES);
+      int blockStart = index - ((from + index) & (BLOCK_SIZE - 1));
+      for (int end = Math.min(count, blockStart + BLOCK_SIZE); index < end; index++) {
+        target[index] = (int) (minimum + readDifference(location, index - blockStart));
+      }
+    }
+  }
+
+  @Override
+  public void gather(int[] indexes, int count, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = get(indexes[index]);
+    }
+  }
+
+  /** Returns the last of {@code count} ascending elements that is below {@code key}, or 0. */
+  int findLastBelow(long key, int count) {
+    int index = 0;
+    for (int step = Integer.highestOneBit(count); step > 0; step >>>= 1) {
+      int next = index + step;
+      if (next < count) {
+        // The first element of a block is its minimum, and the headers share few cache lines.
+        long value =
+            step >= BLOCK_SIZE
+                ? buffer.getLong(headersOffset + (next >>> BLOCK_SHIFT) * HEADER_BYTES)
+                : get(next);
+        index = value < key ? next : index;
+      }
+    }
+    return index;
+  }
+
   private void copyBlock(int block, long[] target, int offset, int count) {
     long minimum = buffer.getLong(headersOffset + block * HEADER_BYTES);
     int location = buffer.getInt(headersOffset + block * HEADER_BYTES + Long.BYTES);

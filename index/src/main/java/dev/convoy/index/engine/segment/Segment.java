@@ -1,5 +1,6 @@
 package dev.convoy.index.engine.segment;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
@@ -22,6 +23,7 @@ public final class Segment implements ColumnSet {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final long requiredEnd;
   private final History history;
+  private final ShardSnapshot.LoggedMapping mapping;
   private final int decoderStateStart;
   private final int decoderStateEnd;
   private final int replacedCount;
@@ -46,6 +48,9 @@ public final class Segment implements ColumnSet {
           "%s of shard %s holds [%d, %d) of shard %s"
               .formatted(name, expectedShardId, history.firstSeqNo(), history.end(), shardId));
     }
+    // Thousands of segments have the same mapping and field names.
+    mapping =
+        new ShardSnapshot.LoggedMapping(metadata.readVarLong(), metadata.readString().intern());
     decoderStateStart = metadata.readVarInt();
     decoderStateEnd = metadata.readVarInt();
     replacedCount = metadata.readVarInt();
@@ -107,8 +112,12 @@ public final class Segment implements ColumnSet {
     return Math.max(maxValueCount, history.operationCount());
   }
 
-  public byte[] readDecoderState() {
-    return input.copyRange(decoderStateStart, decoderStateEnd);
+  public ShardSnapshot.LoggedMapping getMapping() {
+    return mapping;
+  }
+
+  public DecoderState readDecoderState() {
+    return new DecoderState(mapping, input.copyRange(decoderStateStart, decoderStateEnd));
   }
 
   public long[] readReplacedSeqNos() {

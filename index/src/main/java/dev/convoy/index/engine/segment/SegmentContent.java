@@ -8,11 +8,10 @@ import dev.convoy.index.engine.column.History;
  *
  * @param purgedCount the documents of {@code history} that merges have dropped from {@code columns}
  * @param replacedSeqNos the documents, here or earlier, that these operations replaced or deleted
- * @param decoderState the record decoder's state after the last record
  */
 public record SegmentContent(
     History history,
     ColumnSet columns,
     int purgedCount,
     long[] replacedSeqNos,
-    byte[] decoderState) {}
+    DecoderState decoderState) {}

@@ -1,5 +1,6 @@
 package dev.convoy.index.engine.segment;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
@@ -50,7 +51,10 @@ public final class SegmentWriter {
 
   private static void writeShardState(
       List<SegmentContent> sources, SegmentOutput output, ByteWriter metadata) throws IOException {
-    byte[] decoderState = sources.getLast().decoderState();
+    ShardSnapshot.LoggedMapping mapping = sources.getLast().decoderState().mapping();
+    metadata.writeVarLong(mapping.version());
+    metadata.writeString(mapping.json());
+    byte[] decoderState = sources.getLast().decoderState().bytes();
     metadata.writeVarLong(output.getPosition());
     output.writeBytes(decoderState, 0, decoderState.length);
     metadata.writeVarLong(output.getPosition());

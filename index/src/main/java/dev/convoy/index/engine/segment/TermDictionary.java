@@ -7,7 +7,6 @@ import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -20,7 +19,11 @@ import org.apache.lucene.util.BytesRefBuilder;
  * a varint for each length of 15 or more, and the suffix.
  */
 record TermDictionary(
-    ByteBuffer buffer, int termCount, LongArray blockOffsets, LongArray blockKeys) {
+    ByteBuffer buffer,
+    int termCount,
+    PackedArray blockOffsets,
+    PackedArray blockKeys,
+    TermFilter filter) {
   private static final int BLOCK_SIZE = 16;
   private static final int LENGTH_ESCAPE = 15;
 
@@ -29,7 +32,8 @@ record TermDictionary(
         input.getBuffer(),
         metadata.readVarInt(),
         PackedArray.read(input, metadata),
-        PackedArray.read(input, metadata));
+        PackedArray.read(input, metadata),
+        new TermFilter(PackedArray.read(input, metadata), metadata.readVarInt()));
   }
 
   InvertedIndex.TermReader openReader() {
@@ -38,25 +42,57 @@ record TermDictionary(
 
   /** Returns the ordinal of {@code term}, or -1. */
   int findTerm(BytesRef term) {
-    var reader = new Reader(this);
+    return termCount > 0 && filter.mayContain(term) ? scanBlock(findBlock(term), term) : -1;
+  }
+
+  /** Returns the last block whose first term is at most {@code term}, or 0. */
+  private int findBlock(BytesRef term) {
     long key = computeKey(term);
-    int low = 0;
     int high = Math.ceilDiv(termCount, BLOCK_SIZE) - 1;
+    int low = blockKeys.findLastBelow(key, high + 1);
+    if (low == high || blockKeys.get(low + 1) > key) {
+      return low;
+    }
+    var reader = new Reader(this);
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      long blockKey = blockKeys.get(middle);
-      if (blockKey < key
-          || (blockKey == key && reader.readTerm(middle * BLOCK_SIZE).compareTo(term) <= 0)) {
+      if (blockKeys.get(middle) == key
+          && reader.readTerm(middle * BLOCK_SIZE).compareTo(term) <= 0) {
         low = middle;
       } else {
         high = middle - 1;
       }
     }
-    int end = Math.min(termCount, (low + 1) * BLOCK_SIZE);
-    for (int ordinal = low * BLOCK_SIZE; ordinal < end; ordinal++) {
-      int order = reader.readTerm(ordinal).compareTo(term);
-      if (order >= 0) {
-        return order == 0 ? ordinal : -1;
+    return low;
+  }
+
+  /**
+   * Compares in place. {@code matchedLength} is the prefix that the previous, smaller term shares.
+   */
+  private int scanBlock(int block, BytesRef term) {
+    var entry = new Entry(buffer, (int) blockOffsets.get(block));
+    int matchedLength = 0;
+    int end = Math.min(termCount, (block + 1) * BLOCK_SIZE);
+    for (int ordinal = block * BLOCK_SIZE; ordinal < end; ordinal++) {
+      entry.readNext();
+      if (entry.prefixLength < matchedLength) {
+        return -1;
+      }
+      if (entry.prefixLength == matchedLength) {
+        int commonLength = Math.min(entry.length, term.length);
+        int order = entry.length - term.length;
+        for (; matchedLength < commonLength; matchedLength++) {
+          int difference =
+              Byte.compareUnsigned(
+                  entry.getByte(matchedLength), term.bytes[term.offset + matchedLength]);
+          if (difference != 0) {
+            order = difference;
+            break;
+          }
+        }
+        if (order >= 0) {
+          return order == 0 ? ordinal : -1;
+        }
       }
     }
     return -1;
@@ -75,48 +111,76 @@ record TermDictionary(
     return key ^ Long.MIN_VALUE;
   }
 
+  /** Steps through the encoded terms of a block. */
+  private static final class Entry {
+    final ByteBuffer buffer;
+    int endOffset;
+    int prefixLength;
+    int length;
+
+    Entry(ByteBuffer buffer, int blockOffset) {
+      this.buffer = buffer;
+      this.endOffset = blockOffset;
+    }
+
+    void readNext() {
+      int lengths = buffer.get(endOffset++) & 0xFF;
+      prefixLength = readLength(lengths >>> 4);
+      int suffixLength = readLength(lengths & LENGTH_ESCAPE);
+      length = prefixLength + suffixLength;
+      endOffset += suffixLength;
+    }
+
+    /** {@code index} must be in the suffix. */
+    byte getByte(int index) {
+      return buffer.get(endOffset - length + index);
+    }
+
+    private int readLength(int shortLength) {
+      if (shortLength < LENGTH_ESCAPE) {
+        return shortLength;
+      }
+      int value = 0;
+      for (int shift = 0; ; shift += 7) {
+        byte next = buffer.get(endOffset++);
+        value |= (next & 0x7F) << shift;
+        if (next >= 0) {
+          return value;
+        }
+      }
+    }
+  }
+
   private static final class Reader implements InvertedIndex.TermReader {
-    private final TermDictionary dictionary;
+    private final LongArray blockOffsets;
+    private final Entry entry;
     private final BytesRef term = new BytesRef();
-    private ByteReader block = new ByteReader(BytesRef.EMPTY_BYTES);
-    private int blockIndex = -1;
-    private int ordinal;
+    private int ordinal = Integer.MAX_VALUE;
 
     Reader(TermDictionary dictionary) {
-      this.dictionary = dictionary;
+      blockOffsets = dictionary.blockOffsets;
+      entry = new Entry(dictionary.buffer, 0);
     }
 
     @Override
     public BytesRef readTerm(int id) {
-      if (id / BLOCK_SIZE != blockIndex || id < ordinal) {
-        loadBlock(id / BLOCK_SIZE);
+      if (id < ordinal || id / BLOCK_SIZE > (ordinal + 1) / BLOCK_SIZE) {
+        entry.endOffset = (int) blockOffsets.get(id / BLOCK_SIZE);
+        ordinal = id - id % BLOCK_SIZE - 1;
       }
       for (; ordinal < id; ordinal++) {
-        int lengths = block.readByte();
-        int prefixLength = readLength(lengths >>> 4);
-        int suffixLength = readLength(lengths & LENGTH_ESCAPE);
-        term.length = prefixLength + suffixLength;
-        if (term.length > term.bytes.length) {
-          term.bytes = Arrays.copyOf(term.bytes, 2 * term.length);
+        entry.readNext();
+        term.length = entry.length;
+        if (term.length + Long.BYTES > term.bytes.length) {
+          term.bytes = Arrays.copyOf(term.bytes, 2 * term.length + Long.BYTES);
         }
-        System.arraycopy(
-            block.array(), block.skip(suffixLength), term.bytes, prefixLength, suffixLength);
+        // Whole words are faster than an exact copy. The block offsets follow the last term.
+        for (int index = entry.prefixLength; index < term.length; index += Long.BYTES) {
+          BitUtil.VH_LE_LONG.set(
+              term.bytes, index, entry.buffer.getLong(entry.endOffset - term.length + index));
+        }
       }
       return term;
-    }
-
-    private int readLength(int shortLength) {
-      return shortLength < LENGTH_ESCAPE ? shortLength : block.readVarInt();
-    }
-
-    private void loadBlock(int index) {
-      int start = (int) dictionary.blockOffsets.get(index);
-      int length = (int) dictionary.blockOffsets.get(index + 1) - start;
-      byte[] bytes = ArrayUtil.growNoCopy(block.array(), length);
-      dictionary.buffer.get(start, bytes, 0, length);
-      block = new ByteReader(bytes, 0, length);
-      blockIndex = index;
-      ordinal = index * BLOCK_SIZE - 1;
     }
   }
 
@@ -127,10 +191,12 @@ record TermDictionary(
     private final BytesRefBuilder previous = new BytesRefBuilder();
     private final long[] offsets;
     private final long[] keys;
+    private final long[] filterWords;
     private int termCount;
 
-    Writer(SegmentOutput output, int maxTermCount) {
+    Writer(SegmentOutput output, int maxTermCount, boolean hasFilter) {
       this.output = output;
+      filterWords = TermFilter.allocateWords(hasFilter ? maxTermCount : 0);
       offsets = new long[maxTermCount / BLOCK_SIZE + 2];
       keys = new long[offsets.length];
     }
@@ -164,6 +230,9 @@ record TermDictionary(
       }
       block.writeBytes(term.bytes, term.offset + prefixLength, suffixLength);
       previous.copyBytes(term);
+      if (filterWords.length > 0) {
+        TermFilter.addTerm(filterWords, term);
+      }
       return termCount++;
     }
 
@@ -174,6 +243,8 @@ record TermDictionary(
       metadata.writeVarLong(termCount);
       PackedArray.write(offsets, blockCount + 1, output, metadata);
       PackedArray.write(keys, blockCount, output, metadata);
+      PackedArray.write(filterWords, filterWords.length, output, metadata);
+      metadata.writeVarLong(filterWords.length);
       return termCount;
     }
 

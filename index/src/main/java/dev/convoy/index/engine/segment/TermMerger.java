@@ -1,5 +1,6 @@
 package dev.convoy.index.engine.segment;
 
+import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
@@ -19,12 +20,9 @@ final class TermMerger {
    * shift} bits of each value by its ordinal, and returns the number of terms.
    */
   static int writeDictionary(
-      List<InvertedIndex> sources,
-      ValueBuffer buffer,
-      int shift,
-      SegmentOutput output,
-      ByteWriter metadata)
+      FieldSources field, ValueBuffer buffer, int shift, SegmentOutput output, ByteWriter metadata)
       throws IOException {
+    List<InvertedIndex> sources = field.listTerms();
     PriorityQueue<Source> queue =
         new PriorityQueue<>(sources.size()) {
           @Override
@@ -43,7 +41,8 @@ final class TermMerger {
       }
     }
     int[] ordinals = markUsedIds(buffer, shift, idCount);
-    var writer = new TermDictionary.Writer(output, idCount);
+    boolean hasFilter = field.columns().getFirst().name().equals(ColumnSet.ID_FIELD);
+    var writer = new TermDictionary.Writer(output, idCount, hasFilter);
     mergeTerms(queue, ordinals, writer);
     replaceIds(buffer, shift, ordinals);
     return writer.finishDictionary(metadata);

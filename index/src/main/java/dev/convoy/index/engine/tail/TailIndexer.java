@@ -23,11 +23,10 @@ import org.jspecify.annotations.Nullable;
  * copy that nobody searches indexes each tail in one cache-friendly pass. Not thread-safe.
  */
 public final class TailIndexer {
-  /** The keyword field that holds explicit ids. */
-  public static final String ID_FIELD = "_id";
 
   private static final ThreadLocal<TermBatch> BATCH = ThreadLocal.withInitial(TermBatch::new);
 
+  private final Scope scope;
   private final List<ColumnBuilder> builders = new ArrayList<>();
   private final Map<String, Integer> builderIndexes = new HashMap<>();
   private Map<String, Integer> publishedIndexes = Map.of();
@@ -42,7 +41,14 @@ public final class TailIndexer {
   /** Stays set if an exception leaves a document half indexed. */
   private boolean isIncomplete;
 
-  public TailIndexer() {
+  /** The columns that an indexer builds besides the sequence numbers. */
+  public enum Scope {
+    ALL_FIELDS,
+    IDS
+  }
+
+  public TailIndexer(Scope scope) {
+    this.scope = scope;
     registerBuilder(ShardSnapshot.SEQ_NO_FIELD, seqNos);
   }
 
@@ -79,13 +85,15 @@ public final class TailIndexer {
     String id = operation.id();
     if (id != null) {
       if (ids == null) {
-        ids = new KeywordColumnBuilder(ID_FIELD);
-        registerBuilder(ID_FIELD, ids);
+        ids = new KeywordColumnBuilder(ColumnSet.ID_FIELD);
+        registerBuilder(ColumnSet.ID_FIELD, ids);
       }
       byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
       visitor.batch.addTerm(ids, documentCount, 0, idBytes, 0, idBytes.length);
     }
-    decoder.visitValues(operation, visitor);
+    if (scope == Scope.ALL_FIELDS) {
+      decoder.visitValues(operation, visitor);
+    }
     documentCount++;
   }
 

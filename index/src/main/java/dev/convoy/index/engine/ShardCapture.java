@@ -1,0 +1,44 @@
+package dev.convoy.index.engine;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.engine.column.History;
+import dev.convoy.index.engine.segment.Segment;
+import dev.convoy.index.engine.tail.TailIndexer;
+import dev.convoy.model.ShardId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's state at one applied end. It is taken under the state lock and turned into a view
+ * outside it, so indexing never delays {@code apply}.
+ */
+record ShardCapture(
+    List<Segment> segments,
+    List<TailView> tails,
+    SeqNoSet deletions,
+    DecoderReference decoder,
+    ShardSnapshot.@Nullable LoggedMapping mapping) {
+  record TailView(Tail tail, History history) {}
+
+  /** Brings the tails' columns up to date. The caller holds the indexing lock of {@code scope}. */
+  ShardView createView(ShardId shardId, TailIndexer.Scope scope) {
+    var leaves = new ArrayList<ShardView.Leaf>(segments.size() + tails.size());
+    for (Segment segment : segments) {
+      leaves.add(new ShardView.Leaf(segment.getHistory(), segment, segment.getPurgedCount()));
+    }
+    for (TailView view : tails) {
+      leaves.add(
+          new ShardView.Leaf(
+              view.history,
+              view.tail.getIndexer(scope).indexHistory(view.history, getDecoder()),
+              0));
+    }
+    return new ShardView(shardId, leaves, this);
+  }
+
+  RecordDecoder getDecoder() {
+    return decoder.getDecoder(segments);
+  }
+}
