@@ -238,6 +238,7 @@ public final class DataNode implements ShardService, Closeable {
     context
         .getReplication()
         .onStateChanged(state.apply(quarantine.build()), delta, catalogFreshAtNanos);
+    context.processedState = state;
   }
 
   private void onFrame(Sender sender, byte[] frame) {

@@ -1,10 +1,12 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.CopyStatus;
@@ -114,6 +116,9 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   @Override
   public long getStalenessNanos() {
+    if (isFailoverUnprocessed()) {
+      return Long.MAX_VALUE;
+    }
     long freshAtNanos = status.getFreshAtNanos(index.getAppliedEnd());
     return freshAtNanos == CopyStatus.NEVER ? Long.MAX_VALUE : System.nanoTime() - freshAtNanos;
   }
@@ -237,6 +242,22 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
     } finally {
       applier.lock.unlock();
     }
+  }
+
+  /** Readers see a new state before the protocol has discarded the freshness that it outdates. */
+  private boolean isFailoverUnprocessed() {
+    ClusterState processed = context.processedState;
+    ClusterState newest = context.metadata.getState();
+    if (processed.version() == newest.version()) {
+      return false;
+    }
+    IndexInfo before = processed.indices().get(shardId.indexUuid());
+    IndexInfo after = newest.indices().get(shardId.indexUuid());
+    return processed.cluster().getEpoch() != newest.cluster().getEpoch()
+        || (before != null
+            && after != null
+            && (before.getIncomplete() != after.getIncomplete()
+                || before.getFollow().getListedEpoch() != after.getFollow().getListedEpoch()));
   }
 
   private void discardIfReplaceable() {

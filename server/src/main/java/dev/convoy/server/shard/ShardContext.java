@@ -47,6 +47,9 @@ final class ShardContext {
   /** The heap in all memory tails, as of the last tick. */
   volatile long tailBytes;
 
+  /** The newest state that every copy's status reflects. */
+  volatile ClusterState processedState = ClusterState.EMPTY;
+
   // Confined to the protocol loop.
   ClusterState protocolState = ClusterState.EMPTY;
   private final List<HostedCopy> copiesToApply = new ArrayList<>();
