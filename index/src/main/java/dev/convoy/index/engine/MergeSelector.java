@@ -17,10 +17,14 @@ final class MergeSelector {
 
   static final int MIN_SOURCE_COUNT = 6;
   private static final int MAX_SOURCE_COUNT = 32;
-  private static final long MAX_SEGMENT_BYTES = 512 << 20;
+  private static final long MAX_SEGMENT_BYTES = 256 << 20;
 
-  /** A merge holds one column in the heap, at about 30 bytes per value. */
-  private static final int MAX_VALUE_COUNT = 4 << 20;
+  /** A merge holds one column in the heap. */
+  private static final int HEAP_BYTES_PER_VALUE = 40;
+
+  /** The values that all running merges together may hold: a fifth of the heap. */
+  static final int MAX_VALUE_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 5 / HEAP_BYTES_PER_VALUE, 1 << 19, 30_000_000);
 
   private MergeSelector() {}
 

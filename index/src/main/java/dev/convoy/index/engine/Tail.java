@@ -16,7 +16,10 @@ import org.apache.lucene.util.LongsRef;
  */
 final class Tail implements Consumer<Operation> {
   private static final int FLUSH_OPERATION_COUNT = 32_768;
-  private static final int FLUSH_HISTORY_BYTES = 4 << 20;
+  private static final int FLUSH_HEAP_BYTES = 24 << 20;
+
+  /** The heap that the columns of a small document take, spare array capacity included. */
+  private static final int SMALL_DOCUMENT_COLUMN_BYTES = 360;
 
   /** A tail that nobody flushes is frozen at this multiple, which bounds the size of a segment. */
   private static final int FREEZE_FACTOR = 4;
@@ -29,6 +32,7 @@ final class Tail implements Consumer<Operation> {
   private int publishedReplacedCount;
   private SeqNoSet deletions;
   private int documentCount;
+  private long estimatedColumnBytes;
   private int recordOffset;
 
   /** {@code deletions} covers the operations before {@code firstSeqNo}. */
@@ -46,7 +50,10 @@ final class Tail implements Consumer<Operation> {
   @Override
   public void accept(Operation operation) {
     history.addOperation(operation.offset() - recordOffset);
-    documentCount += operation.kind() == Operation.Kind.INDEX ? 1 : 0;
+    if (operation.kind() == Operation.Kind.INDEX) {
+      documentCount++;
+      estimatedColumnBytes += SMALL_DOCUMENT_COLUMN_BYTES;
+    }
     if (operation.replacedSeqNo() >= 0) {
       replacedSeqNos = ArrayUtil.grow(replacedSeqNos, replacedCount + 1);
       replacedSeqNos[replacedCount++] = operation.replacedSeqNo();
@@ -88,12 +95,15 @@ final class Tail implements Consumer<Operation> {
     return hasReachedLimit(FREEZE_FACTOR);
   }
 
+  /** Counts columns that are not built yet, because one search may build those of every tail. */
   long getHeapBytes() {
-    return history.getHeapBytes() + indexer.getHeapBytes() + idIndexer.getHeapBytes();
+    return history.getHeapBytes()
+        + Math.max(estimatedColumnBytes, indexer.getHeapBytes())
+        + idIndexer.getHeapBytes();
   }
 
   private boolean hasReachedLimit(int factor) {
     return history.getOperationCount() >= factor * FLUSH_OPERATION_COUNT
-        || history.getByteCount() >= factor * FLUSH_HISTORY_BYTES;
+        || history.getByteCount() + estimatedColumnBytes >= (long) factor * FLUSH_HEAP_BYTES;
   }
 }

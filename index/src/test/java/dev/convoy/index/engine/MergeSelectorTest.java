@@ -1,0 +1,55 @@
+package dev.convoy.index.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.index.engine.MergeSelector.Candidate;
+import dev.convoy.index.engine.MergeSelector.Range;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MergeSelectorTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 80})
+  void boundsSegmentCountAndRewrittenBytes(int tinyFlushPercentage) {
+    var random = new SplittableRandom(1);
+    var segments = new ArrayList<Candidate>();
+    long flushedBytes = 0;
+    long mergedBytes = 0;
+    while (flushedBytes < 2L << 30) {
+      segments.add(
+          new Candidate(
+              random.nextInt(100) < tinyFlushPercentage
+                  ? 20_000
+                  : random.nextInt(3_400_000, 3_800_000),
+              1,
+              false));
+      flushedBytes += segments.getLast().sizeBytes();
+      for (Range range = MergeSelector.selectMerge(segments);
+          range != null;
+          range = MergeSelector.selectMerge(segments)) {
+        List<Candidate> sources = segments.subList(range.from(), range.to());
+        long sizeBytes = sources.stream().mapToLong(Candidate::sizeBytes).sum();
+        mergedBytes += sizeBytes;
+        sources.clear();
+        sources.add(new Candidate(sizeBytes, 1, false));
+      }
+      assertThat(segments).hasSizeLessThan(50 + (int) (flushedBytes / (50 << 20)));
+    }
+    assertThat(mergedBytes).isLessThan(3 * flushedBytes);
+  }
+
+  @Test
+  void forcedMergeSkipsFullSegmentsAndPurgesDeletions() {
+    var full = new Candidate(256 << 20, 1, false);
+    var small = new Candidate(1000, 1, false);
+    assertThat(MergeSelector.selectForcedMerge(List.of(full, small, small, small), 3))
+        .isEqualTo(new Range(1, 3));
+    assertThat(MergeSelector.selectForcedMerge(List.of(full, small), 1)).isNull();
+    assertThat(MergeSelector.selectForcedMerge(List.of(full, new Candidate(1000, 1, true)), 1))
+        .isEqualTo(new Range(1, 2));
+  }
+}
