@@ -11,6 +11,9 @@ public final class RecoveredCopy {
   TermHistory history = TermHistory.EMPTY;
   long committedEnd;
 
+  // Only the last reset counts: an earlier one may cover records that were truncated afterwards.
+  private long lastResetEnd;
+
   public RecoveredCopy(ShardId shardId, long copyId, long flushedEnd, long flushedDigest) {
     this.shardId = shardId;
     this.copyId = copyId;
@@ -31,7 +34,7 @@ public final class RecoveredCopy {
 
   /** Returns whether the log proves that the disk has lost committed operations of this copy. */
   public boolean hasLostOperations() {
-    return committedEnd > window.getEnd();
+    return Math.max(committedEnd, lastResetEnd) > window.getEnd();
   }
 
   void replayAppend(RecordBatch batch, long loggedCommittedEnd) {
@@ -44,9 +47,7 @@ public final class RecoveredCopy {
   }
 
   void replayReset(long end, TermHistory loggedHistory) {
-    if (end > window.getEnd()) {
-      committedEnd = Math.max(committedEnd, end);
-    }
+    lastResetEnd = end;
     window.truncate(Math.max(end, window.getStart()));
     history = loggedHistory;
   }
