@@ -17,7 +17,7 @@ final class CatalogChecker {
   private final Set<List<Long>> leaderOrders = new HashSet<>();
   private final Map<Long, String> leadersByEpoch = new HashMap<>();
 
-  void checkState(ClusterState state) {
+  void checkState(ClusterState previous, ClusterState state) {
     ClusterInfo cluster = state.cluster();
     // Every cluster leads epoch 1 until it is told to follow.
     if (cluster.getEpoch() > 1) {
@@ -30,7 +30,8 @@ final class CatalogChecker {
     }
     for (StreamInfo stream : state.streams().values()) {
       List<Long> order = List.copyOf(stream.getIndexUuidsList());
-      if (Leadership.isLeader(cluster)) {
+      // One commit can hold both a rollover and the loss of leadership.
+      if (Leadership.isLeader(cluster) || Leadership.isLeader(previous.cluster())) {
         leaderOrders.add(order);
       }
       Invariant.STREAM_ORDER.check(

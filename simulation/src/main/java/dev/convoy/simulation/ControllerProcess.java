@@ -96,6 +96,12 @@ final class ControllerProcess {
     heartbeatNanosBySession.put(sessionId, loop.getNanoTime());
   }
 
+  /** The verdict lasts until the next maintenance tick finds the node's heartbeats. */
+  void declareDead(String nodeName) {
+    loop.execute(
+        () -> submitTask(() -> controller.setNodeAlive(nodeName, false, loop.getWallTimeMillis())));
+  }
+
   /** Returns the latest time at which no successor existed. */
   long getConfirmedAtNanos() {
     return Math.min(loop.getNanoTime(), deposedAtNanos);
@@ -173,7 +179,7 @@ final class ControllerProcess {
     world.scheduler.trace(loop.host, () -> formatDelta(delta));
     if (delta.hasCluster()
         || delta.getStreamsCount() + delta.getIndicesCount() + delta.getRemovedShardsCount() > 0) {
-      world.catalogs.checkState(region.getState());
+      world.catalogs.checkState(committedState, region.getState());
     }
   }
 

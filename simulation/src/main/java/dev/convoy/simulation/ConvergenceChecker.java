@@ -93,7 +93,10 @@ record ConvergenceChecker(World world) {
         return Optional.of(
             "contents differ: %s has %s, expected %s".formatted(copy, copy.getApplied(), expected));
       }
-      if (copy.getFreshAtTrueNanos() < sinceNanos) {
+      if (Math.min(
+              copy.getFreshAtTrueNanos(),
+              copy.node.loop.toTrueNanos(copy.node.metadata.getCatalogFreshAtNanos()))
+          < sinceNanos) {
         return Optional.of("a copy is not fresh: " + copy);
       }
       if (placement.getVotersList().contains(node) && !copy.node.isReliable(copy)) {

@@ -29,7 +29,7 @@ final class EventLoop {
   }
 
   long toTrueNanos(long localNanos) {
-    return localNanos - clockOffsetNanos;
+    return localNanos == CopyStatus.NEVER ? CopyStatus.NEVER : localNanos - clockOffsetNanos;
   }
 
   /**

@@ -6,6 +6,7 @@ import static dev.convoy.simulation.Scheduler.SECOND;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.SetNodeDraining;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.simulation.Network.Disruption;
 import dev.convoy.simulation.Network.Effect;
 import dev.convoy.simulation.Scenario.Fault;
@@ -38,14 +39,18 @@ final class FaultInjector {
   /** Runs the fault phase, and then ends every fault. */
   void runFaultPhase() {
     Scenario scenario = world.scenario;
+    world.faultsStarted = true;
     // Faults interact only within a cluster, so most of them hit one region.
-    Region focus = world.regions.get(random.nextInt(2));
+    List<Region> replicatedRegions =
+        world.regions.stream().filter(region -> region.machines.size() > 1).toList();
+    Region focus = scheduler.sampleElement(replicatedRegions);
     long endNanos = scheduler.getNowNanos() + scenario.faultPhaseNanos();
     while (scheduler.getNowNanos() < endNanos && !scenario.faults().isEmpty()) {
-      Region region = scheduler.sampleBoolean(0.7) ? focus : scheduler.sampleElement(world.regions);
-      Machine machine = scheduler.sampleElement(region.machines);
+      Region region =
+          scheduler.sampleBoolean(0.7) ? focus : scheduler.sampleElement(replicatedRegions);
+      Machine machine = selectTarget(region);
       Fault fault = scheduler.sampleElement(scenario.faults());
-      long durationNanos = scheduler.sampleNanos(20 * MILLISECOND, 12 * SECOND);
+      long durationNanos = scheduler.sampleNanos(20 * MILLISECOND, scenario.maxFaultNanos());
       scheduler.trace(
           "FAULT", () -> "%s on %s for %.3f s".formatted(fault, machine, durationNanos / 1e9));
       world.countEvent("faults");
@@ -58,6 +63,13 @@ final class FaultInjector {
     while (!pendingRepairs.isEmpty()) {
       pendingRepairs.removeFirst().run();
     }
+  }
+
+  private Machine selectTarget(Region region) {
+    List<ShardPlacement> shards = List.copyOf(region.getState().shards().values());
+    return shards.isEmpty() || random.nextBoolean()
+        ? scheduler.sampleElement(region.machines)
+        : region.getMachine(scheduler.sampleElement(shards).getPrimary());
   }
 
   private void injectFault(Fault fault, Machine machine, long durationNanos) {
@@ -96,6 +108,12 @@ final class FaultInjector {
                 : scheduler.sampleElement(region.machines).host;
         blockLinks(machine.host::equals, other::equals, durationNanos);
       }
+      case REPLICATION_OUTAGE ->
+          blockLinks(
+              machine.host::equals,
+              Predicate.not(region.getController().loop.host::equals),
+              durationNanos);
+      case FALSE_SUSPICION -> region.getController().declareDead(machine.host.name);
       case UNRELIABLE_NETWORK ->
           scheduleRepair(
               durationNanos,

@@ -4,6 +4,8 @@ import java.util.function.Supplier;
 
 /** The properties that every run must have. */
 enum Invariant {
+  /** An acknowledged write is on the disks of a majority. Checked until the first fault. */
+  MAJORITY_DURABLE,
   /** A primary holds every write acknowledged in its epoch, and in the end so does every copy. */
   ACKNOWLEDGED_WRITES_SURVIVE,
   /**

@@ -11,7 +11,6 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
-import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.replication.RecoveredCopy;
 import dev.convoy.protocol.replication.ReplicationHost;
 import dev.convoy.protocol.replication.ReplicationNode;
@@ -98,8 +97,16 @@ final class NodeProcess implements ReplicationHost {
     }
   }
 
+  /** Returns whether {@code copy} has on disk everything that it ever acknowledged. */
   boolean isReliable(SimulatedCopy copy) {
-    return replication != null && replication.listReliableCopies().containsKey(copy.getCopyId());
+    // The winner of an election stops abstaining before it has synced what it caught up on.
+    boolean mayBeUnsynced =
+        copy.getPlacement().getPrimary().equals(machine.host.name)
+            && !copy.getStatus().isActivePrimary()
+            && log.getDurableTicket() < log.getLastTicket();
+    return !mayBeUnsynced
+        && replication != null
+        && replication.listReliableCopies().containsKey(copy.getCopyId());
   }
 
   /** Hands primaries over, for a random time, and then stops cleanly. */
@@ -221,10 +228,8 @@ final class NodeProcess implements ReplicationHost {
     copies.values().forEach(SimulatedCopy::tick);
     if (world.scheduler.sampleBoolean(0.05)) {
       trimLog(node);
-      if (metadata.getCatalogFreshAtNanos() != CopyStatus.NEVER) {
-        world.histories.checkCatalogFreshness(
-            getState(), loop.toTrueNanos(metadata.getCatalogFreshAtNanos()));
-      }
+      world.histories.checkCatalogFreshness(
+          getState(), loop.toTrueNanos(metadata.getCatalogFreshAtNanos()));
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
 import dev.convoy.protocol.replication.ReplicationSettings;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,6 +26,7 @@ record Scenario(
     long uploadIntervalNanos,
     List<Fault> faults,
     long faultIntervalNanos,
+    long maxFaultNanos,
     long faultPhaseNanos) {
 
   enum Fault {
@@ -35,6 +37,8 @@ record Scenario(
     PARTITION,
     ISOLATION,
     LINK_FAILURE,
+    REPLICATION_OUTAGE,
+    FALSE_SUSPICION,
     UNRELIABLE_NETWORK,
     CLOCK_JUMP,
     SLOW_DISK,
@@ -55,7 +59,7 @@ record Scenario(
 
   static Scenario sampleScenario(Scheduler scheduler) {
     SplittableRandom random = scheduler.random;
-    boolean hasFailoverGroup = scheduler.sampleBoolean(0.3);
+    boolean hasFailoverGroup = scheduler.sampleBoolean(0.5);
     // Records have about 20 bytes, so these limits reach flow control, eviction and bootstrap.
     var smallLimits =
         new ReplicationSettings(
@@ -66,6 +70,11 @@ record Scenario(
             random.nextInt(50));
     long faultIntervalNanos = scheduler.sampleNanos(100 * MILLISECOND, 2 * SECOND);
     double faultShare = random.nextDouble(0.2, 0.8);
+    List<Fault> faults =
+        Arrays.stream(Fault.values()).filter(_ -> scheduler.sampleBoolean(faultShare)).toList();
+    if (scheduler.sampleBoolean(0.4)) {
+      return sampleElectionScenario(scheduler, smallLimits, faults);
+    }
     return new Scenario(
         List.of(random.nextInt(3, 7), random.nextInt(3, 5), 3),
         random.nextInt(1, 3),
@@ -74,9 +83,43 @@ record Scenario(
         scheduler.sampleElement(List.of(1L, 2_000L, 3_600_000L)),
         scheduler.sampleNanos(15 * MILLISECOND, 500 * MILLISECOND),
         scheduler.sampleNanos(SECOND / 2, 30 * SECOND),
-        Arrays.stream(Fault.values()).filter(_ -> scheduler.sampleBoolean(faultShare)).toList(),
+        faults,
         faultIntervalNanos,
+        12 * SECOND,
         Math.min(40 * faultIntervalNanos, (hasFailoverGroup ? 60 : 20) * SECOND));
+  }
+
+  /** Interrupts the elections, catch-ups and voter changes of one index many times per second. */
+  private static Scenario sampleElectionScenario(
+      Scheduler scheduler, ReplicationSettings settings, List<Fault> candidates) {
+    List<Fault> faults =
+        new ArrayList<>(
+            List.of(
+                Fault.CRASH,
+                Fault.CLEAN_RESTART,
+                Fault.PAUSE,
+                Fault.LINK_FAILURE,
+                Fault.SLOW_DISK,
+                Fault.OLD_DISK,
+                Fault.EMPTY_DISK,
+                Fault.CORRUPT_COPY,
+                Fault.DRAIN,
+                Fault.REPLICA_COUNT_CHANGE));
+    faults.retainAll(candidates);
+    faults.addAll(List.of(Fault.FALSE_SUSPICION, Fault.FALSE_SUSPICION, Fault.REPLICATION_OUTAGE));
+    long faultIntervalNanos = scheduler.sampleNanos(20 * MILLISECOND, 200 * MILLISECOND);
+    return new Scenario(
+        List.of(scheduler.random.nextInt(3, 6), 1, 1),
+        0,
+        false,
+        settings,
+        2_000,
+        scheduler.sampleNanos(10 * MILLISECOND, 100 * MILLISECOND),
+        scheduler.sampleNanos(SECOND / 2, 100 * SECOND),
+        faults,
+        faultIntervalNanos,
+        15 * faultIntervalNanos,
+        15 * SECOND);
   }
 
   /** Returns a production-like scenario with 60% of {@code nodeCount} nodes in the home region. */
@@ -92,6 +135,7 @@ record Scenario(
         10 * SECOND,
         List.of(Fault.values()),
         SECOND / 2,
+        12 * SECOND,
         30 * SECOND);
   }
 }

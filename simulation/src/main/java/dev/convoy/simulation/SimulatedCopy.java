@@ -60,11 +60,12 @@ final class SimulatedCopy implements CopyHost {
 
   /** Returns the true time as of which a search of this copy would claim to be fresh, or NEVER. */
   long getFreshAtTrueNanos() {
-    long freshAtNanos =
-        Math.min(status.getFreshAtNanos(applied.getEnd()), node.metadata.getCatalogFreshAtNanos());
-    return isStarted() && freshAtNanos != CopyStatus.NEVER
-        ? node.loop.toTrueNanos(freshAtNanos)
-        : CopyStatus.NEVER;
+    long freshAtNanos = status.getFreshAtNanos(applied.getEnd());
+    // Searches always apply the catalog's bound, but only a change of leader should need it.
+    if (world.catalogs.getPromotionCount() > 0) {
+      freshAtNanos = Math.min(freshAtNanos, node.metadata.getCatalogFreshAtNanos());
+    }
+    return isStarted() ? node.loop.toTrueNanos(freshAtNanos) : CopyStatus.NEVER;
   }
 
   @Nullable SimulatedWriter getWriter() {

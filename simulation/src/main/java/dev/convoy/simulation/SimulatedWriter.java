@@ -47,6 +47,9 @@ final class SimulatedWriter {
         world.countEvent("acknowledged writes");
         world.scheduler.trace(copy, () -> "acknowledges " + history);
         world.histories.recordAcknowledged(copy, history);
+        if (!world.faultsStarted) {
+          checkMajorityDurable(history);
+        }
       }
     }
   }
@@ -59,6 +62,30 @@ final class SimulatedWriter {
             node.machine.host, machine.host, () -> machine.execute(this::answerTailRequest));
       }
     }
+  }
+
+  private void checkMajorityDurable(History history) {
+    List<String> voters = copy.getPlacement().getVotersList();
+    long durableCount =
+        voters.stream()
+            .flatMap(
+                voter ->
+                    node
+                        .machine
+                        .region
+                        .getMachine(voter)
+                        .disk
+                        .createSnapshot()
+                        .recoverCopies()
+                        .stream())
+            .filter(
+                recovered ->
+                    recovered.getShardId().equals(copy.shardId)
+                        && recovered.getEnd() >= history.getEnd())
+            .count();
+    Invariant.MAJORITY_DURABLE.check(
+        durableCount > voters.size() / 2,
+        () -> "%s acknowledges %s with %d durable copies".formatted(copy, history, durableCount));
   }
 
   private void answerTailRequest(NodeProcess remote) {

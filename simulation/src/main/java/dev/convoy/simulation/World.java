@@ -24,6 +24,8 @@ final class World {
   /** How often each notable event occurred, which shows what a set of seeds covers. */
   final Map<String, Long> counters = new TreeMap<>();
 
+  boolean faultsStarted;
+
   private final Map<String, Machine> machinesByAddress = new HashMap<>();
 
   World(Scheduler scheduler, Scenario scenario) {
