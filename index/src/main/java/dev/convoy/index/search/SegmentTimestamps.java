@@ -1,29 +1,31 @@
 package dev.convoy.index.search;
 
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.mapping.Mapping;
-import java.io.IOException;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.DocValuesSkipper;
+import dev.convoy.index.search.common.ColumnValues;
+import java.util.Objects;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.SortedNumericDocValues;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code @timestamp} column of one segment. It relies on random access to doc values. */
+/** The {@code @timestamp} column of one segment. */
 final class SegmentTimestamps {
   private final LeafReader reader;
   private final long min;
   private final long max;
   private final boolean isDense;
   private final boolean isSorted;
-  private @Nullable SortedNumericDocValues values;
+  private final @Nullable Column column;
 
-  SegmentTimestamps(LeafReader reader) throws IOException {
-    DocValuesSkipper bounds = reader.getDocValuesSkipper(Mapping.TIMESTAMP_FIELD);
+  SegmentTimestamps(LeafReader reader) {
+    this.column = ColumnValues.findColumn(reader, Mapping.TIMESTAMP_FIELD);
+    ValueBounds bounds = column == null ? null : column.bounds();
     this.reader = reader;
-    this.min = bounds == null ? Long.MAX_VALUE : bounds.minValue();
-    this.max = bounds == null ? Long.MIN_VALUE : bounds.maxValue();
-    this.isDense = bounds != null && bounds.docCount() == reader.maxDoc();
-    this.isSorted = reader.getMetaData().sort() != null;
+    this.min = bounds == null ? Long.MAX_VALUE : bounds.minimum();
+    this.max = bounds == null ? Long.MIN_VALUE : bounds.maximum();
+    this.isDense =
+        column != null && bounds != null && column.documents().documentCount() == reader.maxDoc();
+    this.isSorted = isDense && reader.getMetaData().sort() != null;
   }
 
   /** Returns whether each document has one timestamp, and the timestamps descend. */
@@ -45,7 +47,7 @@ final class SegmentTimestamps {
   }
 
   /** Returns the number of leading documents of a sorted segment that are above {@code limit}. */
-  int countAbove(long limit) throws IOException {
+  int countAbove(long limit) {
     if (limit >= max || limit < min) {
       return limit >= max ? 0 : reader.maxDoc();
     }
@@ -53,7 +55,7 @@ final class SegmentTimestamps {
     int high = reader.maxDoc();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (hasValueWithin(middle, limit + 1, Long.MAX_VALUE)) {
+      if (Objects.requireNonNull(column).values().get(middle) > limit) {
         low = middle + 1;
       } else {
         high = middle;
@@ -63,20 +65,7 @@ final class SegmentTimestamps {
   }
 
   /** Like {@link #countAbove}, but includes the documents at {@code limit}. */
-  int countAtOrAbove(long limit) throws IOException {
+  int countAtOrAbove(long limit) {
     return limit <= min ? reader.maxDoc() : countAbove(limit - 1);
-  }
-
-  boolean hasValueWithin(int doc, long rangeMin, long rangeMax) throws IOException {
-    if (values == null) {
-      values = DocValues.getSortedNumeric(reader, Mapping.TIMESTAMP_FIELD);
-    }
-    for (int count = values.advanceExact(doc) ? values.docValueCount() : 0; count > 0; count--) {
-      long value = values.nextValue();
-      if (value >= rangeMin) {
-        return value <= rangeMax;
-      }
-    }
-    return false;
   }
 }

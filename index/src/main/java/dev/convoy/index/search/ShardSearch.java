@@ -2,21 +2,23 @@ package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.search.aggregation.Aggregations;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
-import dev.convoy.index.search.query.MatchIterator;
+import dev.convoy.index.search.match.SegmentMatches;
+import dev.convoy.index.search.match.SegmentRange;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import java.io.IOException;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Matches, counts, collects and aggregates the documents of one shard, segment by segment. */
 final class ShardSearch {
+  private static final int FIRST_BATCH_SIZE = 64;
+
   private final SearchRequest request;
   private final SearchPlan plan;
   private final TimeBoundedQuery query;
@@ -33,8 +35,11 @@ final class ShardSearch {
 
   private long matchCount;
 
+  /** The current batch. It starts small, because many searches need only a few matches. */
+  private int[] docs = new int[0];
+
   private record Prepared(
-      SnapshotSearcher searcher, Weight weight, Aggregations.@Nullable ShardCollector aggregator) {}
+      SnapshotSearcher searcher, Aggregations.@Nullable ShardCollector aggregator) {}
 
   ShardSearch(
       SearchRequest request,
@@ -98,7 +103,6 @@ final class ShardSearch {
       prepared =
           new Prepared(
               searcher,
-              searcher.prepareWeight(query.remainder(), plan.needsScores()),
               aggregations.isEmpty()
                   ? null
                   : aggregations.openShard(searcher, plan.mapping(), budget));
@@ -106,16 +110,10 @@ final class ShardSearch {
     return prepared;
   }
 
-  private void searchSegment(
-      LeafReaderContext leaf, SegmentTimestamps timestamps, boolean needsHits) throws IOException {
-    Prepared shard = prepare();
-    LeafReader reader = leaf.reader();
-    Scorer scorer = shard.weight.scorer(leaf);
-    if (scorer == null) {
-      return;
-    }
+  private @Nullable SegmentMatches openMatches(LeafReaderContext leaf, SegmentTimestamps timestamps)
+      throws IOException {
     int startDoc = 0;
-    int endDoc = reader.maxDoc();
+    int endDoc = leaf.reader().maxDoc();
     boolean checksTime = query.isBounded() && !timestamps.isWithin(query.min(), query.max());
     if (timestamps.isSorted()) {
       long pageMax =
@@ -124,30 +122,64 @@ final class ShardSearch {
       endDoc = timestamps.countAtOrAbove(query.min());
       checksTime = false;
     }
-    if (startDoc >= endDoc) {
+    var range = new SegmentRange(leaf, startDoc, endDoc, budget);
+    return startDoc < endDoc
+        ? plan.matches().openSegment(prepare().searcher, range, checksTime)
+        : null;
+  }
+
+  private void searchSegment(
+      LeafReaderContext leaf, SegmentTimestamps timestamps, boolean needsHits) throws IOException {
+    SegmentMatches matches = openMatches(leaf, timestamps);
+    if (matches == null) {
       return;
     }
-    boolean isInHitOrder = timestamps.isSorted() && canSkipHits();
-    var matches = new MatchIterator(scorer, reader.getLiveDocs(), budget);
+    Prepared shard = prepare();
     HitPlan.SegmentCollector hits =
-        needsHits ? plan.hits().openSegment(shard.searcher, reader, scorer) : null;
+        needsHits
+            ? plan.hits().openSegment(shard.searcher, leaf.reader(), matches.getScores())
+            : null;
     Aggregations.DocumentCollector aggregator =
-        shard.aggregator == null ? null : shard.aggregator.openSegment(leaf, scorer);
-    for (int doc = matches.findFirst(startDoc, endDoc);
-        doc < endDoc;
-        doc = matches.findNext(endDoc)) {
-      if (checksTime && !timestamps.hasValueWithin(doc, query.min(), query.max())) {
-        continue;
+        shard.aggregator == null ? null : shard.aggregator.openSegment(leaf, matches.getScores());
+    for (int batchSize = FIRST_BATCH_SIZE;
+        hits != null || aggregator != null || !tryFinishCount(matches);
+        batchSize = Math.min(4 * batchSize, ColumnValues.BATCH_SIZE)) {
+      if (batchSize == ColumnValues.BATCH_SIZE) {
+        budget.checkDeadline();
       }
-      matchCount++;
-      if (hits != null && !hits.collect(doc, queue) && isInHitOrder) {
+      docs = ArrayUtil.growNoCopy(docs, batchSize);
+      int count = matches.readBatch(docs, batchSize);
+      if (count < 0) {
+        return;
+      }
+      matchCount += count;
+      if (hits != null && !collectHits(hits, count, timestamps.isSorted())) {
         hits = null;
       }
       if (aggregator != null) {
-        aggregator.collect(doc);
-      } else if (hits == null && matchCount > countLimit) {
-        return;
+        aggregator.collect(docs, count);
       }
     }
+  }
+
+  /** Returns whether the segment's remaining matches were counted at once, or need no counting. */
+  private boolean tryFinishCount(SegmentMatches matches) {
+    int remainingCount = matches.countRemaining();
+    matchCount += Math.max(0, remainingCount);
+    return remainingCount >= 0 || matchCount > countLimit;
+  }
+
+  /** Returns whether later batches of the segment may still contain hits. */
+  private boolean collectHits(HitPlan.SegmentCollector hits, int count, boolean isSorted)
+      throws IOException {
+    boolean isInHitOrder = isSorted && canSkipHits();
+    // A memory tail is roughly oldest first, so forwards every document would enter the queue.
+    boolean reverses = !isSorted && canSkipHits();
+    for (int i = 0; i < count; i++) {
+      if (!hits.collect(docs[reverses ? count - 1 - i : i], queue) && isInHitOrder) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -106,8 +106,12 @@ public final class ValueCursor extends DocIdSetIterator {
         : findLowerBound(documents, start + 1, document + 1);
   }
 
-  /** Exponential search for the first index from {@code first} with a document >= target. */
   private int findLowerBound(LongArray documents, int first, int target) {
+    return findLowerBound(documents, first, to, target);
+  }
+
+  /** Exponential search for the first index from {@code first} with a document >= target. */
+  public static int findLowerBound(LongArray documents, int first, int to, int target) {
     int low = first;
     int high = first;
     for (int step = 1; high < to && documents.get(high) < target; step <<= 1) {

@@ -1,13 +1,13 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Scorable;
 
 /**
  * One node of a request's aggregation tree.
@@ -21,7 +21,7 @@ interface Aggregation {
 
   State createState();
 
-  SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+  SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException;
 
   /** Returns the metrics by which a parent can order its buckets. */
@@ -33,11 +33,15 @@ interface Aggregation {
     return false;
   }
 
-  /** Receives documents in ascending order, once for each parent bucket that holds them. */
+  /**
+   * Receives batches of documents in ascending order, once for each parent bucket that holds them.
+   */
   @FunctionalInterface
   interface SegmentCollector {
-    /** {@code state} comes from the same aggregation's {@link #createState}. */
-    void collect(int doc, State state) throws IOException;
+    /**
+     * Adds each document to its state, which comes from this aggregation's {@link #createState}.
+     */
+    void collect(int[] docs, State[] states, int count) throws IOException;
   }
 
   /** The result for one parent bucket. */
@@ -49,7 +53,10 @@ interface Aggregation {
     /** Writes the result as the property {@code name}. */
     void render(String name, RenderContext context);
 
-    /** Returns one of {@link #listMetricNames}, or NaN if there are no values. */
+    /**
+     * Returns one of {@link #listMetricNames}, which is not finite for the minimum, maximum or
+     * average of no values.
+     */
     default double getMetric(String metricName) {
       throw new IllegalStateException("no metric " + metricName);
     }

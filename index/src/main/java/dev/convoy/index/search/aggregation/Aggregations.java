@@ -5,6 +5,7 @@ import dev.convoy.index.search.aggregation.Aggregation.SegmentCollector;
 import dev.convoy.index.search.aggregation.Aggregation.State;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.query.SnapshotSearcher;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Scorable;
 import tools.jackson.databind.JsonNode;
 
 /** The named aggregations of a request, or those below one bucket aggregation. */
@@ -31,7 +31,7 @@ public final class Aggregations {
   /** Receives a shard's matching documents, in ascending order per segment. */
   @FunctionalInterface
   public interface DocumentCollector {
-    void collect(int doc) throws IOException;
+    void collect(int[] docs, int count) throws IOException;
   }
 
   private Aggregations() {}
@@ -79,13 +79,13 @@ public final class Aggregations {
     return new Bucket(names, states);
   }
 
-  SegmentCollector[] openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+  BucketBatch openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
     var collectors = new SegmentCollector[aggregations.size()];
     for (int i = 0; i < collectors.length; i++) {
-      collectors[i] = aggregations.get(i).openSegment(shard, leaf, scorer);
+      collectors[i] = aggregations.get(i).openSegment(shard, leaf, scores);
     }
-    return collectors;
+    return new BucketBatch(collectors, shard.budget);
   }
 
   /** Returns the accessor of an {@code order} path: {@code name} or {@code name.metric}. */
@@ -159,10 +159,14 @@ public final class Aggregations {
       this.root = createBucket(shard.budget);
     }
 
-    public DocumentCollector openSegment(LeafReaderContext leaf, Scorable scorer)
-        throws IOException {
-      SegmentCollector[] collectors = Aggregations.this.openSegment(shard, leaf, scorer);
-      return doc -> root.collect(doc, collectors);
+    public DocumentCollector openSegment(LeafReaderContext leaf, Scores scores) throws IOException {
+      BucketBatch batch = Aggregations.this.openSegment(shard, leaf, scores);
+      return (docs, count) -> {
+        for (int i = 0; i < count; i++) {
+          batch.add(docs[i], root);
+        }
+        batch.flush();
+      };
     }
 
     public byte[] finish() {

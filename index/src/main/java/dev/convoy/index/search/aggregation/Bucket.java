@@ -3,7 +3,6 @@ package dev.convoy.index.search.aggregation;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
-import java.io.IOException;
 import java.util.List;
 
 /** A document count and the states of the sub-aggregations over those documents. */
@@ -25,11 +24,8 @@ final class Bucket {
     return children[index];
   }
 
-  void collect(int doc, Aggregation.SegmentCollector[] collectors) throws IOException {
+  void countDocument() {
     documentCount++;
-    for (int i = 0; i < collectors.length; i++) {
-      collectors[i].collect(doc, children[i]);
-    }
   }
 
   void writeTo(ByteWriter output, ShardContext shard) {

@@ -2,6 +2,7 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.Values;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Scorable;
 import tools.jackson.databind.JsonNode;
 
 /** An aggregation that assigns documents to keyed buckets, each with its own sub-aggregations. */
@@ -57,13 +57,18 @@ abstract class BucketAggregation implements Aggregation {
 
   @Override
   public final SegmentCollector openSegment(
-      ShardContext shard, LeafReaderContext leaf, Scorable scorer) throws IOException {
-    SegmentCollector[] collectors = children.openSegment(shard, leaf, scorer);
-    return openKeys(
-        shard,
-        leaf,
-        (doc, key, state) ->
-            ((Buckets) state).getOrCreateBucket(key, shard.budget).collect(doc, collectors));
+      ShardContext shard, LeafReaderContext leaf, Scores scores) throws IOException {
+    BucketBatch batch = children.openSegment(shard, leaf, scores);
+    SegmentCollector keys =
+        openKeys(
+            shard,
+            leaf,
+            (doc, key, state) ->
+                batch.add(doc, ((Buckets) state).getOrCreateBucket(key, shard.budget)));
+    return (docs, states, count) -> {
+      keys.collect(docs, states, count);
+      batch.flush();
+    };
   }
 
   /** Parses an {@code order} option. Ties break on the ascending key. */
@@ -88,7 +93,7 @@ abstract class BucketAggregation implements Aggregation {
         path.equals("_count")
             ? bucket -> (double) bucket.getDocumentCount()
             : children.resolveMetric(path);
-    // A bucket without a value has the metric NaN, which sorts last in both directions.
+    // The average of no values is NaN, which sorts last in both directions.
     return Comparator.comparingDouble(entry -> sign * metric.applyAsDouble(entry.getValue()));
   }
 

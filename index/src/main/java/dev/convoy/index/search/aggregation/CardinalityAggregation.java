@@ -3,6 +3,7 @@ package dev.convoy.index.search.aggregation;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteReader;
@@ -12,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.LongHashSet;
-import org.apache.lucene.search.Scorable;
 import org.apache.lucene.util.StringHelper;
 import tools.jackson.databind.JsonNode;
 
@@ -50,7 +50,7 @@ final class CardinalityAggregation implements Aggregation {
   }
 
   @Override
-  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
     var buffer = new ByteWriter(Long.BYTES);
     return source.openValues(

@@ -3,6 +3,7 @@ package dev.convoy.index.search.aggregation;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.Options;
@@ -11,15 +12,13 @@ import dev.convoy.index.search.common.Values;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.LongFunction;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.SortedNumericDocValues;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The {@code field}, {@code missing}, {@code format} and {@code time_zone} options. */
 final class FieldSource {
+  private static final long MISSING_TERM_ID = -1;
   private static final MappedField INDEX_FIELD = Fields.createField("_index", FieldType.KEYWORD);
 
   private final String operation;
@@ -28,35 +27,10 @@ final class FieldSource {
   private final ValueParser parser;
   private final MappedField unmappedField;
 
-  /** The numeric doc values of one segment, ascending per document. */
-  final class NumericReader {
-    final FieldType type;
-    private final SortedNumericDocValues values;
-    private final long missingValue;
-    private boolean isMissing;
-
-    private NumericReader(MappedField field, LeafReader reader) throws IOException {
-      type = field.type();
-      values = DocValues.getSortedNumeric(reader, name);
-      missingValue = missing == null ? 0 : parser.parseStoredValue(field, missing);
-    }
-
-    /** Moves to {@code doc} and returns the number of its values. */
-    int advance(int doc) throws IOException {
-      isMissing = !values.advanceExact(doc);
-      if (isMissing) {
-        return missing == null ? 0 : 1;
-      }
-      return values.docValueCount();
-    }
-
-    long nextStoredValue() throws IOException {
-      return isMissing ? missingValue : values.nextValue();
-    }
-
-    double nextDouble() throws IOException {
-      return type.decodeDouble(nextStoredValue());
-    }
+  /** Receives each value of a document. */
+  @FunctionalInterface
+  interface NumberCollector {
+    void collect(double value, Aggregation.State state);
   }
 
   /** Receives each distinct key of a document. */
@@ -101,51 +75,72 @@ final class FieldSource {
     return Objects.requireNonNullElse(context.fields.find(name), unmappedField);
   }
 
-  /** Parses a bound of a range or histogram, rounded like the values of {@code field}. */
+  /** Parses a bound of a range or histogram. */
   double parseBound(MappedField field, JsonNode bound) {
     String text = Options.toText(operation, bound);
     if (field.type() == FieldType.DATE && !bound.isNumber()) {
       return (double) parser.parseDate(field.dateFormat(), text, false);
     }
-    double value = ValueParser.parseDouble(name, text);
-    return field.type() == FieldType.FLOAT ? (float) value : value;
+    return ValueParser.parseDouble(name, text);
   }
 
-  NumericReader openNumbers(ShardContext shard, LeafReaderContext leaf) throws IOException {
-    return new NumericReader(getField(shard), leaf.reader());
+  ColumnValues openColumn(ShardContext shard, LeafReaderContext leaf) {
+    var column = new ColumnValues(leaf.reader(), name, shard.budget);
+    MappedField field = getField(shard);
+    if (missing != null) {
+      column.setMissingValue(
+          field.type() == FieldType.KEYWORD
+              ? MISSING_TERM_ID
+              : parser.parseStoredValue(field, missing));
+    }
+    return column;
   }
 
-  /** Passes each distinct value of a document to {@code target}. */
-  Aggregation.SegmentCollector openValues(
-      ShardContext shard, LeafReaderContext leaf, KeyCollector target) throws IOException {
-    if (getField(shard).type() != FieldType.KEYWORD) {
-      NumericReader numbers = openNumbers(shard, leaf);
-      return mapNumbers(numbers, stored -> Values.decodeKey(numbers.type, stored), target);
-    }
-    if (name.equals(INDEX_FIELD.name())) {
-      return (doc, state) -> target.collect(doc, shard.searcher.getIndexName(), state);
-    }
-    var keywords = new KeywordReader(leaf.reader(), name);
-    return (doc, state) -> {
-      int valueCount = keywords.advance(doc);
+  Aggregation.SegmentCollector openNumbers(
+      ShardContext shard, LeafReaderContext leaf, NumberCollector target) {
+    ColumnValues column = openColumn(shard, leaf);
+    FieldType type = getField(shard).type();
+    return (docs, states, count) -> {
+      int valueCount = column.readBatch(docs, count);
       for (int i = 0; i < valueCount; i++) {
-        target.collect(doc, keywords.nextValue(), state);
-      }
-      if (valueCount == 0 && missing != null) {
-        target.collect(doc, missing, state);
+        target.collect(type.decodeDouble(column.getValues()[i]), states[column.getRows()[i]]);
       }
     };
   }
 
-  /** Passes each distinct key of a document to {@code target}. {@code toKey} is monotonic. */
-  static Aggregation.SegmentCollector mapNumbers(
-      NumericReader numbers, LongFunction<Object> toKey, KeyCollector target) {
-    return (doc, state) -> {
+  /** Passes each distinct value of a document to {@code target}. */
+  Aggregation.SegmentCollector openValues(
+      ShardContext shard, LeafReaderContext leaf, KeyCollector target) {
+    ColumnValues column = openColumn(shard, leaf);
+    FieldType type = getField(shard).type();
+    if (type != FieldType.KEYWORD) {
+      return mapValues(column, stored -> Values.decodeKey(type, stored), target);
+    }
+    if (name.equals(INDEX_FIELD.name())) {
+      column.setMissingValue(MISSING_TERM_ID);
+      return mapValues(column, _ -> shard.searcher.getIndexName(), target);
+    }
+    KeywordReader keywords = KeywordReader.open(leaf.reader(), name);
+    return mapValues(
+        column,
+        id ->
+            keywords == null || id == MISSING_TERM_ID
+                ? Objects.requireNonNull(missing)
+                : keywords.readTerm((int) id),
+        target);
+  }
+
+  /** Passes each distinct key of a document to {@code target}. Equal keys must be adjacent. */
+  static Aggregation.SegmentCollector mapValues(
+      ColumnValues column, LongFunction<Object> toKey, KeyCollector target) {
+    return (docs, states, count) -> {
+      int valueCount = column.readBatch(docs, count);
+      int[] rows = column.getRows();
       Object previousKey = null;
-      for (int remaining = numbers.advance(doc); remaining > 0; remaining--) {
-        Object key = toKey.apply(numbers.nextStoredValue());
-        if (previousKey == null || !key.equals(previousKey)) {
-          target.collect(doc, key, state);
+      for (int i = 0; i < valueCount; i++) {
+        Object key = toKey.apply(column.getValues()[i]);
+        if (i == 0 || rows[i] != rows[i - 1] || !key.equals(previousKey)) {
+          target.collect(docs[rows[i]], key, states[rows[i]]);
         }
         previousKey = key;
       }

@@ -1,12 +1,13 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.Mapping;
-import dev.convoy.index.search.query.MatchIterator;
+import dev.convoy.index.search.match.ScorerCursor;
+import dev.convoy.index.search.match.SegmentRange;
 import dev.convoy.index.search.query.QueryCompiler;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.Scorer;
 import tools.jackson.databind.JsonNode;
 
 /** One bucket with the documents that match a query. */
@@ -37,14 +38,16 @@ final class FilterAggregation extends BucketAggregation {
       ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
       throws IOException {
     // A lead cost of 0 selects the implementation that suits checking single documents.
-    ScorerSupplier supplier = shard.getFilterWeight(query, nowMillis).scorerSupplier(leaf);
-    if (supplier == null) {
-      return (_, _) -> {};
-    }
-    var matches = new MatchIterator(supplier.get(0), null, shard.budget);
-    return (doc, state) -> {
-      if (matches.contains(doc)) {
-        target.collect(doc, KEY, state);
+    Scorer scorer =
+        shard.searcher.openScorerSupplier(shard.compileQuery(query, nowMillis), false, leaf).get(0);
+    var matches =
+        new ScorerCursor(
+            scorer, new SegmentRange(leaf, 0, leaf.reader().maxDoc(), shard.budget), false);
+    return (docs, states, count) -> {
+      for (int i = 0; i < count; i++) {
+        if (matches.contains(docs[i])) {
+          target.collect(docs[i], KEY, states[i]);
+        }
       }
     };
   }

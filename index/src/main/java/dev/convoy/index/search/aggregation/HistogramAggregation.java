@@ -68,9 +68,11 @@ final class HistogramAggregation extends BucketAggregation {
   SegmentCollector openKeys(
       ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
       throws IOException {
-    FieldSource.NumericReader numbers = source.openNumbers(shard, leaf);
-    return FieldSource.mapNumbers(
-        numbers, stored -> intervals.findInterval(numbers.type.decodeDouble(stored)), target);
+    FieldType fieldType = source.getField(shard).type();
+    return FieldSource.mapValues(
+        source.openColumn(shard, leaf),
+        stored -> intervals.findInterval(fieldType.decodeDouble(stored)),
+        target);
   }
 
   @Override

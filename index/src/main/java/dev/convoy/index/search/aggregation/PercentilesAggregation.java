@@ -3,6 +3,7 @@ package dev.convoy.index.search.aggregation;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ByteReader;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.LongObjectHashMap;
-import org.apache.lucene.search.Scorable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -56,15 +56,13 @@ final class PercentilesAggregation implements Aggregation {
   }
 
   @Override
-  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
-    FieldSource.NumericReader numbers = source.openNumbers(shard, leaf);
-    return (doc, state) -> {
-      for (int remaining = numbers.advance(doc); remaining > 0; remaining--) {
-        long bits = Double.doubleToLongBits(numbers.nextDouble());
-        ((Distribution) state).addValue(bits, 1, shard.budget);
-      }
-    };
+    return source.openNumbers(
+        shard,
+        leaf,
+        (value, state) ->
+            ((Distribution) state).addValue(Double.doubleToLongBits(value), 1, shard.budget));
   }
 
   private final class Distribution implements State {

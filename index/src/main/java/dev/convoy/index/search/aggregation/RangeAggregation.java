@@ -3,10 +3,12 @@ package dev.convoy.index.search.aggregation;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +24,15 @@ final class RangeAggregation extends BucketAggregation {
   private final boolean keyed;
 
   /** {@code index} is the range's position in the request, and the key of its bucket. */
-  private record Range(long index, @Nullable String label, double from, double to) {}
+  private record Range(long index, @Nullable String label, double from, double to) {
+    /** The bounds are rounded like the field's values, so that 0.1 is in a range from 0.1. */
+    boolean contains(FieldType fieldType, long storedValue) {
+      double value = fieldType.decodeDouble(storedValue);
+      return fieldType == FieldType.FLOAT
+          ? (value >= (float) from && value < (float) to)
+          : (value >= from && value < to);
+    }
+  }
 
   RangeAggregation(String type, JsonNode body, Aggregations children, long nowMillis) {
     super(children);
@@ -52,15 +62,20 @@ final class RangeAggregation extends BucketAggregation {
   SegmentCollector openKeys(
       ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
       throws IOException {
-    FieldSource.NumericReader numbers = source.openNumbers(shard, leaf);
-    List<Range> ranges = resolveRanges(source.getField(shard));
-    return (doc, state) -> {
-      for (Range range : ranges) {
-        for (int remaining = numbers.advance(doc); remaining > 0; remaining--) {
-          double value = numbers.nextDouble();
-          if (value >= range.from && value < range.to) {
-            target.collect(doc, range.index, state);
-            break;
+    ColumnValues column = source.openColumn(shard, leaf);
+    MappedField field = source.getField(shard);
+    List<Range> ranges = resolveRanges(field);
+    int[] lastMatchedRows = new int[ranges.size()];
+    return (docs, states, count) -> {
+      Arrays.fill(lastMatchedRows, -1);
+      int valueCount = column.readBatch(docs, count);
+      for (int i = 0; i < valueCount; i++) {
+        int row = column.getRows()[i];
+        for (Range range : ranges) {
+          if (lastMatchedRows[(int) range.index] != row
+              && range.contains(field.type(), column.getValues()[i])) {
+            lastMatchedRows[(int) range.index] = row;
+            target.collect(docs[row], range.index, states[row]);
           }
         }
       }

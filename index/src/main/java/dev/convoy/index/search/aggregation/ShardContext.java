@@ -4,10 +4,9 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.SnapshotSearcher;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.lucene.search.Weight;
+import org.apache.lucene.search.Query;
 import tools.jackson.databind.JsonNode;
 
 /** What the aggregations of one request share on one shard. */
@@ -15,7 +14,7 @@ final class ShardContext {
   final SnapshotSearcher searcher;
   final Mapping mapping;
   final SearchBudget budget;
-  private final Map<JsonNode, Weight> weightsByQuery = new HashMap<>();
+  private final Map<JsonNode, Query> compiledQueries = new HashMap<>();
 
   ShardContext(SnapshotSearcher searcher, Mapping mapping, SearchBudget budget) {
     this.searcher = searcher;
@@ -23,12 +22,8 @@ final class ShardContext {
     this.budget = budget;
   }
 
-  Weight getFilterWeight(JsonNode query, long nowMillis) throws IOException {
-    Weight weight = weightsByQuery.get(query);
-    if (weight == null) {
-      weight = searcher.prepareWeight(QueryCompiler.compile(query, mapping, nowMillis), false);
-      weightsByQuery.put(query, weight);
-    }
-    return weight;
+  Query compileQuery(JsonNode query, long nowMillis) {
+    return compiledQueries.computeIfAbsent(
+        query, _ -> QueryCompiler.compile(query, mapping, nowMillis));
   }
 }

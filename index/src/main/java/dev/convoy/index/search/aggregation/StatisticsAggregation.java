@@ -3,6 +3,7 @@ package dev.convoy.index.search.aggregation;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteReader;
@@ -10,7 +11,6 @@ import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Scorable;
 import tools.jackson.databind.JsonNode;
 
 /** The {@code stats} aggregation, and those that return one of its five metrics. */
@@ -45,17 +45,12 @@ final class StatisticsAggregation implements Aggregation {
   }
 
   @Override
-  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
     if (source.getField(shard).type() == FieldType.KEYWORD) {
       return source.openValues(shard, leaf, (_, _, state) -> ((Statistics) state).count++);
     }
-    FieldSource.NumericReader numbers = source.openNumbers(shard, leaf);
-    return (doc, state) -> {
-      for (int remaining = numbers.advance(doc); remaining > 0; remaining--) {
-        ((Statistics) state).addValue(numbers.nextDouble());
-      }
-    };
+    return source.openNumbers(shard, leaf, (value, state) -> ((Statistics) state).addValue(value));
   }
 
   private final class Statistics implements State {
@@ -90,8 +85,8 @@ final class StatisticsAggregation implements Aggregation {
     @Override
     public double getMetric(String metricName) {
       return switch (metricName.equals("value") ? type : metricName) {
-        case "min" -> count == 0 ? Double.NaN : min;
-        case "max" -> count == 0 ? Double.NaN : max;
+        case "min" -> min;
+        case "max" -> max;
         case "avg" -> sum.toDouble() / count;
         case "sum" -> sum.toDouble();
         default -> (double) count;
@@ -104,6 +99,9 @@ final class StatisticsAggregation implements Aggregation {
       for (String metricName : listMetricNames()) {
         if (metricName.equals("count") || type.equals(VALUE_COUNT)) {
           context.json.writeNumberProperty(metricName, count);
+        } else if (count == 0) {
+          context.json.writeName(metricName);
+          Values.render(context.json, getMetric(metricName) == 0 ? 0.0 : null);
         } else {
           source.renderMetric(context, metricName, getMetric(metricName));
         }

@@ -88,11 +88,9 @@ final class TermsAggregation extends BucketAggregation {
 
   @Override
   void renderBuckets(String name, Buckets buckets, RenderContext context) {
+    buckets.bucketsByKey.values().removeIf(bucket -> bucket.getDocumentCount() < minDocumentCount);
     List<Map.Entry<Object, Bucket>> shown =
-        buckets.sortEntries(order).stream()
-            .filter(entry -> entry.getValue().getDocumentCount() >= minDocumentCount)
-            .limit(size)
-            .toList();
+        buckets.sortEntries(order).subList(0, Math.min(size, buckets.bucketsByKey.size()));
     long shownCount = shown.stream().mapToLong(entry -> entry.getValue().getDocumentCount()).sum();
     FieldType type = source.getField(context).type();
     String numericType = type.isFloatingPoint() ? "dterms" : "lterms";

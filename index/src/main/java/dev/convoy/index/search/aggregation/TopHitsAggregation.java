@@ -2,6 +2,7 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.hit.HitPlan;
@@ -13,7 +14,6 @@ import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Scorable;
 import tools.jackson.databind.JsonNode;
 
 /** The best hits of each parent bucket. */
@@ -56,16 +56,18 @@ final class TopHitsAggregation implements Aggregation {
   }
 
   @Override
-  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scorable scorer)
+  public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
     HitPlan.SegmentCollector hits =
-        createPlan(shard.mapping).openSegment(shard.searcher, leaf.reader(), scorer);
-    return (doc, state) -> {
-      var bucket = (BucketHits) state;
-      if (bucket.matchCount++ < request.getWindowSize()) {
-        shard.budget.reserveBytes(HitQueue.HIT_BYTES);
+        createPlan(shard.mapping).openSegment(shard.searcher, leaf.reader(), scores);
+    return (docs, states, count) -> {
+      for (int i = 0; i < count; i++) {
+        var bucket = (BucketHits) states[i];
+        if (bucket.matchCount++ < request.getWindowSize()) {
+          shard.budget.reserveBytes(HitQueue.HIT_BYTES);
+        }
+        hits.collect(docs[i], bucket.queue);
       }
-      hits.collect(doc, bucket.queue);
     };
   }
 

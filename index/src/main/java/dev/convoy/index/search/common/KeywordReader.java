@@ -1,39 +1,51 @@
 package dev.convoy.index.search.common;
 
-import java.io.IOException;
-import org.apache.lucene.index.DocValues;
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.ValueCursor;
+import java.util.Objects;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a keyword field of one segment as strings. A document's values come in no fixed order. */
+/**
+ * Reads a keyword column as strings. It uses term ids, so a memory tail need not sort its terms.
+ */
 public final class KeywordReader {
-  private static final int MAX_CACHE_SIZE = 4_096;
+  private static final int MAX_CACHE_SIZE = 1_024;
 
-  private final SortedSetDocValues values;
+  private final Column column;
+  private final ValueCursor cursor;
+  private final InvertedIndex.TermReader terms;
 
-  // A direct-mapped cache by ordinal: a lookup decompresses a block of the term dictionary.
-  private final long[] cachedOrdinals;
+  // A direct-mapped cache by term id: a lookup decompresses a block of the term dictionary.
+  private final int[] cachedIds;
   private final @Nullable String[] cachedTerms;
 
-  public KeywordReader(LeafReader reader, String field) throws IOException {
-    values = DocValues.getSortedSet(reader, field);
-    int size = BitUtil.nextHighestPowerOfTwo(Math.clamp(values.getValueCount(), 1, MAX_CACHE_SIZE));
-    cachedOrdinals = new long[size];
-    cachedTerms = new @Nullable String[size];
+  private KeywordReader(Column column) {
+    InvertedIndex index = Objects.requireNonNull(column.terms());
+    int size =
+        BitUtil.nextHighestPowerOfTwo(
+            Math.clamp(index.getStatistics().termCount(), 1, MAX_CACHE_SIZE));
+    this.column = column;
+    this.cursor = column.documents().openCursor();
+    this.terms = index.openTermReader();
+    this.cachedIds = new int[size];
+    this.cachedTerms = new @Nullable String[size];
   }
 
-  /** Moves to {@code doc} and returns the number of its values. */
-  public int advance(int doc) throws IOException {
-    return values.advanceExact(doc) ? values.docValueCount() : 0;
+  /** Returns null if no document of the segment has the field. */
+  public static @Nullable KeywordReader open(LeafReader reader, String field) {
+    Column column = ColumnValues.findColumn(reader, field);
+    return column == null ? null : new KeywordReader(column);
   }
 
   /** Returns the largest or smallest value of {@code doc}, or null if it has none. */
-  public @Nullable String readExtreme(int doc, boolean largest) throws IOException {
+  public @Nullable String readExtreme(int doc, boolean largest) {
     String selected = null;
-    for (int remaining = advance(doc); remaining > 0; remaining--) {
-      String value = nextValue();
+    int valueCount = cursor.advanceExact(doc) ? cursor.getValueCount() : 0;
+    for (int i = 0; i < valueCount; i++) {
+      String value = readTerm((int) column.values().get(cursor.getStart() + i));
       if (selected == null || (Values.compare(value, selected) > 0) == largest) {
         selected = value;
       }
@@ -41,14 +53,13 @@ public final class KeywordReader {
     return selected;
   }
 
-  public String nextValue() throws IOException {
-    long ordinal = values.nextOrd();
-    int slot = (int) ordinal & (cachedTerms.length - 1);
+  public String readTerm(int id) {
+    int slot = id & (cachedTerms.length - 1);
     String term = cachedTerms[slot];
-    if (term == null || cachedOrdinals[slot] != ordinal) {
-      term = values.lookupOrd(ordinal).utf8ToString();
+    if (term == null || cachedIds[slot] != id) {
+      term = terms.readTerm(id).utf8ToString();
       cachedTerms[slot] = term;
-      cachedOrdinals[slot] = ordinal;
+      cachedIds[slot] = id;
     }
     return term;
   }

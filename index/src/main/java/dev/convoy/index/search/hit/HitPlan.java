@@ -6,6 +6,7 @@ import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.hit.SortSource.ValueReader;
@@ -18,7 +19,6 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
-import org.apache.lucene.search.Scorable;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -83,9 +83,9 @@ public final class HitPlan {
         : Long.MIN_VALUE;
   }
 
-  public SegmentCollector openSegment(SnapshotSearcher searcher, LeafReader reader, Scorable scorer)
+  public SegmentCollector openSegment(SnapshotSearcher searcher, LeafReader reader, Scores scores)
       throws IOException {
-    return new SegmentCollector(searcher, reader, scorer);
+    return new SegmentCollector(searcher, reader, scores);
   }
 
   static long readSeqNo(NumericDocValues seqNos, int doc) throws IOException {
@@ -114,29 +114,29 @@ public final class HitPlan {
       return _ -> null;
     }
     if (field.type() == FieldType.KEYWORD) {
-      var keywords = new KeywordReader(reader, field.name());
-      return doc -> keywords.readExtreme(doc, false);
+      KeywordReader keywords = KeywordReader.open(reader, field.name());
+      return doc -> keywords == null ? null : keywords.readExtreme(doc, false);
     }
     SortedNumericDocValues numbers = DocValues.getSortedNumeric(reader, field.name());
     return doc ->
         numbers.advanceExact(doc) ? Values.decode(field.type(), numbers.nextValue()) : null;
   }
 
-  /** Collects the documents of one segment, in ascending order. */
+  /** Collects the documents of one segment, in any order. */
   public final class SegmentCollector {
     private final SnapshotSearcher searcher;
-    private final Scorable scorer;
+    private final Scores scores;
     private final SortKey firstKey = request.sort().getFirst();
     private final ValueReader[] sortReaders = new ValueReader[sources.size()];
     private final ValueReader collapseReader;
     private final NumericDocValues seqNos;
 
-    private SegmentCollector(SnapshotSearcher searcher, LeafReader reader, Scorable scorer)
+    private SegmentCollector(SnapshotSearcher searcher, LeafReader reader, Scores scores)
         throws IOException {
       this.searcher = searcher;
-      this.scorer = scorer;
+      this.scores = scores;
       for (int i = 0; i < sortReaders.length; i++) {
-        sortReaders[i] = sources.get(i).openReader(searcher, reader, scorer);
+        sortReaders[i] = sources.get(i).openReader(searcher, reader, scores);
       }
       collapseReader = openCollapseReader(reader);
       seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
@@ -146,7 +146,7 @@ public final class HitPlan {
     public boolean collect(int doc, HitQueue queue) throws IOException {
       float score = Float.NaN;
       if (request.needsScores()) {
-        score = scorer.score();
+        score = scores.getScore(doc);
         queue.recordScore(score);
       }
       Object firstValue = sortReaders[0].read(doc);

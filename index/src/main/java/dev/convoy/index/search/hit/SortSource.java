@@ -8,6 +8,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.query.SnapshotSearcher;
@@ -20,7 +21,6 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
-import org.apache.lucene.search.Scorable;
 import org.apache.lucene.util.SloppyMath;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -32,7 +32,6 @@ final class SortSource {
   private final ValueParser parser;
   private final @Nullable Object missingValue;
 
-  /** Reads values in ascending document order. */
   @FunctionalInterface
   interface ValueReader {
     @Nullable Object read(int doc) throws IOException;
@@ -56,17 +55,19 @@ final class SortSource {
     if (node.isNull()) {
       return missingValue;
     }
-    // Hits show dates as epoch milliseconds, whatever the field's format is.
-    if (field.type() == FieldType.DATE && node.isIntegralNumber() && node.canConvertToLong()) {
+    // Hits show dates and booleans as integers, whatever the field's format is.
+    if ((field.type() == FieldType.DATE || field.type() == FieldType.BOOLEAN)
+        && node.isIntegralNumber()
+        && node.canConvertToLong()) {
       return node.longValue();
     }
     return parseText(Options.toText("search_after", node));
   }
 
-  ValueReader openReader(SnapshotSearcher searcher, LeafReader reader, Scorable scorer)
+  ValueReader openReader(SnapshotSearcher searcher, LeafReader reader, Scores scores)
       throws IOException {
     return switch (key.field()) {
-      case SortKey.SCORE -> _ -> scorer.score();
+      case SortKey.SCORE -> scores::getScore;
       case "_index" -> _ -> searcher.getIndexName();
       case "_doc", "_id", "_shard_doc" -> {
         NumericDocValues seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
@@ -86,8 +87,11 @@ final class SortSource {
     };
   }
 
-  private ValueReader openKeywordReader(LeafReader reader) throws IOException {
-    var values = new KeywordReader(reader, field.name());
+  private ValueReader openKeywordReader(LeafReader reader) {
+    KeywordReader values = KeywordReader.open(reader, field.name());
+    if (values == null) {
+      return _ -> missingValue;
+    }
     return doc -> {
       String selected = values.readExtreme(doc, key.mode() == SortKey.Mode.MAX);
       return selected == null ? missingValue : selected;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Lucene rewrites range and exists queries by segment statistics, which include deleted
  * documents. That can flatten an enclosing boolean query and change how its score is rounded.
  */
-sealed class DeferredQuery extends Query permits LongRangeQuery {
+public sealed class DeferredQuery extends Query permits ValueQuery {
   private final String description;
   private final ShardResolver resolver;
 

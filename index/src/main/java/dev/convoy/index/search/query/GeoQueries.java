@@ -9,10 +9,12 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ConvoyException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.geo.Rectangle;
 import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
@@ -46,12 +48,14 @@ public final class GeoQueries {
     FieldClause clause = parseClause(type, body);
     String name = clause.field();
     Rectangle box = parseBox(clause.options().require(name));
-    return combineQueries(
-        type,
-        clause,
-        mapping,
-        LatLonPoint.newBoxQuery(name, box.minLat, box.maxLat, box.minLon, box.maxLon),
-        LatLonDocValuesField.newSlowBoxQuery(name, box.minLat, box.maxLat, box.minLon, box.maxLon));
+    Query docValuesQuery =
+        LatLonDocValuesField.newSlowBoxQuery(name, box.minLat, box.maxLat, box.minLon, box.maxLon);
+    Query pointQuery =
+        LatLonPoint.newBoxQuery(name, box.minLat, box.maxLat, box.minLon, box.maxLon);
+    var query =
+        new ValueQuery(
+            name, createBoxPredicate(box), chooseByLayout(name, pointQuery, docValuesQuery));
+    return applyClauseOptions(type, clause, mapping, query);
   }
 
   static Query compileDistance(JsonNode body, Mapping mapping) {
@@ -61,13 +65,36 @@ public final class GeoQueries {
     clause.options().getChoice("distance_type", "arc", "plane");
     GeoPoint center = GeoPoint.parse(clause.options().require(name));
     double meters = parseMeters(clause.options().getString("distance"));
-    return combineQueries(
-        type,
-        clause,
-        mapping,
-        LatLonPoint.newDistanceQuery(name, center.latitude(), center.longitude(), meters),
+    Query docValuesQuery =
         LatLonDocValuesField.newSlowDistanceQuery(
-            name, center.latitude(), center.longitude(), meters));
+            name, center.latitude(), center.longitude(), meters);
+    Query pointQuery =
+        LatLonPoint.newDistanceQuery(name, center.latitude(), center.longitude(), meters);
+    var query = new DeferredQuery(name, _ -> chooseByLayout(name, pointQuery, docValuesQuery));
+    return applyClauseOptions(type, clause, mapping, query);
+  }
+
+  /** The memory tail has doc values but no points. */
+  private static DeferredQuery.SegmentResolver chooseByLayout(
+      String name, Query pointQuery, Query docValuesQuery) {
+    var indexed = new IndexOrDocValuesQuery(pointQuery, docValuesQuery);
+    return reader -> reader.getPointValues(name) == null ? docValuesQuery : indexed;
+  }
+
+  /** Tests an encoded point. Decoding rounds down, exactly as Lucene's box queries assume. */
+  private static LongPredicate createBoxPredicate(Rectangle box) {
+    boolean crossesDateline = box.crossesDateline();
+    return point -> {
+      double latitude = GeoEncodingUtils.decodeLatitude((int) (point >> Integer.SIZE));
+      // One product replaces two comparisons, the first of which would be unpredictable.
+      if ((latitude - box.minLat) * (box.maxLat - latitude) < 0) {
+        return false;
+      }
+      double longitude = GeoEncodingUtils.decodeLongitude((int) point);
+      return crossesDateline
+          ? (longitude >= box.minLon || longitude <= box.maxLon)
+          : (longitude >= box.minLon && longitude <= box.maxLon);
+    };
   }
 
   private static FieldClause parseClause(String type, JsonNode body, String... specificKeys) {
@@ -121,8 +148,8 @@ public final class GeoQueries {
     return new Rectangle(bottom, top, left, right);
   }
 
-  private static Query combineQueries(
-      String type, FieldClause clause, Mapping mapping, Query pointQuery, Query docValuesQuery) {
+  private static Query applyClauseOptions(
+      String type, FieldClause clause, Mapping mapping, Query query) {
     String name = clause.field();
     MappedField field = mapping.findField(name);
     if (field == null) {
@@ -135,11 +162,7 @@ public final class GeoQueries {
     if (field.type() != FieldType.GEO_POINT) {
       throw Fields.createTypeError(field, type);
     }
-    // The memory tail has doc values but no points.
-    var indexed = new IndexOrDocValuesQuery(pointQuery, docValuesQuery);
-    var query =
-        new DeferredQuery(
-            name, _ -> reader -> reader.getPointValues(name) == null ? docValuesQuery : indexed);
+
     return QueryCompiler.applyBoost(query, clause.options());
   }
 }

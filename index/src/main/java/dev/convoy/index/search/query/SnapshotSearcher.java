@@ -6,6 +6,7 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
 import java.io.IOException;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.LeafReader;
@@ -15,10 +16,12 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.ConstantScoreScorerSupplier;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
@@ -35,6 +38,8 @@ public final class SnapshotSearcher extends IndexSearcher {
 
   private final ShardSnapshot snapshot;
   private final String indexName;
+  private final IdentityHashMap<Query, Weight> scoringWeights = new IdentityHashMap<>(1);
+  private final IdentityHashMap<Query, Weight> filterWeights = new IdentityHashMap<>(1);
 
   public SnapshotSearcher(ShardSnapshot snapshot, String indexName) {
     super(snapshot.getReader());
@@ -51,8 +56,23 @@ public final class SnapshotSearcher extends IndexSearcher {
     return indexName;
   }
 
-  /** Rewrites {@code query} and returns its weight. */
-  public Weight prepareWeight(Query query, boolean needsScores) throws IOException {
+  /** Opens {@code query} on a segment. Its weight is created once per shard. */
+  public ScorerSupplier openScorerSupplier(Query query, boolean needsScores, LeafReaderContext leaf)
+      throws IOException {
+    IdentityHashMap<Query, Weight> weights = needsScores ? scoringWeights : filterWeights;
+    Weight weight = weights.get(query);
+    if (weight == null) {
+      weight = prepareWeight(query, needsScores);
+      weights.put(query, weight);
+    }
+    ScorerSupplier supplier = weight.scorerSupplier(leaf);
+    return supplier != null
+        ? supplier
+        : ConstantScoreScorerSupplier.fromIterator(
+            DocIdSetIterator.empty(), 0, ScoreMode.COMPLETE, leaf.reader().maxDoc());
+  }
+
+  private Weight prepareWeight(Query query, boolean needsScores) throws IOException {
     try {
       ScoreMode mode = needsScores ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
       return createWeight(rewrite(needsScores ? query : new ConstantScoreQuery(query)), mode, 1);

@@ -20,7 +20,7 @@ public record TimeBoundedQuery(Query remainder, boolean isBounded, long min, lon
   /** Extracts one range only: two ranges may match different values of one document. */
   public static TimeBoundedQuery split(Query query) {
     return switch (query) {
-      case LongRangeQuery range when range.field.equals(Mapping.TIMESTAMP_FIELD) ->
+      case LongRangeQuery range when range.getField().equals(Mapping.TIMESTAMP_FIELD) ->
           new TimeBoundedQuery(MatchAllDocsQuery.INSTANCE, true, range.min, range.max);
       case ConstantScoreQuery constant -> split(constant.getQuery()).wrap(ConstantScoreQuery::new);
       case BoostQuery boosted ->
@@ -28,6 +28,10 @@ public record TimeBoundedQuery(Query remainder, boolean isBounded, long min, lon
       case BooleanQuery bool -> splitClauses(bool);
       default -> createUnbounded(query);
     };
+  }
+
+  public boolean containsTimestamp(long timestamp) {
+    return LongRangeQuery.isWithin(timestamp, min, max);
   }
 
   private static TimeBoundedQuery splitClauses(BooleanQuery query) {

@@ -1,0 +1,43 @@
+package dev.convoy.index.search.match;
+
+import dev.convoy.index.search.query.SnapshotSearcher;
+import java.io.IOException;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScorerSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Any query, evaluated document by document with Lucene's iterators. */
+sealed class LuceneClause implements SegmentClause permits ValueClause {
+  private final SnapshotSearcher searcher;
+  private final Query query;
+  private final SegmentRange range;
+  private @Nullable ScorerSupplier supplier;
+
+  LuceneClause(SnapshotSearcher searcher, Query query, SegmentRange range) {
+    this.searcher = searcher;
+    this.query = query;
+    this.range = range;
+  }
+
+  @Override
+  public long estimateCost() throws IOException {
+    return getSupplier().cost();
+  }
+
+  @Override
+  public DocumentSource openSource() throws IOException {
+    return new ScorerCursor(getSupplier().get(Long.MAX_VALUE), range, false);
+  }
+
+  @Override
+  public DocumentFilter openFilter(long candidateCount) throws IOException {
+    return new ScorerCursor(getSupplier().get(candidateCount), range, false);
+  }
+
+  private ScorerSupplier getSupplier() throws IOException {
+    if (supplier == null) {
+      supplier = searcher.openScorerSupplier(query, false, range.leaf());
+    }
+    return supplier;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.convoy.index.search.match;
+
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Scores;
+import dev.convoy.index.search.query.SnapshotSearcher;
+import dev.convoy.index.search.query.TimeBoundedQuery;
+import dev.convoy.index.search.query.ValueQuery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query as a conjunction of clauses. Without scores, terms, ranges and bounding boxes bypass
+ * Lucene's iterators; journal/search-execution.md has the gain.
+ */
+public final class MatchPlan {
+  /** With this few candidates, filtering them is cheaper than estimating another clause's cost. */
+  private static final int NEGLIGIBLE_COST = 256;
+
+  private final TimeBoundedQuery query;
+  private final boolean needsScores;
+  private final List<Clause> clauses = new ArrayList<>();
+
+  @FunctionalInterface
+  private interface Clause {
+    /** Returns null if nothing in the segment matches. */
+    @Nullable SegmentClause open(SnapshotSearcher searcher, SegmentRange range);
+  }
+
+  public MatchPlan(TimeBoundedQuery query, boolean needsScores) {
+    this.query = query;
+    this.needsScores = needsScores;
+    addRequiredQuery(query.remainder());
+  }
+
+  /**
+   * Returns the live matches in {@code range}, or null if there are certainly none.
+   *
+   * @param checksTime whether the range may hold documents outside the query's time bounds
+   */
+  public @Nullable SegmentMatches openSegment(
+      SnapshotSearcher searcher, SegmentRange range, boolean checksTime) throws IOException {
+    List<DocumentFilter> filters = new ArrayList<>();
+    Scores scores = _ -> Float.NaN;
+    DocumentSource source;
+    if (needsScores) {
+      Scorer scorer =
+          searcher.openScorerSupplier(query.remainder(), true, range.leaf()).get(Long.MAX_VALUE);
+      var cursor = new ScorerCursor(scorer, range, true);
+      source = cursor;
+      scores = cursor;
+    } else {
+      source = openConjunction(searcher, range, filters);
+    }
+    if (source == null) {
+      return null;
+    }
+    if (checksTime) {
+      filters.add(range.openValueFilter(Mapping.TIMESTAMP_FIELD, query::containsTimestamp));
+    }
+    return new SegmentMatches(source, filters, range.leaf().reader().getLiveDocs(), scores);
+  }
+
+  /**
+   * Returns the candidates of the cheapest clause and adds the other clauses to {@code filters}.
+   */
+  private @Nullable DocumentSource openConjunction(
+      SnapshotSearcher searcher, SegmentRange range, List<DocumentFilter> filters)
+      throws IOException {
+    List<SegmentClause> opened = new ArrayList<>(clauses.size());
+    int leadIndex = -1;
+    long leadCost = range.endDoc() - range.startDoc() + 1L;
+    for (Clause clause : clauses) {
+      SegmentClause segmentClause = clause.open(searcher, range);
+      if (segmentClause == null) {
+        return null;
+      }
+      long cost = leadCost <= NEGLIGIBLE_COST ? leadCost : segmentClause.estimateCost();
+      if (cost < leadCost) {
+        leadCost = cost;
+        leadIndex = opened.size();
+      }
+      opened.add(segmentClause);
+    }
+    DocumentSource source =
+        leadIndex < 0 ? range.openSource() : opened.remove(leadIndex).openSource();
+    for (SegmentClause clause : opened) {
+      filters.add(clause.openFilter(leadCost));
+    }
+    return source;
+  }
+
+  private void addRequiredQuery(Query required) {
+    switch (required) {
+      case MatchAllDocsQuery _ -> {}
+      case ConstantScoreQuery constant -> addRequiredQuery(constant.getQuery());
+      case BoostQuery boosted -> addRequiredQuery(boosted.getQuery());
+      case ValueQuery values ->
+          clauses.add((searcher, range) -> ValueClause.open(searcher, values, range));
+      // A single term is the likeliest lead, so its cost is estimated first.
+      case TermQuery term -> clauses.addFirst(createClause(term, List.of(term.getTerm())));
+      case BooleanQuery bool when isConjunction(bool) -> bool.forEach(this::addBooleanClause);
+      case BooleanQuery bool -> clauses.add(createClause(bool, listAlternativeTerms(bool)));
+      default -> clauses.add(createClause(required, List.of()));
+    }
+  }
+
+  /** An optional clause of a conjunction affects only the score. */
+  private void addBooleanClause(BooleanClause clause) {
+    if (clause.isRequired()) {
+      addRequiredQuery(clause.query());
+    } else if (clause.isProhibited()) {
+      var negation = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+      clauses.add(createClause(negation.add(clause).build(), List.of()));
+    }
+  }
+
+  /** Unless {@code terms} is empty, {@code required} matches the documents with any of them. */
+  private static Clause createClause(Query required, List<Term> terms) {
+    return (searcher, range) -> {
+      var general = new LuceneClause(searcher, required, range);
+      return terms.isEmpty() ? general : TermsClause.open(terms, range, general);
+    };
+  }
+
+  private static boolean isConjunction(BooleanQuery bool) {
+    return bool.getMinimumNumberShouldMatch() == 0
+        && !(bool.getClauses(Occur.FILTER).isEmpty() && bool.getClauses(Occur.MUST).isEmpty());
+  }
+
+  /**
+   * Returns the terms if {@code bool} requires any one of some terms of one field, or else none.
+   */
+  private static List<Term> listAlternativeTerms(BooleanQuery bool) {
+    List<Term> terms = new ArrayList<>();
+    for (BooleanClause clause : bool) {
+      if (clause.occur() != Occur.SHOULD
+          || !(clause.query() instanceof TermQuery alternative)
+          || !(terms.isEmpty() || terms.getFirst().field().equals(alternative.getTerm().field()))) {
+        return List.of();
+      }
+      terms.add(alternative.getTerm());
+    }
+    return bool.getMinimumNumberShouldMatch() <= 1 ? terms : List.of();
+  }
+}

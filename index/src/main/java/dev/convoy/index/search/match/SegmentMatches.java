@@ -1,0 +1,52 @@
+package dev.convoy.index.search.match;
+
+import dev.convoy.index.search.common.Scores;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
+
+/** The live matches of one segment, in ascending batches. */
+public final class SegmentMatches {
+  private final DocumentSource source;
+  private final List<DocumentFilter> filters;
+  private final @Nullable Bits liveDocs;
+  private final Scores scores;
+
+  SegmentMatches(
+      DocumentSource source, List<DocumentFilter> filters, @Nullable Bits liveDocs, Scores scores) {
+    this.source = source;
+    this.filters = filters;
+    this.liveDocs = liveDocs;
+    this.scores = scores;
+  }
+
+  public Scores getScores() {
+    return scores;
+  }
+
+  /** Writes the matches among the next candidates. Returns their number, or -1 at the end. */
+  public int readBatch(int[] docs, int maxCandidateCount) throws IOException {
+    int count = source.readBatch(docs, maxCandidateCount);
+    if (count == 0) {
+      return -1;
+    }
+    for (int i = 0; i < filters.size() && count > 0; i++) {
+      count = filters.get(i).retainMatches(docs, count);
+    }
+    if (liveDocs == null) {
+      return count;
+    }
+    int liveCount = 0;
+    for (int i = 0; i < count; i++) {
+      docs[liveCount] = docs[i];
+      liveCount += liveDocs.get(docs[i]) ? 1 : 0;
+    }
+    return liveCount;
+  }
+
+  /** Returns the number of unread matches, or -1 if that takes reading them. */
+  public int countRemaining() {
+    return filters.isEmpty() && liveDocs == null ? source.countRemaining() : -1;
+  }
+}
