@@ -127,8 +127,11 @@ public final class Node implements Closeable {
     admin.registerRoutes(router);
     security.registerRoutes(router, metadata);
     registerWriteRoutes(writes, admin);
-    addComponent(new SearchModule(config.nodeName(), config.zone(), transport, metadata, shards))
-        .registerRoutes(router);
+    SearchModule search =
+        addComponent(
+            new SearchModule(config.nodeName(), config.zone(), transport, metadata, shards));
+    search.registerRoutes(router);
+    search.registerDeleteByQuery(router, writes, admin.getCopyClient());
 
     // In the usual case the port opens only when the node can serve.
     if (!joined

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs reads on this node's copies, after checking that each copy may answer. */
@@ -23,6 +24,9 @@ record LocalReader(
     ReadExecutor executor) {
   /** After this time another copy is tried, and then this one again. */
   private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
+
+  /** A primary without a more recent confirmation may have been replaced without knowing it. */
+  private static final long MAX_PRIMARY_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /** Must be called on a search thread. Runs on it unless a copy first has to catch up. */
   <R> CompletableFuture<ReadOutcome<R>> read(NodeRequest<R> request, SearchBudget budget) {
@@ -122,6 +126,10 @@ record LocalReader(
     var freshness =
         new Freshness(
             copy.getStalenessNanos(), state == ShardService.State.STALE, index.getIncomplete());
+    if (target.requiresPrimary() && freshness.stalenessNanos() > MAX_PRIMARY_STALENESS_NANOS) {
+      return createUnavailableFailure(
+          target, "cannot confirm that it is still the leading primary");
+    }
     String violation = freshness.findViolation(requirements);
     if (violation != null) {
       return createStaleFailure(target, violation, freshness.isLikelyToImprove());

@@ -1,9 +1,11 @@
 package dev.convoy.server.search;
 
 import dev.convoy.index.search.SearchRequest;
+import dev.convoy.server.admin.CopyClient;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.shard.ShardService;
+import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
@@ -49,6 +51,11 @@ public final class SearchModule implements Closeable {
     new MultiSearchEndpoint(searchEndpoints, executor).registerRoutes(routes);
     new GetEndpoints(coordinator).registerRoutes(routes);
     new FieldCapabilitiesEndpoint(coordinator.metadata()).registerRoutes(routes);
+  }
+
+  public void registerDeleteByQuery(Router router, WriteCoordinator writes, CopyClient copies) {
+    new DeleteByQueryEndpoint(searches, pointsInTime, writes, copies)
+        .registerRoutes(new ReadRoutes(router, executor));
   }
 
   @Override

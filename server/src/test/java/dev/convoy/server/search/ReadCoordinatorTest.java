@@ -159,6 +159,13 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   }
 
   @Test
+  void unconfirmedPrimaryRefusesRealtimeGet() {
+    cluster.getCopy("a", 1).stalenessNanos = HOUR_NANOS;
+    assertThat(cluster.sendRequest("a", "GET /index-1/_doc/first?timeout=100ms", "").formatError())
+        .isEqualTo("503 unavailable_shards_exception");
+  }
+
+  @Test
   void minCheckpointWaitsForIndexThatCatalogLacks() throws IOException {
     cluster.metadata.setCatalogStalenessNanos(HOUR_NANOS);
     CompletableFuture<Response> response =

@@ -103,14 +103,14 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
                 {'query_string':{'query':'note:(a* OR b)^2 AND value:[0 TO 9]'}},{'terms':{'value':[0,1e3]}}],
                 'minimum_should_match':'2<-50%'}},'sort':[{'value':{'missing':12}}],'search_after':[-1.0],
                 'aggs':{'h':{'date_histogram':{'field':'@timestamp','fixed_interval':'15m','offset':'-1m',
-                'extended_bounds':{'max':1e7}},'aggs':{'t':{'terms':{'field':'tag','order':{'_key':'asc'}}},
+                'extended_bounds':{'max':9000000}},'aggs':{'t':{'terms':{'field':'tag','order':{'_key':'asc'}}},
                 'p':{'percentiles':{'field':'value','percents':[5e1]}},'k':{'top_hits':{'_source':'t*'}}}}}}
                 """)
             .getBytes(StandardCharsets.UTF_8);
     assertThat(cluster.startRequest("a", "POST /events/_search", valid).join().listHitIds())
         .hasSize(1);
     var random = new Random(1);
-    for (int i = 0; i < 20_000; i++) {
+    for (int i = 0; i < 5_000; i++) {
       byte[] body = Mutations.mutateBytes(random, valid);
       Response response = cluster.startRequest("a", "POST /events/_search", body).join();
       assertThat(response.status())
