@@ -7,18 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Starts OpenSearch nodes from one installation, each with its own directory. */
-record OpenSearchLauncher(Path installation, List<String> jvmOptions) {
+public record OpenSearchLauncher(Path installation, List<String> jvmOptions) {
   /** OpenSearch refuses to run as root, so root runs it as {@code nobody}. */
   private static final int UNPRIVILEGED_ID = 65_534;
 
-  OpenSearchLauncher {
+  public OpenSearchLauncher {
     if (!Files.isRegularFile(installation.resolve("config/jvm.options"))) {
       throw new IllegalArgumentException(
           "--opensearch-home " + installation + " does not contain config/jvm.options");
     }
   }
 
-  Process launchNode(Path directory, String settings) throws IOException {
+  public Process launchNode(Path directory, String settings) throws IOException {
     // OpenSearch creates this if it is missing, which an unprivileged user cannot.
     Files.createDirectories(installation.resolve("plugins"));
     Path config = Files.createDirectories(directory.resolve("config"));
