@@ -40,22 +40,30 @@ final class IsoTimestamps {
     return epochDay * SECONDS_PER_DAY + hour * 3600 + minute * 60 + second;
   }
 
-  /** Returns the epoch milliseconds of a timestamp that ends with 'Z', or {@link #INVALID}. */
-  static long parseUtcMillis(byte[] text, int start, int end) {
-    long seconds = parseSeconds(text, start, end - 1);
-    if (seconds == INVALID || text[start + SEPARATOR_OFFSET] != 'T' || text[end - 1] != 'Z') {
+  /** Returns the epoch milliseconds of the common ISO 8601 spellings, or {@link #INVALID}. */
+  static long parseMillis(byte[] text, int start, int end) {
+    long seconds = parseSeconds(text, start, end);
+    if (seconds == INVALID || text[start + SEPARATOR_OFFSET] != 'T') {
       return INVALID;
     }
-    int digitCount = end - start - LENGTH - 2;
-    if (digitCount < 0) {
-      return seconds * 1000;
+    long millis = seconds * 1000;
+    int offset = start + LENGTH;
+    if (offset < end && text[offset] == '.') {
+      int fractionStart = offset + 1;
+      offset = Digits.skipDigits(text, fractionStart, Math.min(end, fractionStart + 9));
+      int digitCount = Math.min(offset - fractionStart, 3);
+      if (digitCount == 0) {
+        return INVALID;
+      }
+      millis +=
+          Digits.parseDecimal(text, fractionStart, digitCount)
+              * Digits.getPowerOfTen(3 - digitCount);
     }
-    if (digitCount == 0 || digitCount > 9 || text[start + LENGTH] != '.') {
-      return INVALID;
+    if (offset == end || (offset == end - 1 && text[offset] == 'Z')) {
+      return millis;
     }
-    long fraction = Digits.parseDecimal(text, start + LENGTH + 1, digitCount);
-    long nanos = fraction * Digits.getPowerOfTen(9 - digitCount);
-    return fraction < 0 ? INVALID : seconds * 1000 + nanos / 1_000_000;
+    long zoneMinutes = parseZoneMinutes(text, offset, end);
+    return zoneMinutes == INVALID ? INVALID : millis - zoneMinutes * 60_000;
   }
 
   /** The inverse of {@link #parseSeconds}. Returns the offset after the text. */
@@ -68,5 +76,19 @@ final class IsoTimestamps {
     output[Digits.formatDecimal(secondOfDay / 3600, 2, output, start + 11)] = ':';
     output[Digits.formatDecimal(secondOfDay / 60 % 60, 2, output, start + 14)] = ':';
     return Digits.formatDecimal(secondOfDay % 60, 2, output, start + 17);
+  }
+
+  private static long parseZoneMinutes(byte[] text, int start, int end) {
+    if (end - start != "+00:00".length()
+        || (text[start] != '+' && text[start] != '-')
+        || text[start + 3] != ':') {
+      return INVALID;
+    }
+    long hours = Digits.parseDecimal(text, start + 1, 2);
+    long minutes = Digits.parseDecimal(text, start + 4, 2);
+    if ((hours | minutes) < 0 || hours > 17 || minutes > 59) {
+      return INVALID;
+    }
+    return (text[start] == '+' ? 1 : -1) * (hours * 60 + minutes);
   }
 }

@@ -43,6 +43,12 @@ public final class Operation {
   /** A {@link CompressedBlock} that only the writer interprets. */
   static final int HAS_ATTACHMENT = 1 << 8;
 
+  /** The length of a large source, in units of {@link #SOURCE_LENGTH_UNIT}. */
+  static final int HAS_SOURCE_LENGTH = 1 << 9;
+
+  static final int SOURCE_LENGTH_UNIT = 256;
+  static final int MAX_SMALL_SOURCE_BYTES = 768;
+
   private static final int ABSENT = -1;
 
   private byte[] bytes = new byte[0];
@@ -58,6 +64,7 @@ public final class Operation {
   private int definitionsOffset;
   private int mappingOffset;
   private int attachmentOffset;
+  private int largeSourceLength;
   private int bitStreamOffset;
 
   /** Passes each operation of the cursor's current record to {@code consumer}, in a reused view. */
@@ -83,7 +90,7 @@ public final class Operation {
     seqNo = newSeqNo;
     endOffset = input.position() + (prefix >>> 1);
     flags = (prefix & 1) == 0 ? 0 : input.readVarInt();
-    if (flags >= HAS_ATTACHMENT << 1) {
+    if (flags >= HAS_SOURCE_LENGTH << 1) {
       throw new CorruptDataException("unknown flags " + flags + " at seqNo " + seqNo);
     }
     idOffset = skipSection(HAS_ID, input);
@@ -95,6 +102,7 @@ public final class Operation {
     definitionsOffset = skipSection(HAS_DEFINITIONS, input);
     mappingOffset = skipSection(HAS_MAPPING, input);
     attachmentOffset = skipSection(HAS_ATTACHMENT, input);
+    largeSourceLength = hasFlag(HAS_SOURCE_LENGTH) ? input.readVarInt() * SOURCE_LENGTH_UNIT : 0;
     bitStreamOffset = input.position();
     return this;
   }
@@ -131,6 +139,13 @@ public final class Operation {
     return id != null
         ? id
         : new GeneratedId(shardId, record.epoch(), record.term(), seqNo).toString();
+  }
+
+  /**
+   * Returns the source length, rounded up, or 0 if it is at most {@value #MAX_SMALL_SOURCE_BYTES}.
+   */
+  public int largeSourceLength() {
+    return largeSourceLength;
   }
 
   public long version() {

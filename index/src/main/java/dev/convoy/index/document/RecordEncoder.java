@@ -114,6 +114,14 @@ public final class RecordEncoder {
       flags |= Operation.HAS_ATTACHMENT;
       CompressedBlock.writeTo(sections, attachment, attachment.length);
     }
+    int sourceLength = document == null ? 0 : document.sourceEnd - document.sourceStart;
+    if (sourceLength > Operation.MAX_SMALL_SOURCE_BYTES) {
+      flags |= Operation.HAS_SOURCE_LENGTH;
+      sections.writeVarLong(Math.ceilDiv(sourceLength, Operation.SOURCE_LENGTH_UNIT));
+    }
+    if (sourceLength > ValueConverter.MAX_RETAINED_BUFFER_BYTES) {
+      WORKSPACE.remove();
+    }
     if (document != null) {
       workspace.bits.copyTo(sections);
     }

@@ -120,6 +120,8 @@ final class StructureParser {
         return;
       } else if (field.type() == FieldType.GEO_POINT) {
         GeoPoint.readObjectOrString(parser, role -> addFieldValue(field, role));
+      } else if (token == JsonToken.START_OBJECT && field.ignoreMalformed()) {
+        parseUnindexed(field.name().hashCode());
       } else if (token == JsonToken.START_OBJECT) {
         throw ValueConverter.createError(field, "expected a value but found an object");
       } else {

@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
  * code that every copy indexes with, so an accepted document cannot fail later. Not thread-safe.
  */
 final class ValueConverter {
+  /** Per-thread buffers beyond this size are released after use. */
+  static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
+
   private static final int MAX_PREVIEW_BYTES = 100;
 
   private final boolean validating;
-  private final BytesRefBuilder unescaped = new BytesRefBuilder();
+  private BytesRefBuilder unescaped = new BytesRefBuilder();
   private double latitude;
   private double longitude;
   private boolean hasFirstCoordinate;
@@ -45,6 +48,9 @@ final class ValueConverter {
   }
 
   void startDocument() {
+    if (unescaped.bytes().length > MAX_RETAINED_BUFFER_BYTES) {
+      unescaped = new BytesRefBuilder();
+    }
     hasFirstCoordinate = false;
   }
 
@@ -162,7 +168,14 @@ final class ValueConverter {
   }
 
   private static long parseDate(MappedField field, byte[] text, int start, int end) {
-    long millis = IsoTimestamps.parseUtcMillis(text, start, end);
+    // The default format reads four digits as a year.
+    if (field.dateFormat().isEpochMillisAllowed()
+        && end - start > 4
+        && end - start <= Digits.MAX_DECIMAL_COUNT
+        && Digits.skipDigits(text, start, end) == end) {
+      return Digits.parseDecimal(text, start, end - start);
+    }
+    long millis = IsoTimestamps.parseMillis(text, start, end);
     return millis != IsoTimestamps.INVALID && field.dateFormat().isIsoFirst()
         ? millis
         : field.dateFormat().parseMillis(new String(text, start, end - start, UTF_8));

@@ -59,12 +59,14 @@ public final class DateFormat {
   private final String pattern;
   private final List<Alternative> alternatives;
   private final boolean isoFirst;
+  private final boolean epochMillisAllowed;
 
   private DateFormat(String pattern) {
     String[] names = pattern.split("\\|\\|", -1);
     this.pattern = pattern;
     this.alternatives = Arrays.stream(names).map(DateFormat::createAlternative).toList();
     this.isoFirst = names[0].contains("date_optional_time");
+    this.epochMillisAllowed = names[isoFirst && names.length > 1 ? 1 : 0].equals("epoch_millis");
   }
 
   /** Compiles a format, or throws a 400. */
@@ -83,6 +85,11 @@ public final class DateFormat {
   /** Returns whether the first alternative accepts every ISO 8601 date and time. */
   public boolean isIsoFirst() {
     return isoFirst;
+  }
+
+  /** Returns whether an integer of five or more digits always means epoch milliseconds. */
+  public boolean isEpochMillisAllowed() {
+    return epochMillisAllowed;
   }
 
   /** Returns epoch milliseconds, reading text without an offset as UTC, or throws a 400. */

@@ -11,6 +11,7 @@ import dev.convoy.model.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -152,6 +153,20 @@ class RecordCodecTest {
       assertThat(shard.readValues(seqNo))
           .containsExactly(
               "d=" + Double.parseDouble(text), "n=" + new BigDecimal(text).longValue());
+    }
+  }
+
+  @Test
+  void parsesTimestampsLikeTheJdk() {
+    var random = new Random(8);
+    var shard = new InMemoryShard(toJson("{'properties':{'t':{'type':'date'}}}"));
+    for (int count = 0; count < 5000; count++) {
+      long nanos = random.nextInt(1000) * (long) Math.pow(1000, random.nextInt(-1, 3));
+      Instant time = Instant.ofEpochSecond(random.nextLong(-(1L << 35), 1L << 37), nanos);
+      var zone = ZoneOffset.ofTotalSeconds(random.nextInt(2) * 900 * random.nextInt(-72, 73));
+      long seqNo =
+          shard.appendDocument(toJson("{'t':'" + time.atOffset(zone) + "'}").getBytes(UTF_8));
+      assertThat(shard.readValues(seqNo)).containsExactly("t=" + time.toEpochMilli());
     }
   }
 

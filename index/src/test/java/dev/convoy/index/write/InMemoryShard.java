@@ -116,7 +116,11 @@ public final class InMemoryShard implements DocumentLookup {
   }
 
   public byte[] readSource(long seqNo) {
-    return decoder.readSource(operations.get((int) seqNo));
+    Operation operation = operations.get((int) seqNo);
+    byte[] source = decoder.readSource(operation);
+    Assertions.assertEquals(
+        source.length <= 768 ? 0 : source.length, operation.largeSourceLength(), 255.0);
+    return source;
   }
 
   /** Returns {@code field=value} for each indexed value. */

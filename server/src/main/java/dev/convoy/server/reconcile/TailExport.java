@@ -18,6 +18,9 @@ import java.util.Objects;
 
 /** Reads the part of a log that a new leader lacks. */
 final class TailExport {
+  /** A response ends with the record that reaches this size, however well its page compressed. */
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
   private TailExport() {}
 
   static TailResponse readTail(ShardIndex index, TailRequest request) throws IOException {
@@ -25,29 +28,33 @@ final class TailExport {
     LogLineage own = index.getLineage();
     long fork = own.findFork(requester);
     TailResponse.Builder response = TailResponse.newBuilder();
-    RecordBatch page;
     if (fork == requester.getEnd()) {
       HistorySlice slice = HistoryReads.readPage(index, fork, HistoryReads.COPY_PAGE_BYTES);
       if (slice.digestBefore() != request.getDigest()) {
         throw new IllegalStateException(
             "two logs of equal lineage have different digests at seqNo " + fork);
       }
-      page = slice.batch();
-      response.setRecords(ByteString.copyFrom(page.bytes()));
+      response
+          .setRecords(ByteString.copyFrom(slice.batch().bytes()))
+          .setScannedEnd(slice.batch().end());
     } else {
       long start = Math.max(fork, request.getScannedEnd());
-      page = HistoryReads.readPage(index, start, HistoryReads.PAGE_BYTES).batch();
-      response.setOperations(exportOperations(index, page, requester));
+      RecordBatch page = HistoryReads.readPage(index, start, HistoryReads.PAGE_BYTES).batch();
+      exportOperations(index, page, requester, response);
     }
-    return response.setScannedEnd(page.end()).setHasMore(page.end() < own.getEnd()).build();
+    return response.setHasMore(response.getScannedEnd() < own.getEnd()).build();
   }
 
-  private static ByteString exportOperations(
-      ShardIndex index, RecordBatch page, LogLineage requester) throws IOException {
+  private static void exportOperations(
+      ShardIndex index, RecordBatch page, LogLineage requester, TailResponse.Builder response)
+      throws IOException {
     var output = new ByteWriter(page.bytes().length);
     var operation = new Operation();
+    response.setScannedEnd(page.firstSeqNo());
     try (ShardSnapshot snapshot = index.acquireSnapshot()) {
-      for (RecordCursor record = page.openCursor(); record.next(); ) {
+      for (RecordCursor record = page.openCursor();
+          output.length() < MAX_RESPONSE_BYTES && record.next(); ) {
+        response.setScannedEnd(record.end());
         int offset = record.bodyOffset();
         for (long seqNo = record.firstSeqNo(); seqNo < record.end(); seqNo++) {
           offset = operation.readAt(record.array(), offset, seqNo).endOffset();
@@ -59,6 +66,6 @@ final class TailExport {
         }
       }
     }
-    return ByteString.copyFrom(output.array(), 0, output.length());
+    response.setOperations(ByteString.copyFrom(output.array(), 0, output.length()));
   }
 }
