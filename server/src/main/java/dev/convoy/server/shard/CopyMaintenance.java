@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /** Decides when one copy flushes, merges and uploads, and runs at most one of each at a time. */
 final class CopyMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyMaintenance.class);
-  private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long MAX_IDLE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long MAX_MERGE_DELAY_NANOS = Duration.ofSeconds(8).toNanos();
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration EXPLICIT_UPLOAD_TIMEOUT = Duration.ofSeconds(20);
 
@@ -28,10 +30,13 @@ final class CopyMaintenance {
 
   private final ShardContext context;
   private final ShardService.LocalCopy copy;
+  // Randomized, because a rollover makes hundreds of shards idle at once.
+  private final long idleNanos =
+      ThreadLocalRandom.current().nextLong(MAX_IDLE_NANOS / 4, MAX_IDLE_NANOS);
   private final AtomicBoolean flushing = new AtomicBoolean();
   private final AtomicBoolean merging = new AtomicBoolean();
   private final AtomicBoolean uploading = new AtomicBoolean();
-  private volatile boolean mergeDue;
+  private volatile @Nullable Long mergeAtNanos;
   private volatile long requestedUploadEnd;
   // Confined to the protocol loop.
   private long lastAppliedEnd;
@@ -54,15 +59,16 @@ final class CopyMaintenance {
       lastAppliedEnd = index.getAppliedEnd();
       lastWriteNanos = nowNanos;
     }
-    boolean idle = nowNanos - lastWriteNanos > IDLE_NANOS;
+    boolean idle = nowNanos - lastWriteNanos > idleNanos;
     if (idle || index.shouldFlush()) {
       startFlush();
     }
-    if (mergeDue) {
+    Long dueNanos = mergeAtNanos;
+    if (dueNanos != null && nowNanos - dueNanos >= 0) {
       startExclusively(
           merging,
           () -> {
-            mergeDue = false;
+            mergeAtNanos = null;
             return runAsync(index::merge, context.mergers);
           });
     }
@@ -87,13 +93,23 @@ final class CopyMaintenance {
   }
 
   private CompletableFuture<?> flush() {
-    return runAsync(copy.getIndex()::flush, context.flushers).thenRun(() -> mergeDue = true);
+    return runAsync(copy.getIndex()::flush, context.flushers).thenRun(this::scheduleMerge);
+  }
+
+  /**
+   * All copies of a shard fill up together. A majority hides a busy disk only if they take turns.
+   */
+  private void scheduleMerge() {
+    if (mergeAtNanos == null) {
+      mergeAtNanos =
+          System.nanoTime() + ThreadLocalRandom.current().nextLong(MAX_MERGE_DELAY_NANOS);
+    }
   }
 
   private boolean isUploadDue(boolean idle) {
     ShardPlacement placement = findPlacement();
-    // A running merge is about to replace files.
-    if (placement == null || (merging.get() && idle)) {
+    // A pending merge is about to replace files.
+    if (placement == null || (idle && (merging.get() || mergeAtNanos != null))) {
       return false;
     }
     long storedEnd = placement.getCommit().getEnd();
