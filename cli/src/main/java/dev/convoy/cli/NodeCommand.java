@@ -47,7 +47,10 @@ final class NodeCommand implements Callable<Integer> {
     if (!Files.exists(configFile)) {
       throw new ConfigException("no such file");
     }
-    return ConfigParser.parse(
-        Files.readAllBytes(configFile), configFile.resolveSibling("").toAbsolutePath());
+    byte[] yaml = Files.readAllBytes(configFile);
+    if (yaml.length == 0) {
+      throw new ConfigException("the file is empty; omit --config to use the defaults");
+    }
+    return ConfigParser.parse(yaml, configFile.resolveSibling("").toAbsolutePath());
   }
 }

@@ -43,7 +43,11 @@ final class ConfigSection {
 
   boolean hasKey(String key) {
     knownKeys.add(key);
-    return node.hasNonNull(key);
+    // A template with an unset variable leaves an empty value, which must not select the default.
+    if (node.path(key).isNull()) {
+      throw createError(key, "has no value; remove the key to use its default");
+    }
+    return node.has(key);
   }
 
   <T> T readSection(String key, Function<ConfigSection, T> reader) {
@@ -85,7 +89,10 @@ final class ConfigSection {
 
   String getName(String key, @Nullable String defaultValue) {
     return getMatching(
-        key, defaultValue, "[A-Za-z0-9][\\w.-]{0,127}", "a name of letters, digits, ., - and _");
+        key,
+        defaultValue,
+        "[A-Za-z0-9][\\w.-]{0,127}",
+        "a name of ASCII letters, digits, ., - and _");
   }
 
   boolean getBoolean(String key, boolean defaultValue) {

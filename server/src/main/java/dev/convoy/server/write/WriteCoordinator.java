@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a client's writes: creates missing targets, routes the items and collects their results. */
 public final class WriteCoordinator implements Closeable {
+  /** While it is encoded, a source of very short values takes tens of times its size. */
+  static final long MAX_DOCUMENT_BYTES = Runtime.getRuntime().maxMemory() / 256;
+
   /** A larger request runs as consecutive slices, which bounds log records and messages. */
-  private static final int MAX_SLICE_BYTES = 4 << 20;
+  private static final long MAX_SLICE_BYTES = Math.min(4 << 20, MAX_DOCUMENT_BYTES);
 
   private static final int MAX_SLICE_ITEMS = 10_000;
   private static final int MAX_CREATED_TARGETS = 2000;
@@ -160,12 +163,15 @@ public final class WriteCoordinator implements Closeable {
   }
 
   private static int measureSlice(List<BulkItem> items) {
-    int count = 0;
+    int maxCount = Math.min(items.size(), MAX_SLICE_ITEMS);
     long bytes = 0;
-    while (count < Math.min(items.size(), MAX_SLICE_ITEMS) && bytes < MAX_SLICE_BYTES) {
-      bytes += items.get(count++).getWrite().sourceLength();
+    for (int count = 0; count < maxCount; count++) {
+      bytes += items.get(count).getWrite().sourceLength();
+      if (bytes > MAX_SLICE_BYTES) {
+        return Math.max(1, count);
+      }
     }
-    return count;
+    return maxCount;
   }
 
   private CompletableFuture<?> startOperation(List<ShardBatch> batches, long deadlineNanos) {

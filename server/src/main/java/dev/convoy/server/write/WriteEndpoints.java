@@ -117,6 +117,7 @@ public final class WriteEndpoints {
       List<BulkItem> items,
       Function<CheckpointToken, RestResponse> formatter) {
     WriteOptions options = WriteOptions.fromRequest(request);
+    items.forEach(WriteEndpoints::failIfOversized);
     long reservedBytes = (long) items.size() * ITEM_OVERHEAD_BYTES;
     itemBudget.reserve(reservedBytes);
     CompletableFuture<CheckpointToken> written =
@@ -134,6 +135,18 @@ public final class WriteEndpoints {
             },
             request.executor())
         .whenComplete((_, _) -> itemBudget.release(reservedBytes));
+  }
+
+  private static void failIfOversized(BulkItem item) {
+    int length = item.getWrite().sourceLength();
+    if (length > WriteCoordinator.MAX_DOCUMENT_BYTES) {
+      item.fail(
+          new ConvoyException(
+              413,
+              "content_too_long_exception",
+              "document of %d bytes exceeds the limit of %d bytes, which grows with the heap"
+                  .formatted(length, WriteCoordinator.MAX_DOCUMENT_BYTES)));
+    }
   }
 
   private void countResults(List<BulkItem> items) {

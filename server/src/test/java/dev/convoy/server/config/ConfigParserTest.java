@@ -63,6 +63,7 @@ class ConfigParserTest {
           transport: {host: 0.0.0.0}              | [transport.advertised_address] is required
           controllers: [{name: a}]                | [controllers.0.address] is required
           controllers: [{name: a, address: b}]    | must be host:port
+          data_dir:                               | [data_dir] has no value
           holds_data: maybe                       | must be true or false
           limits: {max_body_size: 10}             | [limits.max_body_size] must be a size
           {zone: a, zone: b}                      | Duplicate

@@ -13,6 +13,7 @@ import dev.convoy.system.fixture.TestCluster;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,13 +85,24 @@ class OverloadTest {
   }
 
   @Test
+  void refusesADocumentWhoseEncodingWouldExhaustTheHeap() {
+    String body =
+        Stream.of(340_000, 4_000_000)
+            .map(count -> BULK_ITEM.replace(":1}", ":[" + "1,".repeat(count) + "1]}"))
+            .collect(Collectors.joining());
+    assertThat(listItemStatuses(client.post("/events-dense/_bulk", body)))
+        .containsExactly(201, 413);
+    assertThat(client.post("/events-dense/_flush", null).at("/_shards/successful").asInt())
+        .isEqualTo(3);
+  }
+
+  @Test
   void failsOnlyThePathologicalItemsOfABulk() {
     String deepObject = "{\"a\":".repeat(100_000) + "1" + "}".repeat(100_000);
     String deepArray = "[".repeat(100_000) + "]".repeat(100_000);
     String wideObject =
         "{"
-            + String.join(
-                ",", IntStream.range(0, 100_000).mapToObj("\"f%d\":1"::formatted).toList())
+            + String.join(",", IntStream.range(0, 50_000).mapToObj("\"f%d\":1"::formatted).toList())
             + "}";
     for (String value : List.of(deepObject, deepArray, wideObject)) {
       String body = BULK_ITEM + BULK_ITEM.replace("\"speed\":1", "\"value\":" + value) + BULK_ITEM;
