@@ -83,11 +83,25 @@ public final class Operation {
 
   /** Points this view at the operation that starts at {@code newOffset}, and returns it. */
   public Operation readAt(byte[] newBytes, int newOffset, long newSeqNo) {
-    var input = new ByteReader(newBytes, newOffset, newBytes.length - newOffset);
-    int prefix = input.readVarInt();
+
     bytes = newBytes;
     offset = newOffset;
     seqNo = newSeqNo;
+    // Most operations have a one-byte prefix and no flags.
+    if ((bytes[offset] & 0x81) == 0) {
+      flags = 0;
+      bitStreamOffset = offset + 1;
+      endOffset = bitStreamOffset + (bytes[offset] >> 1);
+    } else {
+      readSections();
+    }
+    return this;
+  }
+
+  /** Sets the fields of the sections. Accessors use a field only if its flag is set. */
+  private void readSections() {
+    var input = new ByteReader(bytes, offset, bytes.length - offset);
+    int prefix = input.readVarInt();
     endOffset = input.position() + (prefix >>> 1);
     flags = (prefix & 1) == 0 ? 0 : input.readVarInt();
     if (flags >= HAS_SOURCE_LENGTH << 1) {
@@ -104,7 +118,6 @@ public final class Operation {
     attachmentOffset = skipSection(HAS_ATTACHMENT, input);
     largeSourceLength = hasFlag(HAS_SOURCE_LENGTH) ? input.readVarInt() * SOURCE_LENGTH_UNIT : 0;
     bitStreamOffset = input.position();
-    return this;
   }
 
   public Kind kind() {
@@ -145,21 +158,21 @@ public final class Operation {
    * Returns the source length, rounded up, or 0 if it is at most {@value #MAX_SMALL_SOURCE_BYTES}.
    */
   public int largeSourceLength() {
-    return largeSourceLength;
+    return hasFlag(HAS_SOURCE_LENGTH) ? largeSourceLength : 0;
   }
 
   public long version() {
-    return version;
+    return hasFlag(HAS_VERSION) ? version : 1;
   }
 
   /** Returns the live document that this operation replaces or deletes, or {@link #NO_SEQ_NO}. */
   public long replacedSeqNo() {
-    return replacedSeqNo;
+    return hasFlag(HAS_VERSION) ? replacedSeqNo : NO_SEQ_NO;
   }
 
   /** Returns the origin of an operation that was re-applied after a region failover. */
   public @Nullable Origin origin() {
-    return origin;
+    return hasFlag(HAS_ORIGIN) ? origin : null;
   }
 
   public @Nullable ByteReader openAttachment() {
@@ -208,7 +221,7 @@ public final class Operation {
   }
 
   private @Nullable ByteReader openSection(int start) {
-    return start == ABSENT ? null : new ByteReader(bytes, start, endOffset - start);
+    return flags == 0 || start == ABSENT ? null : new ByteReader(bytes, start, endOffset - start);
   }
 
   /** Only {@link #INDEX} has a document. {@link #NOOP} takes a sequence number and nothing else. */

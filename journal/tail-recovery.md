@@ -1,0 +1,71 @@
+# Recovering acknowledged tails after a region failover
+
+## Problem
+
+A promoted follower can lack operations that the old leader acknowledged. The old leader holds them, the other follower
+may hold some, and either can return after further failovers. Each operation must end up in the new leader's log exactly
+once, without copying shards across regions.
+
+## Who drives
+
+The first plan had the cluster with the tail push it. That cluster would have had to know when it may roll back, and the
+leader when nobody will push any more: two states to agree across regions. With a pull there is one. The leader's
+placement lists its tail sources, and a source gets no upstream, so cannot roll back, until the leader removes its entry.
+
+## Finding the fork
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Binary search over digests | About 30 round trips of 80-140 ms for a billion operations (calculated). Digests exist only at record boundaries, which differ after the fork | Not built |
+| The end of each epoch in each log | One round trip and about 10 B per epoch | Chosen |
+
+One leader writes each epoch, so Raft's log-matching argument applies to epochs. The digest at the fork is still compared.
+
+## Exactly once
+
+Ids cannot tell whether an operation was already recovered: a client may have deleted the document since, and a second
+source would resurrect it. A mark per source cluster fails too. With home, east and west leading in turn, west gets home's
+tail both from home and, re-applied at other sequence numbers, from east. So each re-applied operation logs its origin
+(epoch, sequence number), and `LogLineage` derives a high-water mark per origin epoch from the log alone. An operation that
+changes nothing still logs a no-op, so the mark cannot disagree with the data after a crash.
+
+Conflicts compare content, not versions. Sequence numbers mean nothing across a fork, and a client that retries the same
+update on the new leader is no conflict. A conflict is committed to the conflict stream before the mark passes it.
+
+## Rolling back
+
+| Option | Cross-region bytes in `TailRecoveryTest` |
+|---|---|
+| Import the new leader's commit | At least 4,000,000, the random content of the forked shard (calculated) |
+| Index the shared prefix from local history | 58,000-93,000 in 7 runs (measured; all traffic from home's restart to convergence, mostly leases, catalog and probes) |
+
+The price is CPU and an upload inside the region. Reusing the segments that end before the fork would avoid most of that;
+it is not built, because streams normally fast-forward and never roll back.
+
+Two things would have silently undone this. A new leader has no retention lease for a returning region and would have
+answered "history gone"; it now serves the history of indices from earlier epochs. And the design's logged seal, written
+to each old shard after a promotion, would have forked every one of them.
+
+## One create per id and stream
+
+| Option | Why not |
+|---|---|
+| Log a seal in the old shard; the new primary asks it about ids | Forks the log, as above. Needs a new message and a waiting state on the primary |
+| Copy the old generation's ids, or a filter of them, to the new one | Memory per id, and shard counts change at a rollover |
+| The coordinator sends the create to each generation of the window in turn (chosen) | Costs a round trip and a second forwarding of the source inside the window |
+
+A primary that knows of the rollover refuses ids that it lacks. That needs no log entry: it reads the rollover and its own
+term from one cluster state, so every later primary knows the rollover as well.
+
+A retry on the new leader cannot see a tail, so recovery deletes the earlier copy afterwards. That sweep races with a
+create that has passed the old shard but not yet reached the write index. The race is likely when the old leader is alive,
+because retries and recovery then start together. Waiting out the write timeout would delay `incomplete` by a minute and
+prove nothing. A second check by the coordinator is lost if it crashes. Reservations in the primary's memory are lost in
+an election. A rollover before the sweep closes the race with no new state: the create is either visible in the sealed
+index, or refused and restarted from the oldest generation. It costs extra backing indices, only on streams that use
+client ids and had a tail.
+
+## Evidence
+
+`TailImportTest` runs the real engine and writer through 11 random failovers per seed, with crashes and client writes
+between any two steps. `TailRecoveryTest` and `RolloverRetryTest` run real processes. No test forces the sweep's race.
