@@ -6,7 +6,11 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import dev.convoy.cli.local.LocalCluster;
 import dev.convoy.system.fixture.TestCluster;
 import dev.convoy.system.load.RecordedLoad;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
@@ -42,5 +46,27 @@ abstract class FaultScenario {
   /** Waits until {@code region} acknowledges writes in every stream, and reports the delay. */
   void waitForWritesAfter(String fault, String region) {
     load.reportDuration(fault + ", " + region + " acknowledged writes", load.waitForWrites(region));
+  }
+
+  void replaceDisk(String node) throws IOException {
+    control.kill(node);
+    IOUtils.rm(cluster.getDataDirectory(node));
+    control.start(node);
+  }
+
+  /** Copies a running node's disk. A snapshot of the same boot is the hardest to recognize. */
+  Path snapshotDisk(String node) throws IOException {
+    Path snapshot = cluster.getDataDirectory(node).resolveSibling("snapshot");
+    control.pause(node);
+    DiskFaults.copyDirectory(cluster.getDataDirectory(node), snapshot);
+    control.resume(node);
+    return snapshot;
+  }
+
+  void restoreDisk(String node, Path snapshot) throws IOException {
+    control.kill(node);
+    IOUtils.rm(cluster.getDataDirectory(node));
+    Files.move(snapshot, cluster.getDataDirectory(node));
+    control.start(node);
   }
 }

@@ -14,8 +14,20 @@ public record Event(long number, String stream) {
     return new SplittableRandom(number).nextInt(1 << 30);
   }
 
+  public static boolean hasClientId(long number) {
+    return computeToken(number) % 2 == 0;
+  }
+
   public String formatSource() {
-    return "{\"@timestamp\":%d,\"event\":%d,\"token\":%d,\"message\":\"pallet %d of %s\"}"
-        .formatted(FIRST_TIMESTAMP_MILLIS + number, number, computeToken(number), number, stream);
+    return """
+    {"@timestamp":%d,"event":%d,"token":%d,"has_client_id":%b,"message":"pallet %d of %s"}\
+    """
+        .formatted(
+            FIRST_TIMESTAMP_MILLIS + number,
+            number,
+            computeToken(number),
+            hasClientId(number),
+            number,
+            stream);
   }
 }

@@ -53,8 +53,17 @@ public record History(
       Outcome outcome,
       @Nullable Position position) {}
 
-  /** The number of events that a read saw in one index, and the sum of their tokens. */
-  public record Fingerprint(int eventCount, long tokenSum) {}
+  /** The events of an index that have client ids, or those that have generated ids. */
+  public record EventGroup(String index, boolean hasClientIds) {}
+
+  /** The number of events that a read saw, and the sum of their tokens. */
+  public record Fingerprint(int eventCount, long tokenSum) {
+    static final Fingerprint EMPTY = new Fingerprint(0, 0);
+
+    Fingerprint add(Fingerprint other) {
+      return new Fingerprint(eventCount + other.eventCount, tokenSum + other.tokenSum);
+    }
+  }
 
   /**
    * A successful search of a whole stream.
@@ -69,7 +78,7 @@ public record History(
       @Nullable Duration maxStaleness,
       @Nullable Duration reportedStaleness,
       List<Event> checkpointEvents,
-      Map<String, Fingerprint> fingerprintsByIndex) {}
+      Map<EventGroup, Fingerprint> fingerprints) {}
 
   /** A stream's backing indices as one node listed them. The last one is the write index. */
   public record StreamSample(String node, String stream, List<String> backingIndices) {}

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.convoy.system.history.FinalState.Copy;
 import dev.convoy.system.history.FinalState.Document;
+import dev.convoy.system.history.History.EventGroup;
 import dev.convoy.system.history.History.Fingerprint;
 import dev.convoy.system.history.History.Increment;
 import dev.convoy.system.history.History.Outcome;
@@ -19,14 +20,12 @@ import java.util.Set;
 
 /** Checks a history against each {@link Promise}. It shares no code with the server. */
 public final class HistoryChecker {
-  private record StoredEvent(Document document, int offset) {}
-
   private final History history;
   private final FinalState finalState;
   private final Violations violations = new Violations();
   private final List<Write> acknowledgedWrites;
-  private final long writableRegionCount;
-  private final Map<Long, StoredEvent> storedEvents = new HashMap<>();
+  private final boolean leaderChanged;
+  private final Map<Long, Document> storedEvents = new HashMap<>();
   private final Map<String, ShardHistory> shardsByIndex = new HashMap<>();
 
   private HistoryChecker(History history, FinalState finalState) {
@@ -34,13 +33,17 @@ public final class HistoryChecker {
     this.finalState = finalState;
     acknowledgedWrites =
         history.writes().stream().filter(write -> write.outcome() == Outcome.ACKNOWLEDGED).toList();
-    writableRegionCount = acknowledgedWrites.stream().map(Write::region).distinct().count();
+    leaderChanged = acknowledgedWrites.stream().map(Write::region).distinct().count() > 1;
     Map<Long, Long> acknowledgedNanos = new HashMap<>();
     for (Write write : acknowledgedWrites) {
       acknowledgedNanos.merge(write.event().number(), write.answeredNanos(), Math::min);
     }
     for (Copy copy : finalState.leaderCopies()) {
-      shardsByIndex.put(copy.index(), new ShardHistory(copy.documents(), acknowledgedNanos));
+      List<Document> documents =
+          copy.documents().stream()
+              .filter(document -> isPermanent(document.eventNumber()))
+              .toList();
+      shardsByIndex.put(copy.index(), new ShardHistory(documents, acknowledgedNanos));
     }
   }
 
@@ -60,12 +63,10 @@ public final class HistoryChecker {
   private void indexStoredEvents() {
     for (Copy copy : finalState.leaderCopies()) {
       long previousSeqNo = -1;
-      for (int offset = 0; offset < copy.documents().size(); offset++) {
-        Document document = copy.documents().get(offset);
-        StoredEvent earlier =
-            storedEvents.putIfAbsent(document.eventNumber(), new StoredEvent(document, offset));
+      for (Document document : copy.documents()) {
+        Document earlier = storedEvents.putIfAbsent(document.eventNumber(), document);
         if (earlier != null) {
-          violations.add(Promise.NO_DUPLICATES, document + " repeats " + earlier.document());
+          violations.add(Promise.NO_DUPLICATES, document + " repeats " + earlier);
         }
         if (document.position().seqNo() == previousSeqNo) {
           violations.add(Promise.NO_DUPLICATES, document + " repeats a sequence number");
@@ -80,8 +81,7 @@ public final class HistoryChecker {
     history.writes().stream()
         .filter(write -> write.outcome() != Outcome.REFUSED)
         .forEach(write -> possiblyStored.put(write.event().number(), write.event()));
-    for (StoredEvent stored : storedEvents.values()) {
-      Document document = stored.document();
+    for (Document document : storedEvents.values()) {
       Event event = possiblyStored.get(document.eventNumber());
       if (event == null) {
         violations.add(Promise.NO_PHANTOM_WRITES, document + " was refused or never sent");
@@ -93,29 +93,26 @@ public final class HistoryChecker {
   }
 
   private void checkWriteSurvived(Write write) {
-    StoredEvent stored = storedEvents.get(write.event().number());
+    Document stored = storedEvents.get(write.event().number());
     if (stored == null
-        || (write.position() != null && !write.position().equals(stored.document().position()))) {
+        || (write.position() != null && !write.position().equals(stored.position()))) {
       violations.add(Promise.ACKNOWLEDGED_WRITES_SURVIVE, write + " is stored as " + stored);
     }
   }
 
   private void checkRead(Read read) {
-    read.fingerprintsByIndex()
-        .forEach(
-            (index, fingerprint) -> {
-              ShardHistory shard = shardsByIndex.get(index);
-              if (shard == null || !shard.hasPrefix(fingerprint)) {
-                violations.add(Promise.READS_ARE_PREFIXES, "no prefix of " + index + ": " + read);
-              }
-            });
+    for (EventGroup group : read.fingerprints().keySet()) {
+      ShardHistory shard = shardsByIndex.get(group.index());
+      if (shard == null || !shard.hasPrefix(getFingerprint(read, group.index()))) {
+        violations.add(Promise.READS_ARE_PREFIXES, "no prefix of " + group.index() + ": " + read);
+      }
+    }
     checkStalenessBound(read, read.maxStaleness(), Promise.MAX_STALENESS_HOLDS);
     checkStalenessBound(read, read.reportedStaleness(), Promise.REPORTED_STALENESS_HOLDS);
     for (Event event : read.checkpointEvents()) {
-      StoredEvent stored = storedEvents.get(event.number());
-      if (stored != null
-          && stored.offset() >= getEventCount(read, stored.document().position().index())) {
-        violations.add(Promise.READ_YOUR_WRITES, stored.document() + " is missing from " + read);
+      Document stored = storedEvents.get(event.number());
+      if (stored != null && isPermanent(event.number()) && !isVisible(stored, read)) {
+        violations.add(Promise.READ_YOUR_WRITES, stored + " is missing from " + read);
       }
     }
   }
@@ -128,7 +125,7 @@ public final class HistoryChecker {
       long omittedNanos =
           shardsByIndex
               .get(index)
-              .getEarliestOmittedAcknowledgementNanos(getEventCount(read, index));
+              .getEarliestOmittedAcknowledgementNanos(getFingerprint(read, index).eventCount());
       Duration age = Duration.ofNanos(read.sentNanos()).minusNanos(omittedNanos);
       if (age.compareTo(bound) > 0) {
         violations.add(
@@ -146,7 +143,7 @@ public final class HistoryChecker {
     List<String> expected = listBackingIndices(sample.stream());
     List<String> actual = sample.backingIndices();
     List<String> comparable =
-        writableRegionCount > 1
+        leaderChanged
             ? expected.stream().filter(actual::contains).toList()
             : expected.stream().limit(actual.size()).toList();
     if (actual.isEmpty() || !actual.equals(comparable)) {
@@ -220,7 +217,26 @@ public final class HistoryChecker {
     return finalState.backingIndices().getOrDefault(stream, List.of());
   }
 
-  private static int getEventCount(Read read, String index) {
-    return read.fingerprintsByIndex().getOrDefault(index, new Fingerprint(0, 0)).eventCount();
+  /**
+   * An event that a client retried on a new leader is deleted from the former leader's index. The
+   * final history then no longer shows its position, so reads are compared without such events.
+   */
+  private boolean isPermanent(long eventNumber) {
+    return !leaderChanged || !Event.hasClientId(eventNumber);
+  }
+
+  /** Returns the fingerprint of the permanent events that {@code read} saw in {@code index}. */
+  private Fingerprint getFingerprint(Read read, String index) {
+    Fingerprint generatedIds =
+        read.fingerprints().getOrDefault(new EventGroup(index, false), Fingerprint.EMPTY);
+    Fingerprint clientIds =
+        read.fingerprints().getOrDefault(new EventGroup(index, true), Fingerprint.EMPTY);
+    return leaderChanged ? generatedIds : generatedIds.add(clientIds);
+  }
+
+  private boolean isVisible(Document document, Read read) {
+    String index = document.position().index();
+    return shardsByIndex.get(index).getOffset(document.eventNumber())
+        < getFingerprint(read, index).eventCount();
   }
 }

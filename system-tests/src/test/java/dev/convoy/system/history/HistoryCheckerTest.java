@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.system.history.FinalState.Copy;
 import dev.convoy.system.history.FinalState.Document;
+import dev.convoy.system.history.History.EventGroup;
 import dev.convoy.system.history.History.Fingerprint;
 import dev.convoy.system.history.History.Increment;
 import dev.convoy.system.history.History.Outcome;
@@ -13,9 +14,9 @@ import dev.convoy.system.history.History.StreamSample;
 import dev.convoy.system.history.History.Write;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,8 +181,13 @@ class HistoryCheckerTest {
 
   private void addRead(
       Duration maxStaleness, Duration reported, List<Event> checkpointEvents, long... numbers) {
-    var fingerprint =
-        new Fingerprint(numbers.length, LongStream.of(numbers).map(Event::computeToken).sum());
+    Map<EventGroup, Fingerprint> fingerprints = new HashMap<>();
+    for (long number : numbers) {
+      fingerprints.merge(
+          new EventGroup("first", Event.hasClientId(number)),
+          new Fingerprint(1, Event.computeToken(number)),
+          Fingerprint::add);
+    }
     history
         .reads()
         .add(
@@ -192,7 +198,7 @@ class HistoryCheckerTest {
                 maxStaleness,
                 reported,
                 checkpointEvents,
-                Map.of("first", fingerprint)));
+                fingerprints));
   }
 
   private void assertBrokenPromises(Promise... expected) {

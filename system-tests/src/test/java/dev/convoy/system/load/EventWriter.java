@@ -73,7 +73,7 @@ final class EventWriter {
       }
       boolean isUnresolved =
           outcome == Outcome.UNKNOWN || (outcome == Outcome.REFUSED && i < retryCount);
-      if (isUnresolved && hasClientId(event)) {
+      if (isUnresolved && Event.hasClientId(event.number())) {
         retryQueue.offer(event);
       }
     }
@@ -101,15 +101,11 @@ final class EventWriter {
         json.required("_id").asString());
   }
 
-  private static boolean hasClientId(Event event) {
-    return Event.computeToken(event.number()) % 2 == 0;
-  }
-
   private static String formatBulk(List<Event> events) {
     StringBuilder body = new StringBuilder();
     for (Event event : events) {
       body.append("{\"create\":{\"_index\":\"").append(event.stream());
-      if (hasClientId(event)) {
+      if (Event.hasClientId(event.number())) {
         body.append("\",\"_id\":\"event-").append(event.number());
       }
       body.append("\"}}\n").append(event.formatSource()).append('\n');

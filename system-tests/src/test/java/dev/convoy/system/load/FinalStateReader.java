@@ -11,6 +11,7 @@ import dev.convoy.system.history.FinalState.Document;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -18,7 +19,14 @@ import tools.jackson.databind.node.ObjectNode;
 record FinalStateReader(TestCluster cluster, String leaderRegion) {
   private static final int PAGE_SIZE = 5000;
 
+  /** Starts over if a request fails, because rebalancing may move a copy that was listed. */
   FinalState readFinalState() {
+    AtomicReference<FinalState> state = new AtomicReference<>();
+    TestCluster.waitUntilAsserted(() -> state.set(readAllCopies()));
+    return state.get();
+  }
+
+  private FinalState readAllCopies() {
     List<Copy> leaderCopies = new ArrayList<>();
     List<Copy> otherCopies = new ArrayList<>();
     cluster.waitUntilConverged("*");

@@ -14,6 +14,8 @@ import dev.convoy.system.history.History.Read;
 import dev.convoy.system.history.History.Write;
 import dev.convoy.system.history.HistoryChecker;
 import dev.convoy.system.history.Violations;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -77,8 +80,16 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   }
 
   @Override
-  public void afterEach(ExtensionContext context) {
+  public void afterEach(ExtensionContext context) throws IOException {
     clients.stopClients();
+    if (context.getExecutionException().isPresent()) {
+      List<String> lines =
+          Stream.of(
+                  history.writes(), history.reads(), history.streamSamples(), history.increments())
+              .flatMap(entries -> entries.stream().map(Object::toString))
+              .toList();
+      Files.write(cluster.getControl().getDirectory().resolve("history.txt"), lines);
+    }
   }
 
   public List<String> getStreams() {

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.system.history.Event;
 import dev.convoy.system.history.History;
+import dev.convoy.system.history.History.EventGroup;
 import dev.convoy.system.history.History.Fingerprint;
 import dev.convoy.system.history.History.Read;
 import dev.convoy.system.history.History.StreamSample;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +25,8 @@ record StreamReader(History history, EventWriter writer, String node, RestClient
   private static final String FINGERPRINT_REQUEST =
       """
       {"size": 0, "aggs": {"indices": {"terms": {"field": "_index", "size": 1000},
-                                       "aggs": {"tokens": {"sum": {"field": "token"}}}}}}
+        "aggs": {"id_kinds": {"terms": {"field": "has_client_id"},
+          "aggs": {"tokens": {"sum": {"field": "token"}}}}}}}}
       """;
   private static final List<Duration> STALENESS_BOUNDS =
       List.of(Duration.ofMillis(300), Duration.ofSeconds(1), Duration.ofSeconds(3));
@@ -93,14 +96,16 @@ record StreamReader(History history, EventWriter writer, String node, RestClient
     return Duration.ofMillis(freshness.required("staleness_ms").asLong()).plusMillis(1);
   }
 
-  private static Map<String, Fingerprint> parseFingerprints(JsonNode response) {
-    Map<String, Fingerprint> fingerprints = new TreeMap<>();
-    for (JsonNode bucket : response.requiredAt("/aggregations/indices/buckets")) {
-      fingerprints.put(
-          bucket.required("key").asString(),
-          new Fingerprint(
-              bucket.required("doc_count").asInt(),
-              (long) bucket.requiredAt("/tokens/value").asDouble()));
+  private static Map<EventGroup, Fingerprint> parseFingerprints(JsonNode response) {
+    Map<EventGroup, Fingerprint> fingerprints = new HashMap<>();
+    for (JsonNode index : response.requiredAt("/aggregations/indices/buckets")) {
+      for (JsonNode bucket : index.requiredAt("/id_kinds/buckets")) {
+        fingerprints.put(
+            new EventGroup(index.required("key").asString(), bucket.required("key").asInt() == 1),
+            new Fingerprint(
+                bucket.required("doc_count").asInt(),
+                (long) bucket.requiredAt("/tokens/value").asDouble()));
+      }
     }
     return fingerprints;
   }
