@@ -33,13 +33,19 @@ public interface ShardIndex extends Closeable {
   ShardSnapshot acquireSnapshot() throws IOException;
 
   /**
+   * Returns whether this copy is searched and has so many operations to index that a snapshot
+   * should be acquired in the background, to spare the next search the delay. Cheap.
+   */
+  boolean shouldRefresh();
+
+  /**
    * Returns whole records from {@code fromSeqNo} on: at least one, then no more than {@code
    * maxBytes}. At the applied end the batch is empty and the digest is the copy's current one.
    * Returns null if no record starts at {@code fromSeqNo}.
    */
   @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) throws IOException;
 
-  /** Returns the heap that a {@link #flush} would release. Cheap. */
+  /** Returns the heap that a {@link #flush} would release, were the tail indexed. Cheap. */
   long getUnflushedBytes();
 
   /** Returns whether the memory tail has reached the size at which it should be flushed. Cheap. */

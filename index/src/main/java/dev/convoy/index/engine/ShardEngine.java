@@ -42,6 +42,9 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private static final Semaphore MERGE_VALUE_PERMITS =
       new Semaphore(MergeSelector.MAX_VALUE_COUNT, true);
 
+  /** About 5 ms of indexing. */
+  private static final int MAX_SEARCH_BACKLOG = 2048;
+
   private final ShardId shardId;
   private final ShardDirectory directory;
   private final LoadedShardLimiter limiter;
@@ -69,6 +72,9 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private boolean hasApplyFailed;
   private volatile long appliedEnd;
   private volatile boolean shouldFlush;
+
+  /** The end of the newest view for searches, or -1 if there has been none. */
+  private volatile long searchableEnd = -1;
 
   private record IdleSummary(long end, long digest, ShardStatistics statistics) {}
 
@@ -168,7 +174,17 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public ShardSnapshot acquireSnapshot() throws IOException {
-    return acquireScopedSnapshot(searchViews);
+    ShardSnapshot snapshot = acquireScopedSnapshot(searchViews);
+    if (snapshot.getEnd() > searchableEnd) {
+      searchableEnd = snapshot.getEnd();
+    }
+    return snapshot;
+  }
+
+  @Override
+  public boolean shouldRefresh() {
+    return searchableEnd >= 0
+        && appliedEnd - Math.max(searchableEnd, getFlushedEnd()) >= MAX_SEARCH_BACKLOG;
   }
 
   @Override

@@ -19,7 +19,7 @@ final class Tail implements Consumer<Operation> {
   private static final int FLUSH_HEAP_BYTES = 24 << 20;
 
   /** The heap that the columns of a small document take, spare array capacity included. */
-  private static final int SMALL_DOCUMENT_COLUMN_BYTES = 360;
+  private static final int SMALL_DOCUMENT_COLUMN_BYTES = 260;
 
   /** A tail that nobody flushes is frozen at this multiple, which bounds the size of a segment. */
   private static final int FREEZE_FACTOR = 4;

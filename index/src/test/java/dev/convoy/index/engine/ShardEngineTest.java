@@ -70,6 +70,22 @@ class ShardEngineTest {
   }
 
   @Test
+  void onlyASearchedCopyAsksForARefresh() throws IOException {
+    try (var log = new RandomLog(directory, 0)) {
+      ShardEngine engine = log.getPrimary();
+      log.appendOperations(3000);
+      assertThat(engine.shouldRefresh()).isFalse();
+      long reservedBytes = engine.getUnflushedBytes();
+      engine.acquireSnapshot().close();
+      assertThat(engine.getUnflushedBytes()).isLessThan(2 * reservedBytes);
+      log.appendOperations(3000);
+      assertThat(engine.shouldRefresh()).isTrue();
+      engine.acquireSnapshot().close();
+      assertThat(engine.shouldRefresh()).isFalse();
+    }
+  }
+
+  @Test
   void emptyShardCreatesNoFile() throws IOException {
     try (var engine = ShardEngine.open(directory.resolve("shard"), SHARD_ID);
         ShardSnapshot snapshot = engine.acquireSnapshot()) {

@@ -9,6 +9,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,6 +78,9 @@ public final class EngineBenchmark implements Callable<Integer> {
       for (int round = 0; round < roundCount; round++) {
         IOUtils.rm(directory);
         runRound(log, directory);
+      }
+      if (luceneVariant == null) {
+        measureTailHeap(log, directory);
       }
       if (idleShardCount > 0) {
         try (Stream<Path> files = Files.list(directory.resolve("copy-0"))) {
@@ -203,6 +207,32 @@ public final class EngineBenchmark implements Callable<Integer> {
         flushNanos * scale,
         mergeNanos * scale,
         (double) sumFileSizes(directory) / eventCount);
+  }
+
+  /** Measures the live heap of tails that are filled up to their first flush, then indexed. */
+  private void measureTailHeap(List<ShardRecord> log, Path directory) throws IOException {
+    long baselineBytes = IdleShardBenchmark.measureHeapBytes();
+    var copies = new EngineCopy[streamCount];
+    for (int stream = 0; stream < streamCount; stream++) {
+      copies[stream] = new EngineCopy(directory.resolve("tail-" + stream));
+    }
+    for (ShardRecord entry : log) {
+      if (!copies[entry.stream].engine().shouldFlush()) {
+        copies[entry.stream].applyRecord(entry.record);
+      }
+    }
+    long documentCount = 0;
+    long reportedBytes = 0;
+    for (EngineCopy copy : copies) {
+      documentCount += copy.countVisibleDocuments();
+      reportedBytes += copy.engine().getUnflushedBytes();
+    }
+    System.out.printf(
+        "tail heap: %d B/event live, %d reported%n",
+        (IdleShardBenchmark.measureHeapBytes() - baselineBytes) / documentCount,
+        reportedBytes / documentCount);
+    Reference.reachabilityFence(log);
+    IOUtils.close(copies);
   }
 
   private static long sumFileSizes(Path directory) throws IOException {

@@ -62,7 +62,7 @@ final class IdleShardBenchmark {
         Files.readAllLines(Path.of("/proc/self/maps")).size());
   }
 
-  private static long measureHeapBytes() {
+  static long measureHeapBytes() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }

@@ -3,13 +3,12 @@ package dev.convoy.index.engine.tail;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.LongArray;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends one field's values in document order. Not thread-safe. */
 abstract class ColumnBuilder {
   /** The document of each value. Null while value {@code i} belongs to document {@code i}. */
-  private int @Nullable [] documents;
+  private @Nullable NarrowArray documents;
 
   private int valueCount;
   private int documentCount;
@@ -24,14 +23,14 @@ abstract class ColumnBuilder {
   final Column buildColumn() {
     if (column == null) {
       finishDocument();
-      LongArray list = documents == null ? null : new LongArray.OfInts(documents);
+      LongArray list = documents == null ? null : documents.createView();
       column = createColumn(new DocumentIndex(documentCount, valueCount, list, null));
     }
     return column;
   }
 
   long getHeapBytes() {
-    return documents == null ? 0 : (long) Integer.BYTES * documents.length;
+    return documents == null ? 0 : documents.getHeapBytes();
   }
 
   /** Returns the index at which the caller stores the document's next value. */
@@ -43,19 +42,12 @@ abstract class ColumnBuilder {
       documentCount++;
     }
     if (documents == null && document != valueCount) {
-      documents = IntStream.range(0, valueCount).toArray();
+      documents = createIdentity(valueCount);
     }
     if (documents != null) {
-      if (valueCount == documents.length) {
-        documents = GrowableArrays.ensureIndex(documents, valueCount);
-      }
-      documents[valueCount] = document;
+      documents.set(valueCount, document);
     }
     return valueCount++;
-  }
-
-  final int @Nullable [] getDocuments() {
-    return documents;
   }
 
   final int getLastDocument() {
@@ -66,6 +58,14 @@ abstract class ColumnBuilder {
   abstract int normalizeValues(int from, int to);
 
   abstract Column createColumn(DocumentIndex documentIndex);
+
+  private static NarrowArray createIdentity(int count) {
+    var identity = new NarrowArray(/* isSigned= */ false);
+    for (int index = 0; index < count; index++) {
+      identity.set(index, index);
+    }
+    return identity;
+  }
 
   private void finishDocument() {
     if (valueCount - unfinishedStart > 1) {

@@ -4,13 +4,12 @@ import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.InvertedIndex;
-import dev.convoy.index.engine.column.LongArray;
 
 /** Builds a keyword column. */
 final class KeywordColumnBuilder extends TermColumnBuilder {
   private final String name;
 
-  private int[] ids = new int[0];
+  private final NarrowArray ids = new NarrowArray(/* isSigned= */ false);
 
   KeywordColumnBuilder(String name) {
     this.name = name;
@@ -18,25 +17,23 @@ final class KeywordColumnBuilder extends TermColumnBuilder {
 
   @Override
   void addTermId(int document, int id, int position) {
-    int index = allocateValue(document);
-    if (index == ids.length) {
-      ids = GrowableArrays.ensureIndex(ids, index);
-    }
-    ids[index] = id;
+    ids.set(allocateValue(document), id);
   }
 
   @Override
   long getHeapBytes() {
-    return super.getHeapBytes() + (long) Integer.BYTES * ids.length;
+    return super.getHeapBytes() + ids.getHeapBytes();
   }
 
   @Override
   int normalizeValues(int from, int to) {
-    TermOrder.sortByComparison(terms.createView(), ids, from, to);
-    int end = from + 1;
-    for (int index = end; index < to; index++) {
-      if (ids[index] != ids[end - 1]) {
-        ids[end++] = ids[index];
+    int[] sorted = new int[to - from];
+    ids.createView().copyRange(from, sorted.length, sorted);
+    TermOrder.sortByComparison(terms.createView(), sorted, 0, sorted.length);
+    int end = from;
+    for (int index = 0; index < sorted.length; index++) {
+      if (index == 0 || sorted[index] != sorted[index - 1]) {
+        ids.set(end++, sorted[index]);
       }
     }
     return end;
@@ -49,8 +46,8 @@ final class KeywordColumnBuilder extends TermColumnBuilder {
     var statistics =
         new InvertedIndex.Statistics(
             order.getTerms().termCount(), documentIndex.documentCount(), valueCount, valueCount);
-    var index = new TailInvertedIndex(order, statistics, ids, getDocuments(), null);
-    return new Column(
-        name, ColumnType.KEYWORD, documentIndex, new LongArray.OfInts(ids), null, index, null);
+    NarrowArray.View view = ids.createView();
+    var index = new TailInvertedIndex(order, statistics, view, documentIndex.list(), null);
+    return new Column(name, ColumnType.KEYWORD, documentIndex, view, null, index, null);
   }
 }

@@ -3,7 +3,6 @@ package dev.convoy.index.engine.tail;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.DocumentIndex;
-import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.ValueBounds;
 import java.util.Arrays;
 
@@ -11,7 +10,7 @@ import java.util.Arrays;
 final class NumberColumnBuilder extends ColumnBuilder {
   private final String name;
   private final ColumnType type;
-  private long[] values = new long[0];
+  private final NarrowArray values = new NarrowArray(/* isSigned= */ true);
   private long minimum = Long.MAX_VALUE;
   private long maximum = Long.MIN_VALUE;
 
@@ -21,23 +20,25 @@ final class NumberColumnBuilder extends ColumnBuilder {
   }
 
   void addValue(int document, long value) {
-    int index = allocateValue(document);
-    if (index == values.length) {
-      values = GrowableArrays.ensureIndex(values, index);
-    }
-    values[index] = value;
+    values.set(allocateValue(document), value);
     minimum = Math.min(minimum, value);
     maximum = Math.max(maximum, value);
   }
 
   @Override
   long getHeapBytes() {
-    return super.getHeapBytes() + (long) Long.BYTES * values.length;
+    return super.getHeapBytes() + values.getHeapBytes();
   }
 
   @Override
   int normalizeValues(int from, int to) {
-    Arrays.sort(values, from, to);
+    NarrowArray.View view = values.createView();
+    long[] sorted = new long[to - from];
+    Arrays.setAll(sorted, index -> view.get(from + index));
+    Arrays.sort(sorted);
+    for (int index = from; index < to; index++) {
+      values.set(index, sorted[index - from]);
+    }
     return to;
   }
 
@@ -47,6 +48,6 @@ final class NumberColumnBuilder extends ColumnBuilder {
         type == ColumnType.GEO_POINT
             ? null
             : ValueBounds.ofSingleBlock(minimum, maximum, documentIndex.documentCount());
-    return new Column(name, type, documentIndex, new LongArray.OfLongs(values), bounds, null, null);
+    return new Column(name, type, documentIndex, values.createView(), bounds, null, null);
   }
 }

@@ -16,9 +16,9 @@ final class TailInvertedIndex implements InvertedIndex {
 
   private final TermOrder order;
   private final Statistics statistics;
-  private final int[] ids;
-  private final int @Nullable [] documents;
-  private final int @Nullable [] positions;
+  private final NarrowArray.View ids;
+  private final @Nullable LongArray documents;
+  private final @Nullable LongArray positions;
   private final AtomicInteger scanCount = new AtomicInteger();
   private volatile @Nullable Inversion inversion;
 
@@ -29,9 +29,9 @@ final class TailInvertedIndex implements InvertedIndex {
   TailInvertedIndex(
       TermOrder order,
       Statistics statistics,
-      int[] ids,
-      int @Nullable [] documents,
-      int @Nullable [] positions) {
+      NarrowArray.View ids,
+      @Nullable LongArray documents,
+      @Nullable LongArray positions) {
     this.order = order;
     this.statistics = statistics;
     this.ids = ids;
@@ -67,20 +67,23 @@ final class TailInvertedIndex implements InvertedIndex {
   @Override
   public Postings getPostings(int id) {
     IntsRef tokens = findTokens(id);
-    int[] termDocuments = new int[tokens.length];
-    int[] termPositions = new int[positions == null ? 0 : tokens.length];
+    var termDocuments = NarrowArray.allocateInts(tokens.length);
+    var termPositions = NarrowArray.allocateInts(positions == null ? 0 : tokens.length);
     int docFreq = 0;
+    int previousDocument = -1;
     for (int index = 0; index < tokens.length; index++) {
       int token = tokens.ints[tokens.offset + index];
-      termDocuments[index] = getDocument(token);
-      docFreq += index == 0 || termDocuments[index] != termDocuments[index - 1] ? 1 : 0;
+      int document = getDocument(token);
+      termDocuments.set(index, document);
+      docFreq += document == previousDocument ? 0 : 1;
+      previousDocument = document;
       if (positions != null) {
-        termPositions[index] = positions[token];
+        termPositions.set(index, positions.get(token));
       }
     }
     return new Postings(
-        new LongArray.OfInts(termDocuments),
-        positions == null ? null : new LongArray.OfInts(termPositions),
+        termDocuments.createView(),
+        positions == null ? null : termPositions.createView(),
         0,
         tokens.length,
         docFreq);
@@ -88,15 +91,15 @@ final class TailInvertedIndex implements InvertedIndex {
 
   @Override
   public void copyTokens(long[] tokenDocuments, long[] tokens, int tokenOffset) {
-    int[] tokenPositions = Objects.requireNonNull(positions);
+    LongArray tokenPositions = Objects.requireNonNull(positions);
     for (int token = 0; token < statistics.sumTotalTermFreq(); token++) {
       tokenDocuments[token] = getDocument(token);
-      tokens[tokenOffset + token] = ((long) ids[token] << Integer.SIZE) | tokenPositions[token];
+      tokens[tokenOffset + token] = (ids.get(token) << Integer.SIZE) | tokenPositions.get(token);
     }
   }
 
   private int getDocument(int token) {
-    return documents == null ? token : documents[token];
+    return documents == null ? token : (int) documents.get(token);
   }
 
   /** Switches from scans to one inversion, so that a query over many terms is not quadratic. */
@@ -117,34 +120,24 @@ final class TailInvertedIndex implements InvertedIndex {
     int tokenCount = statistics.sumTotalTermFreq();
     int[] matches = new int[16];
     int matchCount = 0;
-    for (int token = findNextToken(id, 0);
+    for (int token = ids.findNext(id, 0, tokenCount);
         token < tokenCount;
-        token = findNextToken(id, token + 1)) {
+        token = ids.findNext(id, token + 1, tokenCount)) {
       matches = GrowableArrays.ensureIndex(matches, matchCount);
       matches[matchCount++] = token;
     }
     return new IntsRef(matches, 0, matchCount);
   }
 
-  private int findNextToken(int id, int from) {
-    int tokenCount = statistics.sumTotalTermFreq();
-    for (int token = from; token < tokenCount; token++) {
-      if (ids[token] == id) {
-        return token;
-      }
-    }
-    return tokenCount;
-  }
-
   private Inversion invertColumn() {
     int[] tokens = new int[statistics.sumTotalTermFreq()];
     int[] offsets = new int[statistics.termCount()];
     for (int token = 0; token < tokens.length; token++) {
-      offsets[ids[token]]++;
+      offsets[(int) ids.get(token)]++;
     }
     RadixSort.convertCountsToOffsets(offsets);
     for (int token = 0; token < tokens.length; token++) {
-      tokens[offsets[ids[token]]++] = token;
+      tokens[offsets[(int) ids.get(token)]++] = token;
     }
     return new Inversion(tokens, offsets);
   }

@@ -4,13 +4,11 @@ import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.InvertedIndex;
-import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.mapping.Analyzers;
 import dev.convoy.index.mapping.MappedField;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
@@ -24,12 +22,13 @@ final class TextColumnBuilder extends TermColumnBuilder {
   private final Analyzer analyzer;
   private final boolean hasStandardAnalyzer;
 
-  private int[] norms = new int[0];
+  private final NarrowArray norms = new NarrowArray(/* isSigned= */ false);
   private int normIndex;
-  private int[] ids = new int[0];
-  private int[] tokenDocuments = new int[0];
-  private int[] positions = new int[0];
+  private final NarrowArray ids = new NarrowArray(/* isSigned= */ false);
+  private final NarrowArray tokenDocuments = new NarrowArray(/* isSigned= */ false);
+  private final NarrowArray positions = new NarrowArray(/* isSigned= */ false);
   private int tokenCount;
+  private int lastTokenDocument = -1;
 
   /** By term id: one more than the last document that contains the term. */
   private int[] termDocumentEnds = new int[0];
@@ -50,7 +49,7 @@ final class TextColumnBuilder extends TermColumnBuilder {
       position += Analyzers.POSITION_INCREMENT_GAP;
     } else {
       normIndex = allocateValue(document);
-      norms = GrowableArrays.ensureIndex(norms, normIndex);
+
       documentLength = 0;
       position = -1;
     }
@@ -71,13 +70,17 @@ final class TextColumnBuilder extends TermColumnBuilder {
           tokenizer.getOffset(token),
           tokenizer.getLength(token));
     }
-    norms[normIndex] = SmallFloat.intToByte4(documentLength);
+    norms.set(normIndex, SmallFloat.intToByte4(documentLength));
   }
 
   @Override
   long getHeapBytes() {
     return super.getHeapBytes()
-        + Integer.BYTES * (3L * ids.length + norms.length + termDocumentEnds.length);
+        + norms.getHeapBytes()
+        + ids.getHeapBytes()
+        + tokenDocuments.getHeapBytes()
+        + positions.getHeapBytes()
+        + (long) Integer.BYTES * termDocumentEnds.length;
   }
 
   @Override
@@ -91,9 +94,14 @@ final class TextColumnBuilder extends TermColumnBuilder {
     var statistics =
         new InvertedIndex.Statistics(
             order.getTerms().termCount(), nonEmptyDocumentCount, sumDocFreq, tokenCount);
-    var index = new TailInvertedIndex(order, statistics, ids, tokenDocuments, positions);
-    return new Column(
-        name, ColumnType.TEXT, documentIndex, new LongArray.OfInts(norms), null, index, null);
+    var index =
+        new TailInvertedIndex(
+            order,
+            statistics,
+            ids.createView(),
+            tokenDocuments.createView(),
+            positions.createView());
+    return new Column(name, ColumnType.TEXT, documentIndex, norms.createView(), null, index, null);
   }
 
   private void analyzeText(String text, TermBatch batch) {
@@ -121,14 +129,10 @@ final class TextColumnBuilder extends TermColumnBuilder {
     }
     sumDocFreq += termDocumentEnds[id] <= document ? 1 : 0;
     termDocumentEnds[id] = document + 1;
-    nonEmptyDocumentCount += tokenCount == 0 || tokenDocuments[tokenCount - 1] != document ? 1 : 0;
-    if (tokenCount == ids.length) {
-      ids = GrowableArrays.ensureIndex(ids, tokenCount);
-      tokenDocuments = Arrays.copyOf(tokenDocuments, ids.length);
-      positions = Arrays.copyOf(positions, ids.length);
-    }
-    ids[tokenCount] = id;
-    tokenDocuments[tokenCount] = document;
-    positions[tokenCount++] = tokenPosition;
+    nonEmptyDocumentCount += document == lastTokenDocument ? 0 : 1;
+    lastTokenDocument = document;
+    ids.set(tokenCount, id);
+    tokenDocuments.set(tokenCount, document);
+    positions.set(tokenCount++, tokenPosition);
   }
 }
