@@ -52,7 +52,7 @@ final class Tail implements Consumer<Operation> {
     history.addOperation(operation.offset() - recordOffset);
     if (operation.kind() == Operation.Kind.INDEX) {
       documentCount++;
-      estimatedColumnBytes += SMALL_DOCUMENT_COLUMN_BYTES;
+      estimatedColumnBytes += SMALL_DOCUMENT_COLUMN_BYTES + 2L * operation.largeSourceLength();
     }
     if (operation.replacedSeqNo() >= 0) {
       replacedSeqNos = ArrayUtil.grow(replacedSeqNos, replacedCount + 1);

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 final class RandomLog implements Closeable {
   static final ShardId SHARD_ID = new ShardId(0x1234_5678_9abcL, 0);
 
-  private static final IndexInfo INDEX =
+  static final IndexInfo INDEX =
       IndexInfo.newBuilder()
           .setUuid(SHARD_ID.indexUuid())
           .setName("events")

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.ShardWriter;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.WriteItem;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -82,6 +86,29 @@ class ShardEngineTest {
       assertThat(engine.shouldRefresh()).isTrue();
       engine.acquireSnapshot().close();
       assertThat(engine.shouldRefresh()).isFalse();
+    }
+  }
+
+  @Test
+  void compressibleDocumentsFillATailByTheirDecodedSize() throws IOException {
+    byte[] source =
+        ("{\"text\":\"" + "abcdefghijklmnopqrstuvwxyz ".repeat(40_000) + "\"}")
+            .getBytes(StandardCharsets.UTF_8);
+    var item =
+        new WriteItem(
+            WriteItem.Type.INDEX, null, WriteItem.UNCONDITIONAL, 0, source, 0, source.length);
+    try (var engine = ShardEngine.open(directory, SHARD_ID)) {
+      ShardWriter writer = engine.openWriter(1, 1);
+      for (int number = 0; number < 60; number++) {
+        engine.apply(
+            ((ShardWriter.Prepared)
+                    writer.prepare(new RequestId(1, number), List.of(item), RandomLog.INDEX))
+                .record());
+      }
+      assertThat(engine.shouldFlush()).isTrue();
+      engine.flush();
+      assertThat(engine.getStatistics().segmentCount()).isEqualTo(2);
+      assertThat(engine.getStatistics().documentCount()).isEqualTo(60);
     }
   }
 

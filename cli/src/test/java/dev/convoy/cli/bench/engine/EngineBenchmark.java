@@ -9,7 +9,6 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -228,10 +227,11 @@ public final class EngineBenchmark implements Callable<Integer> {
       reportedBytes += copy.engine().getUnflushedBytes();
     }
     System.out.printf(
-        "tail heap: %d B/event live, %d reported%n",
+        "tail heap: %d B/event live, %d reported; %d records offered%n",
         (IdleShardBenchmark.measureHeapBytes() - baselineBytes) / documentCount,
-        reportedBytes / documentCount);
-    Reference.reachabilityFence(log);
+        reportedBytes / documentCount,
+        log.size());
+
     IOUtils.close(copies);
   }
 

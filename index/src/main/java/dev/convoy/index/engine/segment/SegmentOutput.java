@@ -30,6 +30,9 @@ final class SegmentOutput implements Closeable {
 
   private static final int BUFFER_BYTES = 4 * PAGE_BYTES;
 
+  /** One fsync of a whole merged segment would stall the write-ahead log's for seconds. */
+  private static final int SYNC_INTERVAL_BYTES = 16 * BUFFER_BYTES;
+
   private final FileChannel channel;
   private final byte[] buffer = new byte[BUFFER_BYTES + MAX_RESERVED_BYTES];
   private final IntsRefBuilder pageChecksums = new IntsRefBuilder();
@@ -63,6 +66,9 @@ final class SegmentOutput implements Closeable {
   int reserveBytes(int count) throws IOException {
     if (bufferedCount >= BUFFER_BYTES) {
       writePages(BUFFER_BYTES);
+      if (writtenCount % SYNC_INTERVAL_BYTES == 0) {
+        channel.force(false);
+      }
     }
     bufferedCount += count;
     return bufferedCount - count;

@@ -143,8 +143,10 @@ public final class TailIndexer {
 
     @Override
     public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {
-      batch.addTerm(
-          (KeywordColumnBuilder) getBuilder(field), documentCount, 0, bytes, offset, length);
+      if (field.indexed() || field.hasDocValues()) {
+        batch.addTerm(
+            (KeywordColumnBuilder) getBuilder(field), documentCount, 0, bytes, offset, length);
+      }
     }
 
     @Override
@@ -157,7 +159,9 @@ public final class TailIndexer {
 
     @Override
     public void visitLong(MappedField field, long value) {
-      ((NumberColumnBuilder) getBuilder(field)).addValue(documentCount, value);
+      if (field.indexed() || field.hasDocValues()) {
+        ((NumberColumnBuilder) getBuilder(field)).addValue(documentCount, value);
+      }
     }
 
     @Override
