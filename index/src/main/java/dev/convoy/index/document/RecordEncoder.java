@@ -53,20 +53,25 @@ public final class RecordEncoder {
    */
   public Mapping updateMapping(IndexInfo index) {
     if (!index.getMappingJson().equals(catalogMappingJson)) {
-      Mapping previous = current.mapping();
-      String mergedJson = previous.mergeLenient(Mapping.parse(index.getMappingJson())).toJson();
-      if (current.version() == 0 || !mergedJson.equals(previous.toJson())) {
-        // Readers derive ordinals from logged mappings only, so the encoder must too.
-        current =
-            new VersionedMapping(
-                Math.max(current.version() + 1, index.getMappingVersion()),
-                Mapping.parse(mergedJson).withOrdinals(logged.mapping().listFieldNames()));
-        matcher = new LayoutMatcher(dictionary.getRoot());
-      }
+      mergeMapping(Mapping.parse(index.getMappingJson()), index.getMappingVersion());
     }
     // Keeping the newest instance makes the next comparison an identity check.
     catalogMappingJson = index.getMappingJson();
     return current.mapping();
+  }
+
+  /** Extends the mapping that the next operation logs. */
+  public void mergeMapping(Mapping update, long catalogVersion) {
+    Mapping previous = current.mapping();
+    String mergedJson = previous.mergeLenient(update).toJson();
+    if (current.version() == 0 || !mergedJson.equals(previous.toJson())) {
+      // Readers derive ordinals from logged mappings only, so the encoder must too.
+      current =
+          new VersionedMapping(
+              Math.max(current.version() + 1, catalogVersion),
+              Mapping.parse(mergedJson).withOrdinals(logged.mapping().listFieldNames()));
+      matcher = new LayoutMatcher(dictionary.getRoot());
+    }
   }
 
   /**

@@ -66,6 +66,9 @@ public final class PrimaryWriter implements ShardWriter {
         results.add(new Failure(e));
       }
     }
+    if (mapFieldsLocally(plan, index)) {
+      return prepare(requestId, items, index);
+    }
     return finishPlan(plan, requestId, results, RecordResults.encodeAttachment(results));
   }
 
@@ -114,6 +117,9 @@ public final class PrimaryWriter implements ShardWriter {
         hasFailure = true;
       }
     }
+    if (mapFieldsLocally(plan, index)) {
+      return prepareReapply(operations, recordedConflicts, index);
+    }
     return hasFailure
         ? new Prepared(null, results)
         : finishPlan(plan, RequestId.INTERNAL, results, new byte[0]);
@@ -132,6 +138,23 @@ public final class PrimaryWriter implements ShardWriter {
   private RecordPlan startPlan(IndexInfo index) {
     preparedDocuments.removeApplied();
     return new RecordPlan(encoder, preparedDocuments, index, epoch, term, preparedEnd);
+  }
+
+  /**
+   * After a fast-forward the log can hold an object where the catalog has a leaf field. The catalog
+   * cannot take that object's new properties, so this shard maps them alone.
+   */
+  private boolean mapFieldsLocally(RecordPlan plan, IndexInfo index) {
+    Mapping required = plan.getRequiredMapping();
+    if (required == null) {
+      return false;
+    }
+    Mapping catalog = Mapping.parse(index.getMappingJson());
+    boolean isLocal = catalog.mergeDynamic(required).equals(catalog);
+    if (isLocal) {
+      encoder.mergeMapping(required, index.getMappingVersion());
+    }
+    return isLocal;
   }
 
   private Preparation finishPlan(

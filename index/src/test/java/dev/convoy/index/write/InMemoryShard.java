@@ -31,7 +31,6 @@ import org.junit.jupiter.api.function.ThrowingSupplier;
 public final class InMemoryShard implements DocumentLookup {
   public static final ShardId SHARD_ID = new ShardId(0x1234_5678_9ABCL, 0);
 
-  final List<RecordBatch> records = new ArrayList<>();
   final Map<String, StoredDocument> liveDocuments = new HashMap<>();
   RecordDecoder decoder = new RecordDecoder();
   IndexInfo index;
@@ -94,7 +93,7 @@ public final class InMemoryShard implements DocumentLookup {
 
   public void apply(RecordBatch batch) {
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
-      records.add(record.copyRecord());
+
       decoder.scanRecord(record, operation -> applyOperation(record, operation));
     }
   }

@@ -139,6 +139,20 @@ class PrimaryWriterTest {
   }
 
   @Test
+  void fastForwardedMappingWinsOverAConflictingCatalog() {
+    var formerLeader = new InMemoryShard("");
+    RecordBatch tail = formerLeader.prepare(createItem(CREATE, "a", "{'f':{'x':1}}")).record();
+    shard.putMapping(toJson("{'properties':{'f':{'type':'long'},'e':{'type':'long'}}}"));
+
+    shard.writer.prepareFastForward(tail);
+    Prepared update = shard.prepare(createItem(UPDATE, "a", "{'doc':{'f':{'y':2},'e':3}}"));
+    shard.apply(tail);
+    shard.apply(update.record());
+
+    assertThat(shard.readValues(1)).containsExactly("f.x=1", "f.y=2", "e=3");
+  }
+
+  @Test
   void resultsDoNotDependOnApplyLagAndAreRecoverable() {
     var random = new Random(1);
     var laggingShard = new InMemoryShard("");
