@@ -34,6 +34,7 @@ final class CopyMaintenance {
   private final long idleNanos =
       ThreadLocalRandom.current().nextLong(MAX_IDLE_NANOS / 4, MAX_IDLE_NANOS);
   private final AtomicBoolean flushing = new AtomicBoolean();
+  private final AtomicBoolean refreshing = new AtomicBoolean();
   private final AtomicBoolean merging = new AtomicBoolean();
   private final AtomicBoolean uploading = new AtomicBoolean();
   private volatile @Nullable Long mergeAtNanos;
@@ -62,6 +63,11 @@ final class CopyMaintenance {
     boolean idle = nowNanos - lastWriteNanos > idleNanos;
     if (idle || index.shouldFlush()) {
       startFlush();
+    }
+    if (index.shouldRefresh()) {
+      // Otherwise the next search would index the whole backlog itself.
+      startExclusively(
+          refreshing, () -> runAsync(() -> index.acquireSnapshot().close(), context.flushers));
     }
     Long dueNanos = mergeAtNanos;
     if (dueNanos != null && nowNanos - dueNanos >= 0) {
