@@ -8,6 +8,9 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Reduces a cluster's metadata to what another cluster needs. The result is a {@link MetadataDelta}
@@ -28,7 +31,10 @@ public final class CatalogExport {
     MetadataDelta.Builder update =
         MetadataDelta.newBuilder()
             .addAllRemovedIndices(delta.getRemovedIndicesList())
-            .addAllStreams(delta.getStreamsList())
+            .addAllStreams(
+                delta.getStreamsList().stream()
+                    .map(stream -> exportStream(base, state, stream))
+                    .toList())
             .addAllRemovedStreams(delta.getRemovedStreamsList());
     boolean isLeader = Leadership.isLeader(state.cluster());
     delta.getIndicesList().stream()
@@ -82,6 +88,27 @@ public final class CatalogExport {
             (uuid, version) ->
                 target.putSeenVersions(
                     uuid, Math.max(version, target.getSeenVersionsOrDefault(uuid, 0))));
+  }
+
+  /** Omits the older generations unless an adoption inserted one among them. */
+  private static StreamInfo exportStream(ClusterState base, ClusterState state, StreamInfo stream) {
+    List<Long> uuids = stream.getIndexUuidsList();
+    List<Long> known =
+        base
+            .streams()
+            .getOrDefault(stream.getName(), StreamInfo.getDefaultInstance())
+            .getIndexUuidsList()
+            .stream()
+            .filter(state.indices()::containsKey)
+            .toList();
+    if (known.isEmpty() || Collections.indexOfSubList(uuids, known) != 0) {
+      return stream;
+    }
+    return stream.toBuilder()
+        .clearIndexUuids()
+        .addAllIndexUuids(uuids.subList(known.size(), uuids.size()))
+        .setAppendedOnly(true)
+        .build();
   }
 
   private static ShardPlacement exportShard(

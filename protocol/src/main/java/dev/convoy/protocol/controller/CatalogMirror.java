@@ -150,6 +150,7 @@ public final class CatalogMirror {
         remote.getIndexUuidsList().stream()
             .allMatch(uuid -> findFollowedIndex(uuid) != null || isNew(uuid));
     if (!isComplete
+        || (remote.getAppendedOnly() && local == null)
         || !(local == null
             ? isSelected.test(remote.getName()) && releaseName(remote.getName())
             : transaction.getWriteIndex(local).hasFollow())) {
@@ -160,7 +161,7 @@ public final class CatalogMirror {
         local == null
             ? FollowInfo.getDefaultInstance()
             : transaction.getWriteIndex(local).getFollow();
-    IndexInfo previous = null;
+    IndexInfo previous = local == null ? null : transaction.getWriteIndex(local);
     for (long uuid : remote.getIndexUuidsList()) {
       if (isNew(uuid)) {
         IndexInfo index = toFollowedIndex(requireNonNull(updatedIndices.get(uuid)), follow);
@@ -169,12 +170,13 @@ public final class CatalogMirror {
       }
       previous = transaction.getIndex(uuid);
     }
-    // Indices that the leader never had stay searchable, ahead of the leader's.
+    // These are the omitted older generations, and any indices that the leader never had.
     Set<Long> retained = new LinkedHashSet<>(local == null ? List.of() : local.getIndexUuidsList());
     remote.getIndexUuidsList().forEach(retained::remove);
     transaction.putStream(
         remote.toBuilder()
             .clearIndexUuids()
+            .clearAppendedOnly()
             .addAllIndexUuids(retained)
             .addAllIndexUuids(remote.getIndexUuidsList())
             .build());

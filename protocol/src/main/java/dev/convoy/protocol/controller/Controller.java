@@ -73,6 +73,11 @@ public final class Controller {
     update(nowMillis, _ -> Nodes.setAlive(transaction, node, alive));
   }
 
+  /** Without the write lease, the leader of a failover group makes no catalog changes. */
+  public void setLeaseHeld(boolean held) {
+    transaction.setLeaseHeld(held);
+  }
+
   /** Takes the sizes that primaries measured, for lifecycle policies and load balancing. */
   public void recordSamples(Collection<ShardSample> samples, long nowMillis) {
     transaction.getSamples().record(getState(), samples, nowMillis);
@@ -90,7 +95,8 @@ public final class Controller {
   }
 
   /**
-   * Runs a bounded amount of repair, rebalancing and lifecycle work. Call it every 100 ms or so.
+   * Runs a bounded amount of repair, rebalancing and lifecycle work. Call it several times a
+   * second.
    */
   public void tick(long nowMillis) {
     update(nowMillis, Nodes::markLostNodes);

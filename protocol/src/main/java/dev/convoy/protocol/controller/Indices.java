@@ -52,7 +52,7 @@ final class Indices {
   static void checkCreatable(Transaction transaction, String name) {
     Names.checkIndexName(name);
     Following.checkNameIsLocal(transaction.getState(), name);
-    Leadership.checkNotFenced(transaction.getCluster());
+    Leadership.checkCatalogWritable(transaction);
     if (Names.isUsed(transaction.getState(), name)) {
       String kind = transaction.getState().streams().containsKey(name) ? "data_stream" : "index";
       throw new ConvoyException(
@@ -193,7 +193,7 @@ final class Indices {
     if (index.hasFollow()) {
       throw Following.createWriteError(transaction.getCluster(), index.getName());
     }
-    Leadership.checkNotFenced(transaction.getCluster());
+    Leadership.checkCatalogWritable(transaction);
     return index;
   }
 

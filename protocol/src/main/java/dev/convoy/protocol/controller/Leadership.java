@@ -11,6 +11,9 @@ import java.util.Set;
 
 /** The metadata changes by which a cluster becomes the leader or learns of another one. */
 public final class Leadership {
+  /** The error type of a refusal that usually ends within seconds. */
+  public static final String BLOCKED_ERROR_TYPE = "cluster_block_exception";
+
   private static final int MIN_GROUP_SIZE = 3;
 
   private Leadership() {}
@@ -108,13 +111,13 @@ public final class Leadership {
     }
   }
 
-  static void checkNotFenced(ClusterInfo cluster) {
-    if (isFenced(cluster)) {
+  static void checkCatalogWritable(Transaction transaction) {
+    if (transaction.isCatalogBlocked()) {
       throw new ConvoyException(
           503,
-          "cluster_block_exception",
-          "cluster [%s] is transferring leadership and takes no changes"
-              .formatted(cluster.getName()));
+          BLOCKED_ERROR_TYPE,
+          "cluster [%s] has no write lease or is transferring its leadership"
+              .formatted(transaction.getCluster().getName()));
     }
   }
 

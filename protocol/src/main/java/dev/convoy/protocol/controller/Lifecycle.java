@@ -22,7 +22,7 @@ final class Lifecycle {
   private final Map<String, LifecyclePolicy> policies = new HashMap<>();
 
   void runIfDue(Transaction transaction, long nowMillis) {
-    if (!streamInterval.isDue(nowMillis) || Leadership.isFenced(transaction.getCluster())) {
+    if (!streamInterval.isDue(nowMillis) || transaction.isCatalogBlocked()) {
       return;
     }
     policies.clear();

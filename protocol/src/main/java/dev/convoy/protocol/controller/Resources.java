@@ -70,7 +70,7 @@ final class Resources {
       throw Following.createWriteError(transaction.getCluster(), key.getName());
     }
     if (isInCatalog(key)) {
-      Leadership.checkNotFenced(transaction.getCluster());
+      Leadership.checkCatalogWritable(transaction);
     }
   }
 

@@ -34,6 +34,7 @@ public final class Transaction {
   private ClusterState state;
   private Topology topology;
   private long nowMillis;
+  private boolean leaseHeld = true;
 
   Transaction(ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
     this.committedState = state;
@@ -68,6 +69,18 @@ public final class Transaction {
     if (!cluster.equals(getCluster())) {
       applyStep(MetadataDelta.newBuilder().setCluster(cluster));
     }
+  }
+
+  void setLeaseHeld(boolean held) {
+    leaseHeld = held;
+  }
+
+  /**
+   * Returns whether this cluster leads but may have been replaced, so its changes could be lost.
+   */
+  boolean isCatalogBlocked() {
+    return Leadership.isFenced(getCluster())
+        || (!leaseHeld && Leadership.hasGroup(getCluster()) && Leadership.isLeader(getCluster()));
   }
 
   MappingMerger getMappingMerger() {

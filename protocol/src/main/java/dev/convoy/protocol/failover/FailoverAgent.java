@@ -121,7 +121,8 @@ public final class FailoverAgent {
   }
 
   /**
-   * Advances timers and returns the requests to send. Call it after every event and every 50 ms.
+   * Advances timers and returns the requests to send. Call it after every event and several times a
+   * second.
    *
    * @param isBehind whether following is paused or stale here, which ranks this cluster last
    */

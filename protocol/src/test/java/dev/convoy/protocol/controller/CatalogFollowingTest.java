@@ -3,11 +3,14 @@ package dev.convoy.protocol.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.SetFollowPaused;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.Unfollow;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +50,7 @@ class CatalogFollowingTest {
     home.rollOver("events-0");
     int smallCatalogBytes = east.mirror(home).getSerializedSize();
     home.createStreams(2_000);
+    IntStream.range(0, 100).forEach(_ -> home.rollOver("events-1"));
     east.mirror(home);
     home.rollOver("events-1");
     assertThat(east.mirror(home).getSerializedSize()).isLessThan(smallCatalogBytes + 20);
@@ -78,6 +82,21 @@ class CatalogFollowingTest {
 
     assertThat(east.getIndex(writeIndex).getFollow().getPaused()).isTrue();
     assertThat(east.getShard(writeIndex).getSearchReplicasList()).hasSize(2);
+  }
+
+  @Test
+  void leaderOfAGroupChangesItsCatalogOnlyWithTheLease() {
+    home.execute(
+        Command.newBuilder()
+            .setSetFailoverGroup(
+                FailoverGroup.newBuilder().addAllClusters(List.of("home", "east", "west"))));
+    home.getController().setLeaseHeld(false);
+    CatalogTest.assertFails(
+        "cluster_block_exception", "no write lease", () -> home.deleteIndex("orders"));
+
+    home.getController().setLeaseHeld(true);
+    home.deleteIndex("orders");
+    assertThat(home.getIndex("orders")).isNull();
   }
 
   @Test

@@ -38,7 +38,8 @@ import org.slf4j.LoggerFactory;
 final class CommitLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitLoop.class);
   private static final int MAX_QUEUED_TASKS = 20_000;
-  private static final long TICK_INTERVAL_MILLIS = 50;
+  private static final long TICK_INTERVAL_MILLIS = 200;
+  private static final long SHORT_TICK_INTERVAL_MILLIS = 10;
 
   /** Bounds both the size of an entry and the time by which a batch delays a failover. */
   private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -54,6 +55,7 @@ final class CommitLoop {
   private final List<Runnable> commitCallbacks = new ArrayList<>();
   private final Map<String, CommandResult> batchResults = new LinkedHashMap<>();
   private boolean commitRequired;
+  private long tickIntervalMillis;
   private volatile boolean stopped;
 
   CommitLoop(LeaderContext context) {
@@ -119,6 +121,16 @@ final class CommitLoop {
         });
   }
 
+  void wakeUp() {
+    // If the queue is full, the loop is awake already.
+    var _ = queue.offer(_ -> {});
+  }
+
+  /** Starts the next batch within milliseconds even without a task. Loop thread only. */
+  void shortenNextTick() {
+    tickIntervalMillis = SHORT_TICK_INTERVAL_MILLIS;
+  }
+
   /** Loop thread only. */
   void runAfterCommit(Runnable callback) {
     commitCallbacks.add(callback);
@@ -137,8 +149,7 @@ final class CommitLoop {
 
   private void addEvent(Consumer<Controller> event) {
     events.add(event);
-    // Wakes the loop. If the queue is full, the loop is awake already.
-    var _ = queue.offer(_ -> {});
+    wakeUp();
   }
 
   private void run(Consumer<Controller> onBatch) {
@@ -152,10 +163,11 @@ final class CommitLoop {
       LOGGER.info("leading the controllers in Raft term {}", context.raftTerm());
       Consumer<Controller> task = null;
       while (!stopped) {
+        tickIntervalMillis = TICK_INTERVAL_MILLIS;
         runBatch(controller, task);
         runLogged(onBatch, controller);
         commitBatch(controller.takeDelta());
-        task = queue.poll(TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        task = queue.poll(tickIntervalMillis, TimeUnit.MILLISECONDS);
       }
     } catch (IOException | InterruptedException failure) {
       LOGGER.warn("stopped leading in Raft term {}: {}", context.raftTerm(), failure.toString());

@@ -4,6 +4,7 @@ import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.protocol.controller.FailureDetector;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.shard.FailStop;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * The controller role of a node: a Raft member that runs a {@link LeaderSession} while it leads.
  */
 final class ControllerNode implements Closeable {
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  /** Ratis notifies just before it reports itself ready. A missed start waits for the next tick. */
+  private static final Duration LEADER_READY_DELAY = Duration.ofMillis(2);
 
   private final NodeConfig config;
   private final Map<String, String> controllers;
@@ -27,7 +31,7 @@ final class ControllerNode implements Closeable {
   private final RaftMember raft;
   private final FailureDetector detector;
   private volatile @Nullable LeaderSession session;
-  private boolean closed;
+  private volatile boolean closed;
 
   /** Starts Raft. {@code controllers} maps node names to transport addresses. */
   ControllerNode(NodeConfig config, Map<String, String> controllers, Transport transport)
@@ -37,13 +41,16 @@ final class ControllerNode implements Closeable {
     this.transport = transport;
     raft = new RaftMember(config, controllers, transport, history);
     detector = new FailureDetector(System.nanoTime());
-    var prober = new NodeProber(config.nodeName(), controllers, transport, raft, detector, timer);
+    var prober =
+        new NodeProber(
+            config.nodeName(), controllers, transport, raft, detector, timer, this::wakeSession);
     transport.addDisconnectListener(
         address ->
             history.getState().nodes().values().stream()
                 .filter(node -> node.getTransportAddress().equals(address))
                 .forEach(prober::onDisconnect));
     timer.execute(prober::pollControllers);
+    raft.setLeaderReadyListener(() -> timer.schedule(LEADER_READY_DELAY, this::tick));
     timer.scheduleRepeatedly(TICK_INTERVAL, this::tick);
   }
 
@@ -59,6 +66,9 @@ final class ControllerNode implements Closeable {
 
   ControllerStatus handleHeartbeat(ControllerHeartbeat heartbeat) {
     if (heartbeat.getNode().isEmpty()) {
+      if (closed || !raft.isRunning()) {
+        throw RaftRpc.createUnavailableError("the Raft log is closed");
+      }
       TermIndex lastEntry = raft.getLastEntry();
       return ControllerStatus.newBuilder()
           .setRaftTerm(raft.getTerm())
@@ -91,6 +101,10 @@ final class ControllerNode implements Closeable {
 
   private synchronized void tick() {
     detector.tick(System.nanoTime());
+    if (!closed && !raft.isRunning()) {
+      FailStop.haltNode(
+          "the Raft log", new IOException("Ratis stopped after the error logged above"));
+    }
     if (!closed && findSession() == null) {
       closeSession();
       long term = raft.getLeaderTerm();
@@ -100,6 +114,13 @@ final class ControllerNode implements Closeable {
                 new LeaderContext(
                     config.clusterName(), term, controllers, transport, raft, history, detector));
       }
+    }
+  }
+
+  private void wakeSession() {
+    LeaderSession current = findSession();
+    if (current != null) {
+      current.wakeUp();
     }
   }
 

@@ -101,6 +101,9 @@ final class FailoverDriver {
   private void surveyForSwitchover(ClusterState state) {
     long fenceVersion = agent.getFence().getUnconfirmedVersion();
     ManualPromotion promotion = agent.getPromotion();
+    if (fenceVersion != 0 || promotion != null) {
+      loop.shortenNextTick();
+    }
     if (fenceVersion != 0) {
       surveyor.surveyEnds(
           state,

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Heartbeats {
   private static final Duration LEADER_INTERVAL = Duration.ofMillis(100);
-  private static final Duration STANDBY_INTERVAL = Duration.ofMillis(250);
+  private static final Duration STANDBY_INTERVAL = Duration.ofMillis(400);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long NEVER_FRESH_NANOS = TimeUnit.DAYS.toNanos(365);
   private static final int MAX_PENDING_VERSIONS = 64;
@@ -93,7 +93,9 @@ final class Heartbeats {
         status -> {
           LeaderSession session = localSession.get();
           timer.schedule(
-              status.getLeader() || session != null ? LEADER_INTERVAL : STANDBY_INTERVAL,
+              status.getLeader() || (session != null && session.needsConfirmationFrom(controller))
+                  ? LEADER_INTERVAL
+                  : STANDBY_INTERVAL,
               () -> sendHeartbeat(controller, address, true));
           if (session != null && !controller.equals(nodeName)) {
             session.recordPeerTerm(controller, status.getRaftTerm(), sentAtNanos);

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class LeaderSession implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderSession.class);
   private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long RECENT_CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final LeaderContext context;
   private final CommitLoop loop;
@@ -55,6 +56,7 @@ final class LeaderSession implements Closeable {
     Command command = request.getCommand();
     return loop.submit(
         controller -> {
+          controller.setLeaseHeld(holdsLease(controller));
           CommandResult result = loop.executeCommand(controller, request.getCommandId(), command);
           if (command.hasRegisterNode()) {
             context
@@ -85,6 +87,21 @@ final class LeaderSession implements Closeable {
     if (term == context.raftTerm()) {
       confirmationsByPeer.merge(peer, sentAtNanos, Math::max);
     }
+  }
+
+  /**
+   * Returns whether a majority needs frequent answers from {@code peer}, as those before it lag.
+   */
+  boolean needsConfirmationFrom(String peer) {
+    long oldestNanos = System.nanoTime() - RECENT_CONFIRMATION_NANOS;
+    return confirmationsByPeer.entrySet().stream()
+            .filter(other -> other.getKey().compareTo(peer) < 0 && other.getValue() > oldestNanos)
+            .count()
+        < context.controllers().size() / 2;
+  }
+
+  void wakeUp() {
+    loop.wakeUp();
   }
 
   ControllerStatus getStatus() {
@@ -167,6 +184,12 @@ final class LeaderSession implements Closeable {
                     + WriteLease.discountClockDrift(WriteLease.DURATION_NANOS)));
   }
 
+  private boolean holdsLease(Controller controller) {
+    WriteLease lease = failover.getLease();
+    return lease.epoch() == controller.getState().cluster().getEpoch()
+        && lease.expiresAtNanos() > System.nanoTime();
+  }
+
   private void runBackgroundWork(Controller controller) {
     long nowNanos = System.nanoTime();
     for (NodeInfo node : controller.getState().nodes().values()) {
@@ -181,6 +204,7 @@ final class LeaderSession implements Closeable {
     if (nowNanos - lastMaintenanceNanos >= MAINTENANCE_INTERVAL_NANOS) {
       lastMaintenanceNanos = nowNanos;
       surveyor.tick(controller);
+      controller.setLeaseHeld(holdsLease(controller));
       controller.tick(System.currentTimeMillis());
     }
   }

@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataNode implements MetadataService, Closeable {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofDays(3650);
+  private static final Duration BLOCKED_RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Covers a switchover, and the first lease of a new Raft leader. */
+  private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeConfig config;
   private final Transport transport;
@@ -255,6 +259,11 @@ public final class MetadataNode implements MetadataService, Closeable {
           if (LeaderClient.isRetryable(failure)) {
             timer.schedule(
                 LeaderClient.RETRY_DELAY, () -> sendAttempt(request, deadlineNanos, response));
+          } else if (failure instanceof ConvoyException error
+              && error.getType().equals(Leadership.BLOCKED_ERROR_TYPE)
+              && remaining.compareTo(COMMAND_TIMEOUT.minus(BLOCKED_TIMEOUT)) > 0) {
+            timer.schedule(
+                BLOCKED_RETRY_DELAY, () -> sendAttempt(request, deadlineNanos, response));
           } else {
             response.completeExceptionally(failure);
           }

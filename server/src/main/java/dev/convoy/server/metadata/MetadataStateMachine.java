@@ -43,6 +43,9 @@ final class MetadataStateMachine extends BaseStateMachine {
   private final StateHistory history;
   private final LinkedHashMap<String, CommandReceipt> receipts = new LinkedHashMap<>();
 
+  private volatile boolean logFailed;
+  private volatile Runnable leaderReadyListener = () -> {};
+
   MetadataStateMachine(StateHistory history) {
     this.history = history;
   }
@@ -52,6 +55,24 @@ final class MetadataStateMachine extends BaseStateMachine {
       CommandReceipt receipt = receipts.get(commandId);
       return receipt == null ? null : receipt.getResult();
     }
+  }
+
+  void setLeaderReadyListener(Runnable listener) {
+    leaderReadyListener = listener;
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    leaderReadyListener.run();
+  }
+
+  boolean hasLogFailed() {
+    return logFailed;
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    logFailed = true;
   }
 
   @Override

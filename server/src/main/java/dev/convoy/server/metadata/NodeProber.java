@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class NodeProber {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProber.class);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(30);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int REQUIRED_REFUSALS = 3;
 
@@ -35,6 +35,7 @@ final class NodeProber {
   private final RaftMember raft;
   private final FailureDetector detector;
   private final Async timer;
+  private final Runnable onRefusal;
   private final Set<String> probedNodes = ConcurrentHashMap.newKeySet();
 
   NodeProber(
@@ -43,13 +44,15 @@ final class NodeProber {
       Transport transport,
       RaftMember raft,
       FailureDetector detector,
-      Async timer) {
+      Async timer,
+      Runnable onRefusal) {
     this.nodeName = nodeName;
     this.controllers = controllers;
     this.transport = transport;
     this.raft = raft;
     this.detector = detector;
     this.timer = timer;
+    this.onRefusal = onRefusal;
   }
 
   /** Polls the other controllers until the {@link VoteGuard} has enough answers. */
@@ -87,6 +90,7 @@ final class NodeProber {
           }
           if (failure instanceof TransportException refusal && !refusal.isPossiblyDelivered()) {
             detector.recordRefusal(node.getName(), attemptNanos);
+            onRefusal.run();
           }
           probedNodes.remove(node.getName());
           if (!detector.isConnected(node.getName())

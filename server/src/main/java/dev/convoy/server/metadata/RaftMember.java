@@ -1,19 +1,16 @@
 package dev.convoy.server.metadata;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataEntry;
 import dev.convoy.server.config.NodeConfig;
-import dev.convoy.storage.DurableFiles;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.RaftConfigKeys;
@@ -40,17 +37,20 @@ import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This controller's Ratis server. */
 final class RaftMember implements Closeable {
-  /** An operator creates this file to let the next boot vote without polling the others. */
-  private static final String TRUST_FILE_NAME = "trust-local-log";
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
 
   /** These bound the detection of a silent leader. A dead process is replaced without waiting. */
   private static final int MIN_ELECTION_TIMEOUT_MILLIS = 600;
 
   private static final int MAX_ELECTION_TIMEOUT_MILLIS = 900;
   private static final int ENTRIES_PER_SNAPSHOT = 4_096;
+
+  private final RaftDirectory directory;
 
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -64,14 +64,10 @@ final class RaftMember implements Closeable {
   RaftMember(
       NodeConfig config, Map<String, String> controllers, Transport transport, StateHistory history)
       throws IOException {
-    Path directory = config.dataDir().resolve("raft");
-    DurableFiles.createDirectories(directory);
-    voteGuard =
-        new VoteGuard(controllers.size(), Files.deleteIfExists(directory.resolve(TRUST_FILE_NAME)));
-    stateMachine = new MetadataStateMachine(history);
-    groupId =
-        RaftGroupId.valueOf(
-            UUID.nameUUIDFromBytes(config.clusterName().getBytes(StandardCharsets.UTF_8)));
+    directory = new RaftDirectory(config, controllers.keySet());
+
+    voteGuard = new VoteGuard(controllers.size(), directory.takeTrustFile());
+    groupId = RaftGroupId.valueOf(directory.getGroupUuid());
     var parameters = new Parameters();
     parameters.put(
         TransportRpcType.FACTORY_PARAMETER,
@@ -81,17 +77,59 @@ final class RaftMember implements Closeable {
         controllers.keySet().stream()
             .map(name -> RaftPeer.newBuilder().setId(name).build())
             .toList();
-    server =
+    RaftServer.Builder builder =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.nodeName()))
             .setGroup(RaftGroup.valueOf(groupId, peers))
-            .setStateMachine(stateMachine)
-            .setProperties(createProperties(directory, controllers.size()))
+            .setStateMachineRegistry(_ -> new MetadataStateMachine(history))
+            .setProperties(createProperties(directory.getRoot(), controllers.size()))
             .setParameters(parameters)
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .build();
-    server.start();
+            .setOption(RaftStorage.StartupOption.RECOVER);
+    if (directory.hasQuarantinedFiles()) {
+      voteGuard.requireExistingLog();
+    }
+    RaftServer started;
+    try {
+      started = startServer(builder, directory.getRoot());
+    } catch (IOException failure) {
+      if (controllers.size() == 1) {
+        directory.close();
+        throw failure;
+      }
+      LOGGER.error(
+          "moved the Raft files to {}; copying the metadata from the other controllers",
+          directory.quarantineFiles(),
+          failure);
+      history.reset(ClusterState.EMPTY);
+      voteGuard.requireExistingLog();
+      started = startServer(builder, directory.getRoot());
+    }
+    server = started;
     division = server.getDivision(groupId);
+    stateMachine = (MetadataStateMachine) division.getStateMachine();
+  }
+
+  /** Ratis stops by itself after a disk error. */
+  boolean isRunning() {
+    return division.getInfo().isAlive() && !stateMachine.hasLogFailed();
+  }
+
+  private static RaftServer startServer(RaftServer.Builder builder, Path root) throws IOException {
+    RaftServer server = null;
+    try {
+      server = builder.build();
+      server.start();
+      return server;
+    } catch (IOException | RuntimeException failure) {
+      if (server != null) {
+        server.close();
+      }
+      throw new IOException("cannot read the Raft files in " + root + ": " + failure, failure);
+    }
+  }
+
+  void setLeaderReadyListener(Runnable listener) {
+    stateMachine.setLeaderReadyListener(listener);
   }
 
   VoteGuard getVoteGuard() {
@@ -158,7 +196,9 @@ final class RaftMember implements Closeable {
 
   @Override
   public void close() throws IOException {
-    server.close();
+    try (directory) {
+      server.close();
+    }
   }
 
   private static RaftProperties createProperties(Path directory, int controllerCount) {

@@ -33,6 +33,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** Carries Ratis's server messages over {@link Action#RAFT}: a kind byte, then the message. */
@@ -126,8 +127,15 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     // Idle handler threads exit by themselves, and a closed server refuses late requests.
   }
 
+  static ConvoyException createUnavailableError(String reason) {
+    return new ConvoyException(503, "raft_exception", reason);
+  }
+
   private byte[] handleRequest(byte[] payload) {
     RaftServer target = requireNonNull(server);
+    if (target.getLifeCycleState() != LifeCycle.State.RUNNING) {
+      throw createUnavailableError("the Raft server is " + target.getLifeCycleState());
+    }
     var input = new ByteArrayInputStream(payload);
     try {
       int kind = input.read();
@@ -151,7 +159,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
           };
       return reply.toByteArray();
     } catch (IOException failure) {
-      throw new ConvoyException(503, "raft_exception", failure.toString());
+      throw createUnavailableError(failure.toString());
     }
   }
 

@@ -32,6 +32,11 @@ final class VoteGuard {
     return TermIndex.valueOf(status.getLastLogTerm(), status.getLastLogIndex());
   }
 
+  /** Call after discarding a corrupt log, so that controllers cannot found a new, empty cluster. */
+  synchronized void requireExistingLog() {
+    minLastEntry = TermIndex.valueOf(1, 0);
+  }
+
   synchronized boolean isPollComplete() {
     return polledPeers.size() >= requiredPeerCount;
   }

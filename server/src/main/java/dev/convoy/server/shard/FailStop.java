@@ -4,13 +4,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns a failure that leaves the log's state unknown into a crash, which the protocol handles. */
-final class FailStop {
+public final class FailStop {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailStop.class);
   private static final int EXIT_STATUS = 70;
 
   private FailStop() {}
 
-  static void haltNode(String component, Throwable failure) {
+  public static void haltNode(String component, Throwable failure) {
     try {
       LOGGER.error("stopping the node because {} failed", component, failure);
     } finally {

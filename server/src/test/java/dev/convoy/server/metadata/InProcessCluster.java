@@ -45,9 +45,7 @@ final class InProcessCluster implements Closeable {
         }
       }
     }
-    for (int index = 0; index < nodeCount; index++) {
-      start(index);
-    }
+    startAll();
     for (MetadataNode node : nodes.values()) {
       register(node, 0);
     }
@@ -171,6 +169,12 @@ final class InProcessCluster implements Closeable {
                     .putUpdated(
                         "cluster.remote." + remote.name + ".seeds",
                         remote.getAddress(remote.findLeader()))));
+  }
+
+  void startAll() throws IOException {
+    for (int index = 0; index < ports.size(); index++) {
+      start(index);
+    }
   }
 
   void stopAll() throws IOException {

@@ -9,6 +9,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.ShardPlacement;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,12 +78,8 @@ class MetadataNodeTest {
         cluster.execute(createIndex("index-" + i));
       }
       for (int round = 0; round < 2; round++) {
-        for (int index = 0; index < 3; index++) {
-          cluster.stop(index);
-        }
-        for (int index = 0; index < 3; index++) {
-          cluster.start(index);
-        }
+        cluster.stopAll();
+        cluster.startAll();
         for (int index = 0; index < 3; index++) {
           InProcessCluster.register(cluster.getNode(index), 0);
         }
@@ -105,6 +102,29 @@ class MetadataNodeTest {
   }
 
   @Test
+  void majorityWithCorruptLogsWaitsForTheOperator() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      cluster.execute(createIndex("orders"));
+      cluster.stopAll();
+      corruptFiles(cluster.getDataDirectory(0));
+      corruptFiles(cluster.getDataDirectory(1));
+      cluster.startAll();
+      var registration = cluster.getNode(0).register(0);
+      assertThatThrownBy(() -> registration.get(4, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+
+      // Ratis counts no vote from an empty log, so the operator copies the surviving one.
+      cluster.stopAll();
+      Files.move(cluster.getDataDirectory(1), directory.resolve("discarded"));
+      copyFiles(cluster.getDataDirectory(2), cluster.getDataDirectory(1));
+      cluster.startAll();
+
+      InProcessCluster.register(cluster.getNode(0), 0);
+      assertThat(cluster.getNode(0).getState().indicesByName()).containsOnlyKeys("orders");
+    }
+  }
+
+  @Test
   void controllerWithAnOldDiskDoesNotElectALaggingOne() throws Exception {
     try (var cluster = new InProcessCluster("home", directory, 3)) {
       Path oldDisk = directory.resolve("old-disk");
@@ -113,11 +133,7 @@ class MetadataNodeTest {
       waitUntilAsserted(
           () ->
               assertThat(cluster.getNode(0).getState().nodes().get("home-2").getAlive()).isFalse());
-      try (Stream<Path> files = Files.walk(cluster.getDataDirectory(1))) {
-        for (Path file : files.toList()) {
-          Files.copy(file, oldDisk.resolve(cluster.getDataDirectory(1).relativize(file)));
-        }
-      }
+      copyFiles(cluster.getDataDirectory(1), oldDisk);
       cluster.execute(createIndex("second"));
       cluster.stop(0);
       cluster.stop(1);
@@ -132,6 +148,21 @@ class MetadataNodeTest {
       cluster.start(0);
       registration.get(1, TimeUnit.MINUTES);
       assertThat(cluster.getNode(1).getState().indicesByName()).containsOnlyKeys("first", "second");
+    }
+  }
+
+  @Test
+  void operatorCanRestartAMajorityWithoutTheThirdController() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      cluster.execute(createIndex("orders"));
+      cluster.stopAll();
+      for (int index = 0; index < 2; index++) {
+        Files.createFile(cluster.getDataDirectory(index).resolve("raft/trust-local-log"));
+        cluster.start(index);
+      }
+
+      InProcessCluster.register(cluster.getNode(0), 0);
+      assertThat(cluster.getNode(0).getState().indicesByName()).containsOnlyKeys("orders");
     }
   }
 
@@ -165,6 +196,26 @@ class MetadataNodeTest {
       assertThat(follower.getState().indices().values())
           .allMatch(index -> !index.hasFollow() && index.getIncomplete());
       assertThat(follower.getWriteLeaseRemainingNanos()).isPositive();
+    }
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+  }
+
+  private static void corruptFiles(Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length > 0) {
+          bytes[Math.min(20, bytes.length - 1)] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
     }
   }
 
