@@ -10,7 +10,7 @@ class CheckpointTokenTest {
   private static final ShardId FIRST = new ShardId(-7, 0);
   private static final ShardId SECOND = new ShardId(42, 300);
   private static final CheckpointToken TOKEN =
-      new CheckpointToken(Map.of(FIRST, 5L, SECOND, 1L << 40));
+      new CheckpointToken(1, Map.of(FIRST, 5L, SECOND, 1L << 40));
 
   @Test
   void parsesItsOwnUrlSafeText() {
@@ -20,7 +20,7 @@ class CheckpointTokenTest {
 
   @Test
   void mergesSeveralTokensToTheHighestEnds() {
-    var other = new CheckpointToken(Map.of(FIRST, 9L, SECOND, 1L));
+    var other = new CheckpointToken(1, Map.of(FIRST, 9L, SECOND, 1L));
     assertThat(CheckpointToken.parse(TOKEN + "," + other).committedEnds())
         .isEqualTo(Map.of(FIRST, 9L, SECOND, 1L << 40));
   }

@@ -39,12 +39,9 @@ record CompletedRead<R>(
    * promise.
    */
   void checkFailures(ReadOptions options) {
-    for (ShardFailure failure : failures) {
-      boolean isPromised =
-          options.requirements().limitsStaleness() || failure.target().minEnd() > 0;
-      if (!options.allowsPartialResults() || isPromised || results.isEmpty()) {
-        throw describeFailure(failure);
-      }
+    boolean isPromised = options.requirements().limitsStaleness() || options.hasMinCheckpoint();
+    if (!options.allowsPartialResults() || isPromised || results.isEmpty()) {
+      requireAllShards();
     }
   }
 

@@ -67,6 +67,7 @@ record DeleteByQueryEndpoint(
     private final boolean proceedsOnConflict;
     private final boolean refreshes;
     private final int maxDocuments;
+    private final long epoch;
     private final Map<ShardId, Long> committedEnds = new HashMap<>();
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private int status = 200;
@@ -86,6 +87,7 @@ record DeleteByQueryEndpoint(
       search.put("size", request.getInt("scroll_size", DEFAULT_BATCH_SIZE));
       this.services = services;
       this.request = request;
+      this.epoch = services.searches.coordinator().metadata().getState().cluster().getEpoch();
       this.firstPage = Scroll.parseFirstPage(search.set("query", options.require("query")));
       this.proceedsOnConflict =
           options.getChoice("conflicts", "abort", "proceed").equals("proceed");
@@ -107,7 +109,7 @@ record DeleteByQueryEndpoint(
           .thenCompose(
               _ ->
                   services.copies.waitUntilApplied(
-                      new CheckpointToken(refreshes ? committedEnds : Map.of())))
+                      new CheckpointToken(epoch, refreshes ? committedEnds : Map.of())))
           .thenApply(_ -> renderResponse());
     }
 
@@ -198,7 +200,7 @@ record DeleteByQueryEndpoint(
               .put("throttled_millis", 0)
               .put("requests_per_second", -1.0)
               .put("throttled_until_millis", 0)
-              .put("_checkpoint", new CheckpointToken(committedEnds).toString());
+              .put("_checkpoint", new CheckpointToken(epoch, committedEnds).toString());
       response.putObject("retries").put("bulk", 0).put("search", 0);
       return RestResponse.ofJson(status, response.set("failures", failures));
     }

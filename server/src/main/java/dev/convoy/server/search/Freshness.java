@@ -53,20 +53,24 @@ record Freshness(long stalenessNanos, boolean stale, boolean incomplete) {
       return "may lack writes that a former leader acknowledged; see [allow_incomplete]";
     }
     if (stalenessNanos == Long.MAX_VALUE) {
-      return "has not been confirmed by the leader, so [max_staleness] cannot be met";
+      return "has not been confirmed by the leader";
     }
     return stalenessNanos > requirements.maxStalenessNanos()
-        ? "may be [" + getStalenessMillis() + "ms] behind the leader, more than [max_staleness]"
+        ? "may be ["
+            + getStalenessMillis()
+            + "ms] behind the leader, more than [max_staleness] or [min_checkpoint] allows"
         : null;
   }
 
   /**
    * Returns whether a violation is likely to end within moments, as on a copy that just started.
    */
-  boolean isLikelyToImprove() {
+  boolean isLikelyToImprove(ReadRequirements requirements) {
     return !stale
-        && !incomplete
-        && (stalenessNanos <= HEALTHY_STALENESS_NANOS || stalenessNanos == Long.MAX_VALUE);
+        && (!incomplete || requirements.allowsIncomplete())
+        && (requirements.waitsForLaggingCopy()
+            || stalenessNanos <= HEALTHY_STALENESS_NANOS
+            || stalenessNanos == Long.MAX_VALUE);
   }
 
   static ConvoyException createError(String reason) {

@@ -132,7 +132,7 @@ record LocalReader(
     }
     String violation = freshness.findViolation(requirements);
     if (violation != null) {
-      return createStaleFailure(target, violation, freshness.isLikelyToImprove());
+      return createStaleFailure(target, violation, freshness.isLikelyToImprove(requirements));
     }
     var shared =
         new SharedSnapshot(

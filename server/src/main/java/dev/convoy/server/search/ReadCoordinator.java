@@ -1,6 +1,7 @@
 package dev.convoy.server.search;
 
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
@@ -58,15 +59,15 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
     long freshAtNanos = metadata.getCatalogFreshAtNanos();
     ClusterState state = metadata.getState();
     long nowNanos = System.nanoTime();
-    var catalog = new Freshness(Math.max(0, nowNanos - freshAtNanos), false, false);
+    var catalog =
+        new Freshness(
+            Math.max(0, nowNanos - freshAtNanos), false, mayLackCheckpoint(state, options));
     ReadRequirements requirements =
-        options.requirements().addElapsedTime(nowNanos - options.receivedNanos());
+        options.resolveRequirements(state).addElapsedTime(nowNanos - options.receivedNanos());
     String violation = catalog.findViolation(requirements);
-    boolean isTransient = violation == null || catalog.isLikelyToImprove();
-    if (violation == null
-        && freshAtNanos - options.receivedNanos() < 0
-        && lacksIndex(state, options)) {
-      violation = "does not yet hold every index of [min_checkpoint]";
+    boolean isTransient = catalog.isLikelyToImprove(requirements);
+    if (violation == null && precedesCheckpoint(state, freshAtNanos, options)) {
+      violation = "has not reached [min_checkpoint]";
     }
     if (state.version() == 0) {
       throw ConvoyException.shardUnavailable("this node has not joined its cluster yet");
@@ -98,14 +99,24 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
             });
   }
 
-  /** An index that a catalog newer than the request still lacks was deleted or is not followed. */
-  private static boolean lacksIndex(ClusterState state, ReadOptions options) {
-    for (ShardId shardId : options.minEnds().keySet()) {
-      if (!state.indices().containsKey(shardId.indexUuid())) {
-        return true;
-      }
+  private static boolean precedesCheckpoint(
+      ClusterState state, long freshAtNanos, ReadOptions options) {
+    if (!options.hasMinCheckpoint()) {
+      return false;
     }
-    return false;
+    CheckpointToken token = options.minCheckpoint();
+    // An index that a catalog newer than the request still lacks was deleted or is not followed.
+    return token.epoch() > state.cluster().getEpoch()
+        || (freshAtNanos - options.receivedNanos() < 0
+            && !token.committedEnds().keySet().stream()
+                .allMatch(shardId -> state.indices().containsKey(shardId.indexUuid())));
+  }
+
+  /** A former leader's writes may be in an index that is unknown here, so any index counts. */
+  private static boolean mayLackCheckpoint(ClusterState state, ReadOptions options) {
+    return options.hasMinCheckpoint()
+        && options.minCheckpoint().epoch() < state.cluster().getEpoch()
+        && state.indices().values().stream().anyMatch(IndexInfo::getIncomplete);
   }
 
   private static List<ShardTarget> listTargets(
@@ -113,7 +124,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
     List<ShardTarget> targets = new ArrayList<>(plan.shardIds.size());
     for (ShardId shardId : plan.shardIds) {
       IndexInfo index = options.isRealtime() ? state.indices().get(shardId.indexUuid()) : null;
-      long minEnd = options.minEnds().getOrDefault(shardId, 0L);
+      long minEnd = options.getMinEnd(state, shardId);
       targets.add(new ShardTarget(shardId, minEnd, index != null && !index.hasFollow()));
     }
     return targets;

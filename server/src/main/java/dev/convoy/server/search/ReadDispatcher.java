@@ -106,7 +106,10 @@ record ReadDispatcher(
       NodeRequest<R> request,
       CompletableFuture<ReadOutcome<R>> response) {
     return response
-        .exceptionallyAsync(failure -> failAllTargets(request, failure), executor)
+        // Unlike exceptionallyAsync, this switches threads only after a failure.
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.supplyAsync(() -> failAllTargets(request, failure), executor))
         .thenCompose(
             outcome -> {
               if (outcome.failures().isEmpty()

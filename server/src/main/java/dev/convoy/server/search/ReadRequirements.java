@@ -8,17 +8,26 @@ import org.jspecify.annotations.Nullable;
  * What every copy that answers a read must satisfy.
  *
  * @param maxStalenessNanos {@link Long#MAX_VALUE} if the read promises no freshness
+ * @param waitsForLaggingCopy whether the read waits however far behind a copy is
  * @param pin identifies the pinned snapshots to read instead of the current ones
  */
-record ReadRequirements(long maxStalenessNanos, boolean allowsIncomplete, @Nullable Pin pin) {
+record ReadRequirements(
+    long maxStalenessNanos,
+    boolean allowsIncomplete,
+    boolean waitsForLaggingCopy,
+    @Nullable Pin pin) {
   static ReadRequirements readFrom(ByteReader input) {
     return new ReadRequirements(
-        input.readVarLong(), input.readBoolean(), input.readBoolean() ? Pin.readFrom(input) : null);
+        input.readVarLong(),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean() ? Pin.readFrom(input) : null);
   }
 
   void writeTo(ByteWriter output) {
     output.writeVarLong(maxStalenessNanos);
     output.writeBoolean(allowsIncomplete);
+    output.writeBoolean(waitsForLaggingCopy);
     output.writeBoolean(pin != null);
     if (pin != null) {
       pin.writeTo(output);
@@ -32,7 +41,8 @@ record ReadRequirements(long maxStalenessNanos, boolean allowsIncomplete, @Nulla
   /** The promise dates from the request's arrival, so a later check permits more staleness. */
   ReadRequirements addElapsedTime(long elapsedNanos) {
     return limitsStaleness()
-        ? new ReadRequirements(maxStalenessNanos + elapsedNanos, allowsIncomplete, pin)
+        ? new ReadRequirements(
+            maxStalenessNanos + elapsedNanos, allowsIncomplete, waitsForLaggingCopy, pin)
         : this;
   }
 }

@@ -172,4 +172,8 @@ final class ItemRouter {
       return generations;
     }
   }
+
+  long getEpoch() {
+    return state.cluster().getEpoch();
+  }
 }

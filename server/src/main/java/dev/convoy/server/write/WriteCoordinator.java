@@ -114,7 +114,7 @@ public final class WriteCoordinator implements Closeable {
   private CompletableFuture<CheckpointToken> writeSlices(
       ItemRouter router, List<BulkItem> items, WriteOptions options, Map<ShardId, Long> ends) {
     if (items.isEmpty()) {
-      return CompletableFuture.completedFuture(new CheckpointToken(ends));
+      return CompletableFuture.completedFuture(new CheckpointToken(router.getEpoch(), ends));
     }
     int sliceSize = measureSlice(items);
     long deadlineNanos = System.nanoTime() + options.timeout().toNanos();

@@ -149,13 +149,23 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   @Test
   void minCheckpointAndRealtimeGetSkipLaggingCopies() throws IOException {
     cluster.indexDocument(1, "second", 1, List.of("a"));
-    var token = new CheckpointToken(Map.of(new ShardId(1, 0), 2L));
+    var token = new CheckpointToken(1, Map.of(new ShardId(1, 0), 2L));
     assertThat(searchStream("preference=_only_nodes:b").listHitIds()).containsExactly("first");
     assertThat(searchStream("min_checkpoint=" + token).listHitIds())
         .containsExactly("first", "second");
     assertThat(cluster.sendRequest("b", "GET /index-1/_doc/second", "").status()).isEqualTo(200);
     assertThat(cluster.sendRequest("b", "GET /index-1/_doc/second?realtime=false", "").status())
         .isEqualTo(404);
+  }
+
+  @Test
+  void minCheckpointWaitsForIndexThatCatalogLacks() throws IOException {
+    cluster.metadata.setCatalogStalenessNanos(HOUR_NANOS);
+    CompletableFuture<Response> response =
+        startSearch("min_checkpoint=" + new CheckpointToken(1, Map.of(new ShardId(2, 0), 1L)));
+    cluster.rollOver(2);
+    cluster.indexDocument(2, "second", 1, DATA_NODES);
+    assertThat(response.join().listHitIds()).containsExactly("first", "second");
   }
 
   @Test
@@ -166,13 +176,25 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   }
 
   @Test
-  void minCheckpointWaitsForIndexThatCatalogLacks() throws IOException {
-    cluster.metadata.setCatalogStalenessNanos(HOUR_NANOS);
-    CompletableFuture<Response> response =
-        startSearch("min_checkpoint=" + new CheckpointToken(Map.of(new ShardId(2, 0), 1L)));
-    cluster.rollOver(2);
-    cluster.indexDocument(2, "second", 1, DATA_NODES);
-    assertThat(response.join().listHitIds()).containsExactly("first", "second");
+  void minCheckpointDoesNotTrustEndsOfForkedHistory() {
+    Function<Integer, String> formatToken =
+        epoch -> "min_checkpoint=" + new CheckpointToken(epoch, Map.of(new ShardId(1, 0), 1L));
+    var promoted =
+        dev.convoy.model.proto.ClusterInfo.newBuilder()
+            .setEpoch(2)
+            .setName("east")
+            .setLeader("east");
+    cluster.metadata.applyDelta(MetadataDelta.newBuilder().setCluster(promoted));
+    cluster.updateIndex(1, index -> index.setIncomplete(true));
+    assertThat(searchStream(formatToken.apply(1)).formatError()).isEqualTo(STALE_ERROR);
+    assertThat(searchStream(formatToken.apply(1) + "&allow_incomplete").listHitIds()).hasSize(1);
+    assertThat(searchStream(formatToken.apply(2)).listHitIds()).hasSize(1);
+    assertThat(searchStream(formatToken.apply(3) + "&timeout=50ms").formatError())
+        .isEqualTo(STALE_ERROR);
+    cluster.metadata.applyDelta(MetadataDelta.newBuilder().setCluster(promoted.setName("west")));
+    assertThat(searchStream(formatToken.apply(2)).listHitIds()).hasSize(1);
+    cluster.listCopies(1).forEach(copy -> copy.stalenessNanos = HOUR_NANOS);
+    assertThat(searchStream(formatToken.apply(2) + "&timeout=200ms").status()).isEqualTo(503);
   }
 
   @Test
