@@ -65,7 +65,16 @@ public final class Following {
   }
 
   static void setPaused(Transaction transaction, SetFollowPaused request) {
-    for (long uuid : request.getIndexUuidsList()) {
+    Set<Long> uuids = new LinkedHashSet<>(request.getIndexUuidsList());
+    for (String name : request.getStreamsList()) {
+      StreamInfo stream =
+          transaction.getState().streams().getOrDefault(name, StreamInfo.getDefaultInstance());
+      uuids.addAll(
+          stream.getIndexUuidsList().reversed().stream()
+              .takeWhile(uuid -> !uuids.contains(uuid))
+              .toList());
+    }
+    for (long uuid : uuids) {
       IndexInfo.Builder index = getFollowedIndex(transaction, uuid).toBuilder();
       index.getFollowBuilder().setPaused(request.getPaused());
       transaction.putIndex(index.build());

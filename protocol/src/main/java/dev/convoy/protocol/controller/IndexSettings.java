@@ -32,7 +32,6 @@ public final class IndexSettings {
           Map.entry(SEARCH_REPLICA_COUNT, Settings.requireInteger(0, MAX_REPLICA_COUNT)),
           Map.entry(LIFECYCLE_NAME, (_, value) -> Names.checkResourceName(value)),
           Map.entry(LEASE_PERIOD, Quantities::parseDuration),
-          Map.entry("index.retention_lease.max_size", Quantities::parseByteSize),
           Map.entry(FIELD_LIMIT, POSITIVE),
           Map.entry(DEPTH_LIMIT, POSITIVE),
           Map.entry("index.max_result_window", POSITIVE),

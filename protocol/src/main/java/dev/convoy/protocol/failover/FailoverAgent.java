@@ -226,7 +226,8 @@ public final class FailoverAgent {
       // Votes for a candidate that never took over block this epoch's lease.
       return !group.isEmpty()
           && getNextEpoch(cluster) > cluster.getEpoch() + 1
-          && nowNanos >= electionsDeferredUntilNanos;
+          // At the same time as the first follower, each would vote for the other and withdraw.
+          && nowNanos >= electionsDeferredUntilNanos + RANK_DELAY_NANOS / 2;
     }
     long overdueNanos =
         nowNanos - Math.max(leases.getGrantedUntilNanos(), electionsDeferredUntilNanos);

@@ -100,6 +100,21 @@ class CatalogFollowingTest {
   }
 
   @Test
+  void pauseOfAStreamCoversAGenerationThatTheCallerHasNotSeen() {
+    var pause =
+        SetFollowPaused.newBuilder()
+            .setPaused(true)
+            .addStreams("events-0")
+            .addIndexUuids(east.getIndex(".ds-events-0-000001").getUuid());
+    String writeIndex = home.rollOver("events-0").getNewIndex();
+    east.mirror(home);
+
+    east.execute(Command.newBuilder().setSetFollowPaused(pause));
+
+    assertThat(east.getIndex(writeIndex).getFollow().getPaused()).isTrue();
+  }
+
+  @Test
   void unfollowedIndexIgnoresTheLeader() {
     east.execute(
         Command.newBuilder()

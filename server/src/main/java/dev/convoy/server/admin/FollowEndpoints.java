@@ -50,10 +50,13 @@ final class FollowEndpoints {
   }
 
   private CompletableFuture<RestResponse> setPaused(RestRequest request, boolean paused) {
-    SetFollowPaused.Builder change =
-        SetFollowPaused.newBuilder()
-            .setPaused(paused)
-            .addAllIndexUuids(TargetResolver.resolveUuids(metadata.getState(), request));
+    SetFollowPaused.Builder change = SetFollowPaused.newBuilder().setPaused(paused);
+    for (IndexInfo index : TargetResolver.resolveIndices(metadata.getState(), request)) {
+      change.addIndexUuids(index.getUuid());
+      if (!index.getStream().isEmpty() && index.getRolledOverMillis() == 0) {
+        change.addStreams(index.getStream());
+      }
+    }
     return CatalogEndpoints.submitCommands(
         metadata, List.of(Command.newBuilder().setSetFollowPaused(change)));
   }

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class ControllerNode implements Closeable {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
-  /** Ratis notifies just before it reports itself ready. A missed start waits for the next tick. */
   private static final Duration LEADER_READY_DELAY = Duration.ofMillis(2);
 
   private final NodeConfig config;
@@ -50,7 +49,7 @@ final class ControllerNode implements Closeable {
                 .filter(node -> node.getTransportAddress().equals(address))
                 .forEach(prober::onDisconnect));
     timer.execute(prober::pollControllers);
-    raft.setLeaderReadyListener(() -> timer.schedule(LEADER_READY_DELAY, this::tick));
+    raft.setLeaderReadyListener(() -> timer.execute(this::startSessionWhenReady));
     timer.scheduleRepeatedly(TICK_INTERVAL, this::tick);
   }
 
@@ -114,6 +113,14 @@ final class ControllerNode implements Closeable {
                 new LeaderContext(
                     config.clusterName(), term, controllers, transport, raft, history, detector));
       }
+    }
+  }
+
+  /** Ratis notifies just before it reports itself ready. */
+  private void startSessionWhenReady() {
+    tick();
+    if (findSession() == null && raft.getLeaderName().equals(config.nodeName())) {
+      timer.schedule(LEADER_READY_DELAY, this::startSessionWhenReady);
     }
   }
 
