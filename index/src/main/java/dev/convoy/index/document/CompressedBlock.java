@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * Bytes that are compressed with zstd where that pays. Format, in varints: the remaining length,
  * the original length or 0 if the content is not compressed, then the content.
  */
-final class CompressedBlock {
+public final class CompressedBlock {
   private static final int MIN_COMPRESSIBLE_BYTES = 256;
   private static final int COMPRESSION_LEVEL = 1;
 
@@ -23,7 +23,7 @@ final class CompressedBlock {
 
   private CompressedBlock() {}
 
-  static void writeTo(ByteWriter output, byte[] content, int length) {
+  public static void writeTo(ByteWriter output, byte[] content, int length) {
     if (length >= MIN_COMPRESSIBLE_BYTES) {
       ZstdCompressCtx compressor =
           Objects.requireNonNullElseGet(
@@ -44,7 +44,7 @@ final class CompressedBlock {
     output.writeBytes(content, 0, length);
   }
 
-  static ByteReader readFrom(ByteReader input) {
+  public static ByteReader readFrom(ByteReader input) {
     int blockLength = input.readVarInt();
     var block = new ByteReader(input.array(), input.skip(blockLength), blockLength);
     int originalLength = block.readVarInt();

@@ -3,6 +3,7 @@ package dev.convoy.server.reconcile;
 import com.google.protobuf.ByteString;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.CompressedBlock;
 import dev.convoy.index.document.LogLineage;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.Origin;
@@ -66,6 +67,10 @@ final class TailExport {
         }
       }
     }
-    response.setOperations(ByteString.copyFrom(output.array(), 0, output.length()));
+    if (output.length() > 0) {
+      var block = new ByteWriter(page.bytes().length);
+      CompressedBlock.writeTo(block, output.array(), output.length());
+      response.setOperations(ByteString.copyFrom(block.toByteArray()));
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.convoy.server.reconcile;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.document.CompressedBlock;
 import dev.convoy.index.document.LogLineage;
 import dev.convoy.index.document.Origin;
 import dev.convoy.index.write.ForeignOperation;
@@ -80,7 +81,8 @@ final class TailImport {
     }
     effects.recordStart(logEnd);
     var operations = new ArrayList<ForeignOperation>();
-    for (var input = new ByteReader(encoded.toByteArray()); input.remaining() > 0; ) {
+    for (var input = CompressedBlock.readFrom(new ByteReader(encoded.toByteArray()));
+        input.remaining() > 0; ) {
       operations.add(ForeignOperation.readFrom(input));
     }
     // A conflict is durable in the conflict stream before the high-water mark passes it.
