@@ -221,7 +221,9 @@ final class FaultInjector {
                     .allMatch(
                         voter -> {
                           SimulatedCopy copy = region.findCopy(voter, shard.getKey());
-                          return copy != null && copy.node.isReliable(copy);
+                          return shard.getValue().getVotersCount() > 1
+                              && copy != null
+                              && copy.node.isReliable(copy);
                         }));
   }
 

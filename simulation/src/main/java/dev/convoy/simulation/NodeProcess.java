@@ -99,14 +99,7 @@ final class NodeProcess implements ReplicationHost {
 
   /** Returns whether {@code copy} has on disk everything that it ever acknowledged. */
   boolean isReliable(SimulatedCopy copy) {
-    // The winner of an election stops abstaining before it has synced what it caught up on.
-    boolean mayBeUnsynced =
-        copy.getPlacement().getPrimary().equals(machine.host.name)
-            && !copy.getStatus().isActivePrimary()
-            && log.getDurableTicket() < log.getLastTicket();
-    return !mayBeUnsynced
-        && replication != null
-        && replication.listReliableCopies().containsKey(copy.getCopyId());
+    return replication != null && replication.listReliableCopies().containsKey(copy.getCopyId());
   }
 
   /** Hands primaries over, for a random time, and then stops cleanly. */

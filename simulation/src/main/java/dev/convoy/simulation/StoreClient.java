@@ -4,7 +4,9 @@ import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.RecordCommit;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
@@ -109,6 +111,10 @@ final class StoreClient {
   private void installCommit(StoredCommit commit) {
     History history = store.get(commit);
     if (history == null) {
+      if (store.available) {
+        submitStoreCommand(
+            StoreCommand.newBuilder().setReportDamage(commit.getManifestKey()), () -> {});
+      }
       abortRebuild();
       return;
     }
@@ -129,15 +135,18 @@ final class StoreClient {
   }
 
   private void recordCommit(long term, StoredCommit base, StoredCommit commit, Runnable callback) {
-    Command.Builder command = Command.newBuilder();
-    command
-        .getStoreBuilder()
-        .setKey(copy.shardId.toKey())
-        .getRecordCommitBuilder()
-        .setTerm(term)
-        .setExpectedManifestKey(base.getManifestKey())
-        .setCommit(commit);
-    node.metadata.submitCommand(command.build(), callback);
+    RecordCommit.Builder request =
+        RecordCommit.newBuilder()
+            .setTerm(term)
+            .setExpectedManifestKey(base.getManifestKey())
+            .setCommit(commit)
+            .addAllReplacedObjects(copy.getPlacement().getDamagedObjectsList());
+    submitStoreCommand(StoreCommand.newBuilder().setRecordCommit(request), callback);
+  }
+
+  private void submitStoreCommand(StoreCommand.Builder command, Runnable callback) {
+    node.metadata.submitCommand(
+        Command.newBuilder().setStore(command.setKey(copy.shardId.toKey())).build(), callback);
   }
 
   private Runnable guardStep(Runnable step) {

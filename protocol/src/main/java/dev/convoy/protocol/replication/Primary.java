@@ -80,12 +80,13 @@ final class Primary {
     nominee = null;
     termStart = copy.log.getEnd();
     previousLogEnd = termStart;
-    copy.stopAbstaining();
+
     copy.log.reset(
         termStart,
         history.startTerm(term, termStart),
         () -> {
           termDurable = true;
+          copy.stopAbstaining();
           updateCommittedEnd();
         });
   }
@@ -174,7 +175,10 @@ final class Primary {
     if (nominee != null) {
       reports.add(createReport().setNominatePrimary(nominee).build());
     }
-    if (discardsCommit && phase == Phase.CANDIDATE) {
+    // A diverged voter cannot join until it has rebuilt, and only an active primary uploads again.
+    boolean blockedByDamage =
+        repeat && phase == Phase.ELECTED && copy.getPlacement().getDamagedObjectsCount() > 0;
+    if (blockedByDamage || (discardsCommit && phase == Phase.CANDIDATE)) {
       reports.add(createReport().setCommit(StoredCommit.getDefaultInstance()).build());
     }
     if (!isActive()) {
