@@ -7,6 +7,7 @@ import dev.convoy.server.admin.DiskMonitor;
 import dev.convoy.server.admin.NodeMetrics;
 import dev.convoy.server.admin.NodeStatisticsService;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.console.ConsoleModule;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.HttpServer;
 import dev.convoy.server.http.MemoryBudget;
@@ -125,6 +126,7 @@ public final class Node implements Closeable {
     new FailoverEndpoints(metadata).registerRoutes(router);
     new MaintenanceEndpoints(metadata).registerRoutes(router);
     admin.registerRoutes(router);
+    new ConsoleModule(transport, metadata, shards).registerRoutes(router);
     security.registerRoutes(router, metadata);
     registerWriteRoutes(writes, admin);
     SearchModule search =

@@ -25,6 +25,8 @@ public enum Action {
   RELEASE_SNAPSHOTS(23, Purpose.SEARCH, false),
   SCROLL_POSITION(24, Purpose.SEARCH, false),
 
+  NODE_OVERVIEW(50, Purpose.ADMINISTRATION, false),
+  REGION_OVERVIEW(51, Purpose.ADMINISTRATION, true),
   NODE_STATISTICS(30, Purpose.ADMINISTRATION, false);
 
   /** What bytes are counted under. Actions of one purpose share a connection per node pair. */

@@ -1,0 +1,46 @@
+// Usage: node exercise-console.js BROWSER_EXECUTABLE FOLLOWER_URL
+import assert from "node:assert/strict";
+import { chromium } from "playwright-core";
+
+const [executablePath, url] = process.argv.slice(2);
+const browser = await chromium.launch({ executablePath });
+try {
+  const page = await browser.newPage();
+  page.setDefaultTimeout(60_000);
+  const scriptErrors = [];
+  page.on("pageerror", (error) => scriptErrors.push(error));
+  const waitForText = (selector, text) => page.locator(selector).getByText(text).first().waitFor();
+  const submitQuery = async (query) => {
+    await page.getByLabel("Query").fill(query);
+    await page.getByLabel("Query").press("Enter");
+  };
+  await page.goto(`${url}/_console`);
+
+  await waitForText("[aria-label=home]", "leader");
+  await waitForText("[aria-label=east]", "follows home");
+  await waitForText("#lag-chart", "east");
+  await waitForText("#traffic", "cross region");
+  await waitForText("#nodes", "east-0");
+
+  await page.getByLabel("Filter streams").fill("second");
+  assert.equal(await page.locator("#streams").getByText("events-first").count(), 0);
+  await page.getByRole("button", { name: "events-second" }).click();
+  await waitForText("#copies", ".ds-events-second");
+
+  await submitQuery("message:pallet");
+  await waitForText("#search-summary", "1 hit ");
+  await waitForText("#hits", "<img src=x> pallet");
+  await waitForText("#hits", "9007199254740993");
+  assert.equal(await page.locator("img").count(), 0);
+
+  await submitQuery("message:(");
+  await waitForText("#search-summary", "HTTP 400");
+
+  await page.context().setOffline(true);
+  await page.getByRole("alert").waitFor();
+  await page.context().setOffline(false);
+  await page.getByRole("alert").waitFor({ state: "hidden" });
+  assert.deepEqual(scriptErrors, []);
+} finally {
+  await browser.close();
+}
