@@ -115,12 +115,13 @@ final class CopyEndpoints {
   }
 
   private CompletableFuture<RestResponse> mergeSegments(RestRequest request) {
-    int segmentCount = request.getInt("max_num_segments", Integer.MAX_VALUE);
-    if (segmentCount < 1) {
+    int segmentCount = request.getInt("max_num_segments", -1);
+    if (segmentCount < 1 && segmentCount != -1) {
       throw ConvoyException.illegalArgument(
           "[max_num_segments] must be at least 1 but was [" + segmentCount + "]");
     }
-    return runAfterRefresh(request, Operation.FORCE_MERGE, segmentCount);
+    return runAfterRefresh(
+        request, Operation.FORCE_MERGE, segmentCount == -1 ? Integer.MAX_VALUE : segmentCount);
   }
 
   private CompletableFuture<RestResponse> getStatistics(RestRequest request) {

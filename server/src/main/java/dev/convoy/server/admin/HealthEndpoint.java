@@ -74,6 +74,7 @@ final class HealthEndpoint {
             || request.getBoolean("wait_for_no_relocating_shards", false);
     return meetsNodeCondition(
             request.getParameter("wait_for_nodes", ">=0"), assessment.countNodes(false))
+        && !assessment.isTargetMissing()
         && assessment.total().status().compareTo(worstAccepted) <= 0
         && (!mustBeSettled || assessment.total().initializing() == 0);
   }

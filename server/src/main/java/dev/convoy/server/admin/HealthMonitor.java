@@ -112,6 +112,10 @@ final class HealthMonitor {
 
   /** The health of the requested indices under one cluster state. */
   record Assessment(ClusterState state, Health total, Map<String, Health> byIndex) {
+    boolean isTargetMissing() {
+      return byIndex.isEmpty() && total.equals(UNAVAILABLE);
+    }
+
     long countNodes(boolean dataNodesOnly) {
       return state.nodes().values().stream()
           .filter(NodeInfo::getAlive)

@@ -3,6 +3,7 @@ package dev.convoy.server.write;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.DocumentRouting;
+import dev.convoy.model.Json;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
@@ -21,6 +22,8 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Groups items by shard under one cluster state, and fails those that no shard may take. */
 final class ItemRouter {
@@ -128,16 +131,29 @@ final class ItemRouter {
       }
     } else if (!index.getStream().isEmpty() && canAppend(write)) {
       throw ConvoyException.illegalArgument(
-          ("a backing index takes only updates, deletes and index requests with if_seq_no and"
-                  + " if_primary_term; write to the data stream [%s] instead")
+          "a backing index takes no request that can add a document; write to the stream [%s]"
               .formatted(index.getStream()));
     }
     return index;
   }
 
   private static boolean canAppend(WriteItem write) {
-    return write.type() == WriteItem.Type.CREATE
-        || (write.type() == WriteItem.Type.INDEX && write.ifSeqNo() == WriteItem.UNCONDITIONAL);
+    return switch (write.type()) {
+      case CREATE -> true;
+      case INDEX -> write.ifSeqNo() == WriteItem.UNCONDITIONAL;
+      case UPDATE -> isUpsert(write);
+      case DELETE -> false;
+    };
+  }
+
+  private static boolean isUpsert(WriteItem write) {
+    try {
+      JsonNode body =
+          Json.MAPPER.readTree(write.buffer(), write.sourceOffset(), write.sourceLength());
+      return body.hasNonNull("upsert") || body.path("doc_as_upsert").asBoolean(false);
+    } catch (JacksonException malformed) {
+      throw RestErrors.translate(malformed);
+    }
   }
 
   private static ShardId selectShard(Target target, IndexInfo index, @Nullable String id) {

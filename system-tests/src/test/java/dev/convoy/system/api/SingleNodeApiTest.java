@@ -101,6 +101,13 @@ class SingleNodeApiTest {
     assertError(client.send("PUT", "/events-rolling/_create/1", EVENT), 409, "already exists");
     assertThat(client.put("/events-rolling/_create/2", EVENT).path("_index"))
         .isEqualTo(due.path("new_index"));
+    String updatePath = "/" + due.path("old_index").asString() + "/_update/";
+    assertThat(client.post(updatePath + 1, "{\"doc\":{\"speed\":2}}").path("_version").asInt())
+        .isEqualTo(2);
+    assertError(
+        client.send("POST", updatePath + 2, "{\"doc\":{},\"upsert\":" + EVENT + "}"),
+        400,
+        "backing index");
     client.delete("/_data_stream/events-rolling");
     assertThat(client.send("HEAD", "/events-rolling", null).status()).isEqualTo(404);
   }
@@ -127,6 +134,8 @@ class SingleNodeApiTest {
                 .status())
         .isEqualTo(408);
     client.delete("/depots");
+    assertThat(client.send("GET", "/_cluster/health/depots?timeout=50ms", null).status())
+        .isEqualTo(408);
     assertError(client.send("GET", "/depots", null), 404, "index_not_found_exception");
   }
 
