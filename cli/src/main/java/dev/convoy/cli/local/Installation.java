@@ -6,18 +6,18 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Locates the JVM and the class paths that child processes need. */
-final class Installation {
+public final class Installation {
   private static final String JVM_OPTIONS_FILE = "bin/jvm.options";
 
   private Installation() {}
 
   /** Returns the {@code java} executable with the options that every process shares. */
-  static List<String> getJavaCommand() {
+  public static List<String> getJavaCommand() {
     Path executable = Path.of(System.getProperty("java.home"), "bin", "java");
     return List.of(executable.toString(), "@" + findRoot().resolve(JVM_OPTIONS_FILE));
   }
 
-  static String getConvoyClassPath() {
+  public static String getConvoyClassPath() {
     return System.getProperty("java.class.path");
   }
 

@@ -1,9 +1,12 @@
 package dev.convoy.system.faults;
 
+import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static dev.convoy.system.load.RecordedLoad.FIXED_STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import dev.convoy.cli.local.LocalCluster;
+import dev.convoy.system.fixture.ShardCopy;
 import dev.convoy.system.fixture.TestCluster;
 import dev.convoy.system.load.RecordedLoad;
 import java.io.IOException;
@@ -46,6 +49,14 @@ abstract class FaultScenario {
   /** Waits until {@code region} acknowledges writes in every stream, and reports the delay. */
   void waitForWritesAfter(String fault, String region) {
     load.reportDuration(fault + ", " + region + " acknowledged writes", load.waitForWrites(region));
+  }
+
+  void waitForStartedCopies(String target, int expectedCount) {
+    waitUntilAsserted(
+        () ->
+            assertThat(ShardCopy.fetchCopies(cluster.getClient("home"), target))
+                .filteredOn(ShardCopy::isStarted)
+                .hasSize(expectedCount));
   }
 
   void replaceDisk(String node) throws IOException {
