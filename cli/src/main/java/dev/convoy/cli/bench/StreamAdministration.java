@@ -8,18 +8,19 @@ import dev.convoy.cli.bench.load.Topology;
 import dev.convoy.cli.bench.load.WriteLoad;
 import dev.convoy.cli.bench.oracle.CountRange;
 import dev.convoy.cli.bench.oracle.Oracle;
+import dev.convoy.cli.bench.oracle.WriteLedger;
 import dev.convoy.cli.bench.workload.Workload;
 import dev.convoy.model.Json;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.URI;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import tools.jackson.databind.JsonNode;
 
 /** Creates, rolls over, flushes and counts the workload's streams. */
@@ -28,6 +29,7 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration COUNT_INTERVAL = Duration.ofMillis(500);
   private static final int CONCURRENT_CREATIONS = 8;
+  private static final int CONCURRENTLY_COUNTED_STREAMS = 32;
   private static final int COUNTED_NODES_PER_REGION = 3;
 
   void createStreams(Map<String, String> indexSettings) {
@@ -78,14 +80,21 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
   /** Waits until every region counts the expected events, and returns the streams that never do. */
   long waitUntilCountsMatch(Oracle oracle, WriteLoad writes) {
     sendToWriteRegions(HttpMethod.POST, getWildcardPath() + "/_refresh", "", 0).join();
-    var mismatches = new TreeMap<Integer, Optional<String>>();
+    var mismatches = new ConcurrentHashMap<Integer, Optional<String>>();
     for (int index = 0; index < workload.getStreamNames().size(); index++) {
       mismatches.put(index, Optional.empty());
     }
     long deadlineNanos = System.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
     while (!mismatches.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       RequestScheduler.sleepUntil(System.nanoTime() + COUNT_INTERVAL.toNanos());
-      mismatches.replaceAll((streamIndex, _) -> findCountMismatch(streamIndex, oracle, writes));
+      List<Integer> pending = List.copyOf(mismatches.keySet());
+      RequestScheduler.runClosedLoop(
+          index ->
+              _ ->
+                  findCountMismatch(pending.get(index), oracle, writes)
+                      .thenAccept(mismatch -> mismatches.put(pending.get(index), mismatch)),
+          pending.size(),
+          CONCURRENTLY_COUNTED_STREAMS);
       mismatches.values().removeIf(Optional::isEmpty);
     }
     var failures = new FailureCounter("wrong count");
@@ -93,33 +102,45 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
     return failures.getCount();
   }
 
-  private Optional<String> findCountMismatch(int streamIndex, Oracle oracle, WriteLoad writes) {
+  private CompletableFuture<Optional<String>> findCountMismatch(
+      int streamIndex, Oracle oracle, WriteLoad writes) {
+    record Count(
+        URI server,
+        WriteLedger ledger,
+        CountRange expected,
+        CompletableFuture<JsonNode> response) {}
     String path =
         "/" + workload.getStreamNames().get(streamIndex) + "/_count" + topology.readQuery();
-    var distinctCounts = new HashSet<Long>();
+    List<Count> counts = new ArrayList<>();
     for (Region region : topology.regions()) {
-      CountRange expected = oracle.computeCountRange(streamIndex, writes.getLedger(region));
-      if (!topology.isFollowing()) {
-        distinctCounts.clear();
-      }
+      WriteLedger ledger = writes.getLedger(region);
+      CountRange expected = oracle.computeCountRange(streamIndex, ledger);
       for (int offset = 0;
           offset < Math.min(COUNTED_NODES_PER_REGION, region.urls().size());
           offset++) {
         URI server = region.selectUrl((long) streamIndex + offset);
-        try {
-          long count = send(server, HttpMethod.GET, path, "").join().path("count").asLong(-1);
-          distinctCounts.add(count);
-          if (!expected.contains(count) || distinctCounts.size() > 1) {
-            return Optional.of(
-                "%s%s is %d, expected %s; copies count %s"
-                    .formatted(server, path, count, expected, distinctCounts));
-          }
-        } catch (CompletionException exception) {
-          return Optional.of(server + path + " failed: " + exception.getCause());
-        }
+        counts.add(new Count(server, ledger, expected, send(server, HttpMethod.GET, path, "")));
       }
     }
-    return Optional.empty();
+    return combineResponses(counts.stream().map(Count::response).toList())
+        .handle(
+            (_, failure) -> {
+              if (failure != null) {
+                return Optional.of(path + " failed: " + failure);
+              }
+              // Copies of the same writes must agree even where a write's outcome is unknown.
+              Map<WriteLedger, Long> firstCounts = new HashMap<>();
+              for (Count count : counts) {
+                long actual = count.response.join().path("count").asLong(-1);
+                long first = firstCounts.computeIfAbsent(count.ledger, _ -> actual);
+                if (!count.expected.contains(actual) || actual != first) {
+                  return Optional.of(
+                      "%s%s is %d, expected %s; the first copy counts %d"
+                          .formatted(count.server, path, actual, count.expected, first));
+                }
+              }
+              return Optional.empty();
+            });
   }
 
   private String getWildcardPath() {
