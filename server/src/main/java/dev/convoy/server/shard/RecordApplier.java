@@ -78,6 +78,10 @@ final class RecordApplier {
             });
   }
 
+  boolean hasQueuedRecords() {
+    return !batches.isEmpty();
+  }
+
   boolean isStopped() {
     return stopped;
   }
@@ -90,7 +94,8 @@ final class RecordApplier {
 
   private void applyAndUnlock() {
     try {
-      for (RecordBatch batch; (batch = batches.poll()) != null; ) {
+      for (RecordBatch batch;
+          (stopped || !context.areTailsFull()) && (batch = batches.poll()) != null; ) {
         applyBatch(batch);
       }
     } finally {
@@ -102,7 +107,9 @@ final class RecordApplier {
   private void applyBatch(RecordBatch batch) {
     try {
       if (!stopped) {
+        long bytesBefore = index.getUnflushedBytes();
         index.apply(batch);
+        context.tailBytes.addAndGet(Math.max(0, index.getUnflushedBytes() - bytesBefore));
       }
     } catch (RuntimeException failure) {
       stopped = true;

@@ -20,8 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class ShardContext {
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  /** What a node needs whatever its heap: its own objects and the buffers of flushes and merges. */
+  private static final long RESERVED_HEAP_BYTES = 192 << 20;
+
   /** Memory tails are flushed, largest first, once they take more than this together. */
-  static final long TAIL_BUDGET_BYTES = MAX_HEAP_BYTES / 4;
+  static final long TAIL_BUDGET_BYTES =
+      Math.max(MAX_HEAP_BYTES / 10, (MAX_HEAP_BYTES - RESERVED_HEAP_BYTES) / 4);
 
   private static final long QUEUE_BUDGET_BYTES = Math.min(32 << 20, MAX_HEAP_BYTES / 32);
 
@@ -44,8 +48,8 @@ final class ShardContext {
   /** Bytes that wait for an fsync or to be applied. */
   final AtomicLong queuedBytes = new AtomicLong();
 
-  /** The heap in all memory tails, as of the last tick. */
-  volatile long tailBytes;
+  /** The heap in all memory tails: measured at each tick, and raised by each apply in between. */
+  final AtomicLong tailBytes = new AtomicLong();
 
   /** The newest state that every copy's status reflects. */
   volatile ClusterState processedState = ClusterState.EMPTY;
@@ -90,12 +94,17 @@ final class ShardContext {
 
   /** Returns whether replication should slow down. */
   boolean isCongested() {
-    return queuedBytes.get() > QUEUE_BUDGET_BYTES || tailBytes > TAIL_BUDGET_BYTES * 5 / 4;
+    return queuedBytes.get() > QUEUE_BUDGET_BYTES || tailBytes.get() > TAIL_BUDGET_BYTES * 5 / 4;
   }
 
   /** Returns whether client writes are refused. Catching up is throttled before that happens. */
   boolean isOverloaded() {
-    return queuedBytes.get() > 4 * QUEUE_BUDGET_BYTES || tailBytes > TAIL_BUDGET_BYTES * 7 / 4;
+    return queuedBytes.get() > 4 * QUEUE_BUDGET_BYTES || areTailsFull();
+  }
+
+  /** While this holds, committed records stay encoded, which takes a fraction of the heap. */
+  boolean areTailsFull() {
+    return tailBytes.get() > TAIL_BUDGET_BYTES * 7 / 4;
   }
 
   void scheduleApply(HostedCopy copy) {
