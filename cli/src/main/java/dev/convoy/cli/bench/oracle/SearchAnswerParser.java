@@ -70,9 +70,13 @@ public final class SearchAnswerParser {
   }
 
   private void parseFreshness(JsonNode freshness) {
-    // A copy that does not know its staleness promises nothing.
+    // A copy that does not know its staleness, or may lack a former leader's writes, promises
+    // nothing.
     long reported = freshness.path("staleness_ms").longValue(-1);
-    stalenessMillis = reported < 0 ? Integer.MAX_VALUE : Math.min(reported, Integer.MAX_VALUE);
+    stalenessMillis =
+        reported < 0 || freshness.path("incomplete").booleanValue(false)
+            ? Integer.MAX_VALUE
+            : Math.min(reported, Integer.MAX_VALUE);
   }
 
   private void parseHitsObject() {
