@@ -12,7 +12,7 @@ final class LoadedShardLimiter {
   /** Half of Linux's default {@code vm.max_map_count}. */
   private static final int MAX_MAPPING_COUNT = 32_768;
 
-  /** A searched segment of 20 fields takes about a tenth of this. */
+  /** A searched segment of 20 fields takes 6 to 12 KB, so at most a tenth of the heap is used. */
   private static final int HEAP_BYTES_PER_SEGMENT = 128 << 10;
 
   private static final int MAX_FAILED_PROBE_COUNT = 64;

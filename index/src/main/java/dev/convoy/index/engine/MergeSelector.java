@@ -1,6 +1,7 @@
 package dev.convoy.index.engine;
 
 import dev.convoy.index.engine.segment.Segment;
+import dev.convoy.index.engine.segment.SegmentWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,6 @@ final class MergeSelector {
   static final int MIN_SOURCE_COUNT = 6;
   private static final int MAX_SOURCE_COUNT = 32;
   private static final long MAX_SEGMENT_BYTES = 256 << 20;
-
-  /** A merge holds one column in the heap. */
-  private static final int HEAP_BYTES_PER_VALUE = 40;
-
-  /** The values that all running merges together may hold: a fifth of the heap. */
-  static final int MAX_VALUE_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 5 / HEAP_BYTES_PER_VALUE, 1 << 19, 30_000_000);
 
   private MergeSelector() {}
 
@@ -89,7 +83,7 @@ final class MergeSelector {
     for (; to < segments.size() && to - from < maxCount; to++) {
       sizeBytes += segments.get(to).sizeBytes;
       valueCount += segments.get(to).maxValueCount;
-      if (sizeBytes > MAX_SEGMENT_BYTES || valueCount > MAX_VALUE_COUNT) {
+      if (sizeBytes > MAX_SEGMENT_BYTES || valueCount > SegmentWriter.MAX_VALUE_COUNT) {
         break;
       }
     }

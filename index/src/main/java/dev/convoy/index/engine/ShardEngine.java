@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * held across I/O only to load the shard.
  */
 public final class ShardEngine implements ShardIndex, DocumentLookup {
-  private static final Semaphore MERGE_VALUE_PERMITS =
-      new Semaphore(MergeSelector.MAX_VALUE_COUNT, true);
-
   /** About 5 ms of indexing. */
   private static final int MAX_SEARCH_BACKLOG = 2048;
 
@@ -440,14 +436,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
         if (merge == null) {
           return;
         }
-        int valueCount = merge.sources.stream().mapToInt(Segment::getMaxValueCount).sum();
-        int permitCount = Math.min(valueCount, MergeSelector.MAX_VALUE_COUNT);
-        MERGE_VALUE_PERMITS.acquireUninterruptibly(permitCount);
         try {
           List<SegmentContent> contents = merge.sources.stream().map(Segment::readContent).toList();
           commitSegment(contents, merge.purge, LoadedShard::addMergedSegment);
         } finally {
-          MERGE_VALUE_PERMITS.release(permitCount);
+
           merge.sources.forEach(Segment::release);
         }
         directory.deleteObsoleteFiles();

@@ -2,6 +2,7 @@ package dev.convoy.index.engine;
 
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.engine.segment.SegmentWriter;
 import dev.convoy.index.engine.tail.TailHistory;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.model.RecordCursor;
@@ -16,13 +17,18 @@ import org.apache.lucene.util.LongsRef;
  */
 final class Tail implements Consumer<Operation> {
   private static final int FLUSH_OPERATION_COUNT = 32_768;
-  private static final int FLUSH_HEAP_BYTES = 24 << 20;
+
+  /** A tail that nobody flushes is frozen at these limits, which bound the size of a segment. */
+  private static final int FREEZE_OPERATION_COUNT = 4 * FLUSH_OPERATION_COUNT;
+
+  /** A value takes two or more bytes of a large source, and so four of the estimate. */
+  private static final long FREEZE_HEAP_BYTES =
+      Math.min(48 << 20, 4L * SegmentWriter.MAX_VALUE_COUNT);
+
+  private static final long FLUSH_HEAP_BYTES = FREEZE_HEAP_BYTES / 2;
 
   /** The heap that the columns of a small document take, spare array capacity included. */
   private static final int SMALL_DOCUMENT_COLUMN_BYTES = 260;
-
-  /** A tail that nobody flushes is frozen at this multiple, which bounds the size of a segment. */
-  private static final int FREEZE_FACTOR = 4;
 
   private final TailHistory history;
   private final TailIndexer indexer = new TailIndexer(TailIndexer.Scope.ALL_FIELDS);
@@ -88,11 +94,11 @@ final class Tail implements Consumer<Operation> {
   }
 
   boolean shouldFlush() {
-    return hasReachedLimit(1);
+    return hasReachedLimit(FLUSH_OPERATION_COUNT, FLUSH_HEAP_BYTES);
   }
 
   boolean shouldFreeze() {
-    return hasReachedLimit(FREEZE_FACTOR);
+    return hasReachedLimit(FREEZE_OPERATION_COUNT, FREEZE_HEAP_BYTES);
   }
 
   /** Counts columns that are not built yet, because one search may build those of every tail. */
@@ -102,8 +108,8 @@ final class Tail implements Consumer<Operation> {
         + idIndexer.getHeapBytes();
   }
 
-  private boolean hasReachedLimit(int factor) {
-    return history.getOperationCount() >= factor * FLUSH_OPERATION_COUNT
-        || history.getByteCount() + estimatedColumnBytes >= (long) factor * FLUSH_HEAP_BYTES;
+  private boolean hasReachedLimit(int operationCount, long heapBytes) {
+    return history.getOperationCount() >= operationCount
+        || history.getByteCount() + estimatedColumnBytes >= heapBytes;
   }
 }

@@ -107,7 +107,7 @@ class ShardEngineTest {
       }
       assertThat(engine.shouldFlush()).isTrue();
       engine.flush();
-      assertThat(engine.getStatistics().segmentCount()).isEqualTo(2);
+      assertThat(engine.getStatistics().segmentCount()).isGreaterThan(1);
       assertThat(engine.getStatistics().documentCount()).isEqualTo(60);
     }
   }

@@ -1,6 +1,7 @@
 package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
@@ -11,13 +12,24 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongPredicate;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the segment files that {@link Segment} reads. A flush is a merge with one source. */
 public final class SegmentWriter {
+  /** A writer holds one column at a time in the heap. */
+  private static final int HEAP_BYTES_PER_VALUE = 40;
+
+  /** The values that all running flushes and merges together may hold: a fifth of the heap. */
+  public static final int MAX_VALUE_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 5 / HEAP_BYTES_PER_VALUE, 1 << 19, 30_000_000);
+
+  private static final Semaphore VALUE_PERMITS = new Semaphore(MAX_VALUE_COUNT, true);
+
   private SegmentWriter() {}
 
   /** Selects the documents that operations below {@code end} replaced or deleted. */
@@ -32,6 +44,10 @@ public final class SegmentWriter {
     long firstSeqNo = sources.getFirst().history().firstSeqNo();
     long end = sources.getLast().history().end();
     Path path = directory.resolve(firstSeqNo + "-" + end + SegmentName.TEMPORARY_SUFFIX);
+    int permitCount =
+        Math.min(
+            MAX_VALUE_COUNT, sources.stream().mapToInt(SegmentWriter::findMaxValueCount).sum());
+    VALUE_PERMITS.acquireUninterruptibly(permitCount);
     try (var output = new SegmentOutput(path)) {
       var metadata = new ByteWriter(1024);
       metadata.writeShardId(shardId);
@@ -46,7 +62,20 @@ public final class SegmentWriter {
     } catch (IOException | RuntimeException failure) {
       IOUtils.deleteFilesIgnoringExceptions(path);
       throw failure;
+    } finally {
+      VALUE_PERMITS.release(permitCount);
     }
+  }
+
+  private static int findMaxValueCount(SegmentContent source) {
+    int maxCount = source.history().operationCount();
+    for (String field : source.columns().listFields()) {
+      Column column = Objects.requireNonNull(source.columns().findColumn(field));
+      int tokenCount =
+          column.terms() == null ? 0 : column.terms().getStatistics().sumTotalTermFreq();
+      maxCount = Math.max(maxCount, Math.max(tokenCount, column.documents().valueCount()));
+    }
+    return maxCount;
   }
 
   private static void writeShardState(
