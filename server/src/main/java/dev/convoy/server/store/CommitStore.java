@@ -19,14 +19,14 @@ public interface CommitStore {
   /**
    * Makes {@code directory} hold exactly the files of the placement's current commit, verified and
    * fsynced, and returns that commit. Keeps matching files from an earlier attempt and deletes all
-   * others. Waits for a first commit, and retries every error, until the future is cancelled.
+   * others. Fails after a few attempts; another call resumes.
    */
   CompletableFuture<StoredCommit> download(ShardId shardId, Path directory);
 
   /**
    * Copies a commit from the store of {@code remoteCluster}, except for the files that this region
    * already has, and records it in the placement. The result may be a newer commit of that cluster
-   * than {@code commit}. Retries until the future is cancelled or {@code term} is outdated.
+   * than {@code commit}. Fails after a few attempts; another call resumes.
    */
   CompletableFuture<StoredCommit> importCommit(
       ShardId shardId, long term, String remoteCluster, StoredCommit commit);

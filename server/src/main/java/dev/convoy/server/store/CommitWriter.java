@@ -67,7 +67,7 @@ final class CommitWriter {
     findReusableObjects(firstAttemptVersion);
   }
 
-  static ShardPlacement requireTerm(ClusterState state, ShardId shardId, long term) {
+  private static ShardPlacement requireTerm(ClusterState state, ShardId shardId, long term) {
     ShardPlacement placement = StoreControl.getPlacement(state, shardId);
     if (placement.getTerm() != term) {
       throw ConvoyException.shardUnavailable(

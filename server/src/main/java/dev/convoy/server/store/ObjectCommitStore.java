@@ -1,5 +1,7 @@
 package dev.convoy.server.store;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ConvoyException;
@@ -27,7 +29,9 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectCommitStore.class);
   private static final int MAX_CONCURRENT_UPLOADS = 4;
   private static final int MAX_CONCURRENT_CHUNK_READS = 8;
-  private static final long COMMIT_POLL_MILLIS = 100;
+  private static final int MAX_UNFINISHED_IMPORTS = 10_000;
+
+  private record ShardTerm(ShardId shardId, long term) {}
 
   private final StoreControl control;
   private final Map<String, CommitRepository> repositories = new HashMap<>();
@@ -41,6 +45,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final ShardLocks commitLocks = new ShardLocks();
   private final ShardLocks directoryLocks = new ShardLocks();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Lets a repeated import reuse the chunks of a failed one, until any commit is recorded. */
+  private final Cache<ShardTerm, Long> firstImportVersions =
+      Caffeine.newBuilder().maximumSize(MAX_UNFINISHED_IMPORTS).build();
 
   /** {@code stores} is keyed by cluster name and includes this cluster's store. */
   ObjectCommitStore(
@@ -82,31 +90,30 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             return commit;
           }
         };
-    return startOperation(
-        () -> recoveries.runRecovery(recovery, () -> waitUntilCommitExists(shardId), attempt));
+    return startOperation(() -> recoveries.runRecovery(recovery, attempt));
   }
 
   @Override
   public CompletableFuture<StoredCommit> importCommit(
       ShardId shardId, long term, String remoteCluster, StoredCommit commit) {
     Recovery recovery = new Recovery(shardId, remoteCluster);
-    long firstAttemptVersion = control.getState().version();
+    var shardTerm = new ShardTerm(shardId, term);
+    long firstAttemptVersion =
+        firstImportVersions.get(shardTerm, _ -> control.getState().version());
     RecoveryQueue.Attempt attempt =
         pin -> {
           try (var _ = commitLocks.lock(shardId)) {
-            return copyRemoteCommit(
-                getRepository(remoteCluster),
-                pinRemoteCommit(pin, commit),
-                new CommitWriter(control, localRepository, shardId, term, firstAttemptVersion),
-                recovery);
+            StoredCommit imported =
+                copyRemoteCommit(
+                    getRepository(remoteCluster),
+                    pinRemoteCommit(pin, commit),
+                    new CommitWriter(control, localRepository, shardId, term, firstAttemptVersion),
+                    recovery);
+            firstImportVersions.invalidate(shardTerm);
+            return imported;
           }
         };
-    return startOperation(
-        () ->
-            recoveries.runRecovery(
-                recovery,
-                () -> CommitWriter.requireTerm(control.getState(), shardId, term),
-                attempt));
+    return startOperation(() -> recoveries.runRecovery(recovery, attempt));
   }
 
   @Override
@@ -136,6 +143,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
         throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no commit to upload");
       }
       StoredCommit commit = uploader.upload(files, writer);
+      firstImportVersions.invalidate(new ShardTerm(shardId, term));
       collectReplacedObjects(shardId, writer);
       return commit;
     }
@@ -190,15 +198,6 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
           "remote_stores has no entry for cluster [" + cluster + "]");
     }
     return repository;
-  }
-
-  private void waitUntilCommitExists(ShardId shardId) throws InterruptedException {
-    while (StoreControl.getPlacement(control.getState(), shardId)
-        .getCommit()
-        .getManifestKey()
-        .isEmpty()) {
-      Thread.sleep(COMMIT_POLL_MILLIS);
-    }
   }
 
   private CompletableFuture<StoredCommit> startOperation(Callable<StoredCommit> operation) {

@@ -12,7 +12,6 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /** Runs a bounded number of downloads and imports at a time, and retries them with backoff. */
 final class RecoveryQueue {
@@ -20,19 +19,14 @@ final class RecoveryQueue {
   private static final int MAX_CONCURRENT_RECOVERIES = 8;
   private static final int MAX_COMPLETED_RECOVERIES = 256;
   private static final long MIN_BACKOFF_MILLIS = 100;
-  private static final int MAX_BACKOFF_DOUBLINGS = 5;
-  private static final int ATTEMPTS_PER_WARNING = 20;
+
+  /** A copy cannot vote while it rebuilds, and repairing its commit may need that election. */
+  private static final int MAX_ATTEMPTS = 6;
 
   /** Copies the commit that it obtains from {@code pin}. */
   @FunctionalInterface
   interface Attempt {
     StoredCommit run(PinHolder pin) throws IOException, InterruptedException;
-  }
-
-  /** Runs before each attempt, without a permit. An exception ends the recovery. */
-  @FunctionalInterface
-  interface Precondition {
-    void waitUntilMet() throws InterruptedException;
   }
 
   private final StoreControl control;
@@ -44,14 +38,17 @@ final class RecoveryQueue {
     this.control = control;
   }
 
-  /** Blocks until an attempt succeeds. The pin is kept between attempts unless it finds damage. */
-  StoredCommit runRecovery(Recovery recovery, Precondition precondition, Attempt attempt)
-      throws InterruptedException {
+  /**
+   * Blocks until an attempt succeeds or the last one fails. The pin is kept between attempts unless
+   * it finds damage.
+   */
+  StoredCommit runRecovery(Recovery recovery, Attempt attempt)
+      throws IOException, InterruptedException {
     PinHolder pin = new PinHolder(control, recovery.getSourceCluster(), recovery.getShardId());
     running.add(recovery);
     try {
       for (int failureCount = 0; ; failureCount++) {
-        precondition.waitUntilMet();
+
         permits.acquire();
         try {
           StoredCommit commit = attempt.run(pin);
@@ -62,12 +59,14 @@ final class RecoveryQueue {
             pin.reportDamage(damage);
           }
           recovery.recordFailure(e);
-          LOG.atLevel(failureCount % ATTEMPTS_PER_WARNING == 0 ? Level.WARN : Level.DEBUG)
-              .log("Retrying the recovery of shard {}: {}", recovery.getShardId(), e.getMessage());
+          if (failureCount + 1 == MAX_ATTEMPTS) {
+            throw e;
+          }
+          LOG.debug("Retrying the recovery of shard {}: {}", recovery.getShardId(), e.getMessage());
         } finally {
           permits.release();
         }
-        Thread.sleep(MIN_BACKOFF_MILLIS << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS));
+        Thread.sleep(MIN_BACKOFF_MILLIS << failureCount);
       }
     } finally {
       running.remove(recovery);

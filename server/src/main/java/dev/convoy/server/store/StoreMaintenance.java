@@ -104,7 +104,7 @@ final class StoreMaintenance implements MetadataService.Listener {
     }
   }
 
-  /** A repair logs its own failure. The damage then stays reported, so another one starts. */
+  /** After a failed repair the damage stays reported, so another one starts. */
   private void startRepair(ShardId shardId, ShardPlacement placement) {
     LocalCopy copy = shards.findCopy(shardId);
     if (store.isDownloading(shardId) && placement.hasUpstream()) {

@@ -138,9 +138,9 @@ class ObjectCommitStoreTest {
   void pinKeepsACommitThroughFiftyUploads() throws Exception {
     BlockingHook read = new BlockingHook();
     home.store.beforeGet = read;
-    CompletableFuture<StoredCommit> download = backup.download(SHARD, target);
     TestCommit first = createCommit(1);
     uploadCommit(primary, first);
+    CompletableFuture<StoredCommit> download = backup.download(SHARD, target);
     read.reached.get();
     for (int end = 2; end <= 51; end++) {
       uploadCommit(primary, createCommit(end));
@@ -163,11 +163,12 @@ class ObjectCommitStoreTest {
     home.store.objects.computeIfPresent(
         key, (_, content) -> missing ? null : new byte[content.length]);
 
-    CompletableFuture<StoredCommit> download = backup.download(SHARD, target);
-    waitUntil(() -> home.getPlacement().getDamagedObjectsCount() == 1);
+    assertThatThrownBy(backup.download(SHARD, target)::get)
+        .hasCauseInstanceOf(DamagedObjectException.class);
+    assertThat(home.getPlacement().getDamagedObjectsList()).hasSize(1);
     uploadCommit(primary, commit);
 
-    download.get();
+    backup.download(SHARD, target).get();
     commit.assertCopiedTo(target);
   }
 
@@ -179,10 +180,13 @@ class ObjectCommitStoreTest {
     home.store.beforeGet =
         () -> {
           assertThat(home.getPlacement().getCommitPinsList()).isNotEmpty();
-          if (readCount.incrementAndGet() % 2 == 0) {
+          if (readCount.incrementAndGet() > 3) {
             throw new IOException("injected failure");
           }
         };
+    assertThatThrownBy(follower.importCommit(SHARD, 1, "home", first)::get)
+        .hasMessageContaining("injected failure");
+    home.store.beforeGet = () -> {};
     follower.importCommit(SHARD, 1, "home", first).get();
     TestCommit second = new TestCommit(2, List.of(large, createFile("new", 10)));
     uploadCommit(primary, second);
