@@ -44,3 +44,20 @@ for this, because the store does not assume that two copies use a name for the s
 
 Copies flush and merge independently. After a change of primary, the new one therefore uploads every segment that it
 did not itself download. That is the price of indexing on every copy; it is paid in store requests, not cross-zone bytes.
+
+## Retrying forever was wrong
+
+Downloads first retried until they were cancelled. The simulator found the resulting deadlock: a rebuilding copy does
+not vote, an election needs its vote, and only an elected primary can upload the lost commit again. A download or import
+now fails after six attempts, about three seconds, and the protocol decides again. The chunks already copied are kept.
+
+## Measuring twenty joining replicas on a shared machine
+
+The first three runs, on a 1.7 GiB shard, compared p99 acknowledgement before and during the join: 26 to 97 ms, 39 to
+146 ms and 20 to 44 ms. The load average moved between 56 and 166 meanwhile, so these could not be attributed. The runs
+in `docs/object-store.md` add an unrelated cluster under the same writes. Its p99 rose 1.2 to 1.8 times too, with peaks
+in the same five-second intervals, so much of the increase is contention for the machine. The remaining factor of 1.1 to
+1.5 was not isolated. The candidates are the link emulator, which carries the 2 Gbit/s of downloads on the same threads
+as replication, and the voters feeding twenty more subscribers.
+
+In these runs the nodes' own byte counts were within 0.05% of the emulator's, for the store and within and between zones.
