@@ -1,0 +1,69 @@
+# The metadata log
+
+All figures are from a shared 32-core machine at a load average of 40 to 90. Alternatives without figures were rejected
+by argument and not built.
+
+## Replicate deltas, not commands
+
+400 rollovers at once must be a few Raft entries, with up to 100,000 shards in the state.
+
+| Option | For | Against |
+|---|---|---|
+| Every replica runs each command | No leader-side state | Placement, mapping merges and measured load must be deterministic across versions; one entry per command |
+| The leader runs a batch and replicates the delta (chosen) | Replicas run no logic; nodes and followers consume the same delta | A deposed leader's delta must be rejected |
+
+An entry applies only on its base version and in the Raft term that computed it. The base version alone is not enough:
+another leader may have granted a write lease in between without changing the state. Receipts for command ids travel in
+the entry, so a retry after a failover returns the first result. Even a failing command commits an empty entry, so that no
+answer comes from a deposed leader.
+
+400 rollovers take one to three entries and 0.06-0.5 s, at 25,200 shards as at 100,000.
+
+## Ratis's read index does not confirm leadership
+
+The plan was to vouch for catalog freshness with a linearizable read. In Ratis 3.3.1,
+`ReadIndexHeartbeats.addAppendEntriesListener` skips the heartbeat round when the commit index was acknowledged before,
+which is always so in an idle cluster. An isolated leader would vouch until it steps down. We found this by reading the
+source, not by a failure.
+
+Every node already sends heartbeats to every controller, and the responses carry the Raft term. The leader takes the send
+time of the heartbeat that completes a majority in its term: no successor existed then. Each later hop dates its answer
+from its own send time. Catalog age at a node, median and p99 of 200 samples: home 144 and 208 ms, east (80 ms away) 249
+and 353 ms, west (140 ms) 353 and 512 ms. The goal of 300 ms is missed in the west. Faster polling would reach it, but
+idle control threads already showed up in a profile, and a 2 s bound does not need it.
+
+Two Ratis defaults had to change as well: a pause of 60 s shuts the server down for good, and a leader that lost its
+majority sits out elections for 10 s.
+
+## Resuming writes within 1 s when the Raft leader dies
+
+A Ratis follower can take two election timeouts to notice. Timeouts short enough for the goal (about 200 ms) are within
+the scheduling delay of a busy machine, so they are 600-900 ms, and a dead process is handled separately: a closed
+connection triggers probes, three failures mark the node dead, and the survivor with the best log starts an election
+through Ratis's leadership-transfer call. Standby controllers run the failure detector too; in the logs, the new leader
+reassigns primaries 1 ms after it starts.
+
+| Until 400 streams take writes | Raft leader killed | Other node killed | Paused |
+|---|---|---|---|
+| Polling for leadership every 25 ms, probes 30 ms apart (load 70-90) | 1.03-1.49 s | 0.44-0.55 s | 2.05-2.44 s |
+| Event-driven, probes 15 ms apart (load 41-43) | 0.68-0.91 s | 0.24-0.49 s | 1.94-2.32 s |
+
+Load and JVM flags differed between the rows, so the gain cannot be attributed to the change. In the first run the detector
+declared exactly the 12 injected failures and no other.
+
+## Old and empty disks
+
+A clean-shutdown marker was the first idea for letting a restarted controller vote at once. But an old image taken while
+the node was stopped has the marker too, and the lagging peer that would have to contradict it lacks the newer record: that
+is exactly the failure to guard against. So every boot polls enough peers to intersect every majority. The price is that,
+with three controllers, restarting one while another is down stops the control plane.
+
+For corrupt Raft files, a first version had the emptied member stay silent until it held entries again. A test showed a
+deadlock after a full restart: the healthy members could not finish their poll. It now answers, but supports no candidate
+with an empty log.
+
+## Catalog bytes
+
+"Bytes track the change" passed a test that added 2,000 streams, and was still false. Each rollover resent the stream's
+list of generations: 400 rollovers cost 217-225 kB at 25,200 shards and 829-835 kB at 100,000. Sending only the appended
+indices gives 12-15 kB at both sizes.
