@@ -17,9 +17,9 @@ import org.apache.lucene.util.IOUtils;
 /**
  * The segment files of one shard. Thread-safe.
  *
- * <p>There is no commit file. A segment appears by an atomic rename after its fsync, and the commit
- * is the set of widest segments that tile the sequence numbers from 0. A segment that a wider one
- * covers is the leftover of a merge.
+ * <p>There is no commit file. A segment gets its name only after its fsync, and the commit is the
+ * set of widest segments that tile the sequence numbers from 0. A segment that a wider one covers
+ * is the leftover of a merge.
  */
 final class ShardDirectory {
   private final Path path;
@@ -49,8 +49,8 @@ final class ShardDirectory {
             "no segment in " + path + " starts at sequence number " + end);
       }
     }
-    if (!segments.isEmpty()) {
-      // The previous process may have died between a rename and the directory's fsync.
+    if (!leftovers.isEmpty()) {
+      // The previous process may have died between linking a segment and the directory's fsync.
       DurableFiles.syncDirectory(path);
     }
     IOUtils.deleteFilesIfExist(leftovers);

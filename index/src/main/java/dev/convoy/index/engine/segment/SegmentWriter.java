@@ -9,7 +9,7 @@ import dev.convoy.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +44,7 @@ public final class SegmentWriter {
     long firstSeqNo = sources.getFirst().history().firstSeqNo();
     long end = sources.getLast().history().end();
     Path path = directory.resolve(firstSeqNo + "-" + end + SegmentName.TEMPORARY_SUFFIX);
+    var createdPaths = new ArrayList<>(List.of(path));
     int permitCount =
         Math.min(
             MAX_VALUE_COUNT, sources.stream().mapToInt(SegmentWriter::findMaxValueCount).sum());
@@ -56,11 +57,14 @@ public final class SegmentWriter {
       writeShardState(sources, output, metadata);
       writeColumns(sources, purge, output, metadata);
       var name = new SegmentName(firstSeqNo, end, output.finishFile(metadata));
-      path = Files.move(path, name.resolvePath(directory), StandardCopyOption.ATOMIC_MOVE);
+      // The temporary name outlives the fsync, which tells a restart whether it must sync again.
+      Files.deleteIfExists(name.resolvePath(directory));
+      createdPaths.addFirst(Files.createLink(name.resolvePath(directory), path));
       DurableFiles.syncDirectory(directory);
+      Files.delete(path);
       return Segment.open(directory, name, shardId);
     } catch (IOException | RuntimeException failure) {
-      IOUtils.deleteFilesIgnoringExceptions(path);
+      IOUtils.deleteFilesIgnoringExceptions(createdPaths);
       throw failure;
     } finally {
       VALUE_PERMITS.release(permitCount);
