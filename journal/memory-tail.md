@@ -1,0 +1,63 @@
+# The memory tail
+
+## Problem
+
+A bulk gives most shards one to three events, and a follower's copy is searched about once per 72 events. Each search
+must see everything applied, and a node has hundreds of tails, so each is cold in the CPU caches whenever it is touched.
+
+Figures are process CPU per event from `EngineBenchmark` (6M events, 400 streams), in the three rounds after the first.
+Compared versions ran at the same time on a loaded machine; differences under 0.3 us are not resolved.
+
+## Tail or Lucene refresh
+
+Lucene, refreshing on demand but at most once per nominal second, took 46-49 us. The tail, with a new snapshot for
+every search, took 7.3-7.9 us in its first version (`baab1ca`).
+
+## Design
+
+- **Apply only copies bytes** (0.2-0.3 us). Columns are built when a snapshot or flush needs them. Building them in one
+  pass at flush costs 3.8-4.0 us in all, against 5.4-5.8 us in steps of 72 events, so unsearched copies gain 1.6 us.
+- **Arrays are append-only**, so a snapshot is their lengths and readers take no lock.
+- **No postings.** A term lookup is a hash probe and a scan of two-byte ids, four per word. Postings chains would add a
+  cache miss per term to every append. The scan was 0.6% of a follower's Java samples in a three-region run. After 16
+  scans a view inverts the column, so prefix queries are not quadratic.
+
+## Changes, each against its predecessor
+
+| Change | Searched: before | after | Not searched: before | after |
+|---|---|---|---|---|
+| ASCII tokenizer in place of `StandardAnalyzer` | 7.3-7.9 | 7.1-7.5 | 5.4-6.5 | 5.0-5.8 |
+| Terms of up to 15 bytes as two words, resolved in batches | 7.1-7.5 | 6.3-6.9 | 5.0-5.8 | 4.5-4.9 (with the next) |
+| Load each batch's slots and keys first, so misses overlap | 6.3-6.9 | 6.0-6.9 | | |
+| Transparent huge pages | 6.3-6.7 | 5.7-6.4 | | |
+| Parallel collector in place of G1 (not adopted) | 5.7-6.4 | 5.7-6.7 | | |
+| Arrays of 1, 2, 4 or 8 bytes per element: heap 393 to 267 B per event | 5.4-5.7 | 5.1-5.9 | | |
+| One scatter in place of the counting sort for single-valued fields (dropped) | 5.1-5.9 | 5.4-5.8 | | |
+
+The decoder became faster between the fifth and sixth rows. Hash lookups were 36% of the first profile. Overlapping the
+misses gained far less than the tenfold that was expected: 0.3-0.5 us of indexing time. The profile is now flat, with no
+method above 7%: about a quarter each in term resolution, decoding and writing the segment, and an eighth in apply.
+
+## Mistakes
+
+- Starting a scan at the term's id, since ids are in order of first appearance. Sorting a document's values breaks
+  that. `CheckIndex` found it.
+- Reporting the heap that a tail uses. An unindexed tail is about a sixth of an indexed one, so one wildcard search could
+  multiply a full budget. Tails now report what they will need.
+- Sizing a tail by its log bytes. A megabyte of repeated words compresses to almost nothing, and every copy would have
+  run out of heap at flush. Large operations now carry their source length.
+- Followers showed young collections of 50-500 ms, with about 2 GB of tails, which are allocated young and live for
+  minutes. Narrow arrays removed a third of the bytes. Off-heap tails would remove the rest and were not built.
+
+## Client ids
+
+A primary looks up every explicit id. `ShardWriter.prepare` in wall time per event, 16 streams, 3M UUIDs, one run each
+on an overloaded machine:
+
+| Lookup | us |
+|---|---|
+| Through a search snapshot, which indexes every field | 23.5 |
+| Through a second indexer for ids only | 15.7 |
+| With a Bloom filter per segment (1.6 B per event) | 10.7 |
+
+Part of the first gain is work that moves to the flush. The second indexer also keeps lookups from waiting for a flush.

@@ -1,0 +1,60 @@
+# Segments: Lucene's codec or an own format
+
+## Problem
+
+Nine copies index every event and the whole job has 100 us per event, which leaves about 6 us per copy. Earlier
+experiments put `IndexWriter` at 10-14 us, and `addIndexes` at 4-5 us with minimal fields and no sort or merges. Lucene
+also writes over a dozen files per segment, each needing an fsync, and stores a keyword's terms twice.
+
+## Options
+
+`EngineBenchmark`: the same 6M encoded records over 400 streams, every field, sorted by descending timestamp, a durable
+commit per 32,768 events, merge factor 6. Process CPU per event in the rounds after the first, decoding (about 1.6 us)
+included. The machine was shared. Its load average was about 18 for the last row and 40-90 for the others, which
+overstates the gap somewhat; the engine's later runs at that higher load were no slower than this one.
+
+| Option | CPU, us | Disk, B |
+|---|---|---|
+| `IndexWriter`, sources in stored fields | 39.7-41.3 | 210, without history |
+| `IndexWriter`, no sources | 33.3-33.5 | 88 + 34 of history |
+| Tail columns through `SortingCodecReader` and `addIndexes`; no geo tree | 12.6-13.4 | 79 + 34 |
+| **Own format, history included** | 4.5-4.9 | 107 |
+
+On 2 KB text events `IndexWriter` took 337 us (one round) and 668 + 892 B; the own format 56-58 us and 1,598 B.
+The three alternatives remain in the benchmark as `LuceneCopy`.
+
+Stored fields cost 6-8 us and 122 B on top of a history that followers need anyway, so sources come from history.
+
+## Why the own format is cheap
+
+- One primitive: blocks of 128 bit-packed differences with random access. Postings, ordinals, numbers and offsets all
+  use it, so there are no skip lists.
+- A field is processed as flat arrays: a counting sort by document, then one by term. No call per value is virtual.
+- Postings and doc values share one dictionary. That made it affordable to keep both for every keyword, so no field
+  loses sorting or aggregations, as it would have with the minimal Lucene layout.
+- The geo index is a permutation in Z-order (about 2.5 B per point by calculation; Lucene's tree measured 9 B).
+- A flush is a merge with one source, so there is one writer. A flush costs 0.9-1.2 us per event, a merge about 0.8 us.
+
+The price: a merge holds a whole column in the heap, which caps segments; dense postings are larger than delta-coded
+ones; there are no impacts for skipping by score; and the format needs its own tests. These compare every posting, norm
+and value with an `IndexWriter` index and run `CheckIndex` on every leaf.
+
+## One file and no commit point
+
+History and columns share a file that is named by its range. Merges join only adjacent ranges, so the directory listing
+determines the commit. A flush is one file and two fsyncs; opening reads no file. In return a merge copies history,
+which is a third of the bytes, and the object store receives it again.
+
+The first version renamed the file and synced every directory at open, in case a crash had come between the two. That
+took 377-1,034 us per shard on a busy disk. Now the temporary name is removed only after the directory's fsync, so its
+presence tells when a sync is needed: 24 us per shard.
+
+Deletions are a bit set over sequence numbers, so a flush or merge never translates deletions that arrive while it
+runs. A merge drops only documents whose deletion is itself flushed; otherwise a crash would reopen at a state that is
+no prefix of the log.
+
+## Not built
+
+A value table for floats would save about 4 B per event, and omitting the postings of dense terms about 2 B (both
+calculated); the reference workload meets 120 B without them. The logs schema (139 B) and UUID ids (190 B) do not. An
+id is stored twice, in history and in the dictionary.
