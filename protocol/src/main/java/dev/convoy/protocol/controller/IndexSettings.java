@@ -34,7 +34,8 @@ public final class IndexSettings {
           Map.entry(LEASE_PERIOD, Quantities::parseDuration),
           Map.entry(FIELD_LIMIT, POSITIVE),
           Map.entry(DEPTH_LIMIT, POSITIVE),
-          Map.entry("index.max_result_window", POSITIVE),
+          // Searches have a fixed result window, so only its value is accepted.
+          Map.entry("index.max_result_window", Settings.requireOneOf("10000")),
           // Accepted without effect: writes are always synced, searchable at once and compressed.
           Map.entry(
               "index.refresh_interval",

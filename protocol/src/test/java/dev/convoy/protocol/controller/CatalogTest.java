@@ -62,6 +62,10 @@ class CatalogTest {
         "settings_exception", "[index.colour]", () -> home.putStreamTemplate("{'colour':1}"));
     assertFails(
         "illegal_argument_exception",
+        "[index.max_result_window]",
+        () -> home.putStreamTemplate("{'max_result_window':50000}"));
+    assertFails(
+        "illegal_argument_exception",
         "must be >= 1",
         () -> home.putStreamTemplate("{'index':{'number_of_shards':0}}"));
     assertFails(
