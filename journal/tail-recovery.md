@@ -46,6 +46,21 @@ Two things would have silently undone this. A new leader has no retention lease 
 answered "history gone"; it now serves the history of indices from earlier epochs. And the design's logged seal, written
 to each old shard after a promotion, would have forked every one of them.
 
+## Bytes for a large tail
+
+A tail of 100,000 freight events is 3.25 MB, and two regions lack it, so the minimum is 6.5 MB. All figures are measured.
+
+| Path | Cross-region bytes | Against the minimum |
+|---|---|---|
+| Fast-forward (two runs) | 6.46 and 6.49 MB | 1.0x |
+| Re-apply, first version | 51.8 MB | 8.0x |
+| Re-apply, operations compressed with zstd | 17.7 MB | 2.7x |
+
+The first version assumed that the transport compresses the following connection. It does not, and the test above, whose
+tail is tiny, did not show it. Re-applying still misses the goal of 1.5x: the tail crosses a third time, back to its
+origin, and each operation now carries an explicit id and an origin. Sending raw records with the source's dictionary and
+deriving generated ids from the origin would give about 1.7x (calculated, not built).
+
 ## One create per id and stream
 
 | Option | Why not |
@@ -68,4 +83,4 @@ client ids and had a tail.
 ## Evidence
 
 `TailImportTest` runs the real engine and writer through 11 random failovers per seed, with crashes and client writes
-between any two steps. `TailRecoveryTest` and `RolloverRetryTest` run real processes. No test forces the sweep's race.
+between any two steps; 1,500 seeds passed, and 40 run by default. `TailRecoveryTest` and `RolloverRetryTest` run real processes. No test forces the sweep's race.
