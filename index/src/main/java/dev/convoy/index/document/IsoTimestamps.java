@@ -5,10 +5,10 @@ import java.time.Month;
 import java.time.Year;
 
 /** Reads and writes {@code uuuu-MM-dd?HH:mm:ss} in byte arrays, where a formatter is too slow. */
-final class IsoTimestamps {
+public final class IsoTimestamps {
   static final int LENGTH = 19;
   static final int SEPARATOR_OFFSET = 10;
-  static final long INVALID = Long.MIN_VALUE;
+  public static final long INVALID = Long.MIN_VALUE;
 
   private static final int SECONDS_PER_DAY = 86_400;
 
@@ -41,7 +41,7 @@ final class IsoTimestamps {
   }
 
   /** Returns the epoch milliseconds of the common ISO 8601 spellings, or {@link #INVALID}. */
-  static long parseMillis(byte[] text, int start, int end) {
+  public static long parseMillis(byte[] text, int start, int end) {
     long seconds = parseSeconds(text, start, end);
     if (seconds == INVALID || text[start + SEPARATOR_OFFSET] != 'T') {
       return INVALID;

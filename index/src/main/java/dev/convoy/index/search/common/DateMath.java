@@ -1,6 +1,8 @@
 package dev.convoy.index.search.common;
 
+import dev.convoy.index.document.IsoTimestamps;
 import dev.convoy.index.mapping.DateFormat;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -27,7 +29,7 @@ public final class DateMath {
     boolean isRelative = text.startsWith("now");
     int separator = text.indexOf("||");
     if (!isRelative && separator < 0) {
-      return format.parseMillis(text, zone, roundUp);
+      return parseDate(text, format, zone, roundUp);
     }
     long anchorMillis =
         isRelative ? nowMillis : format.parseMillis(text.substring(0, separator), zone, false);
@@ -55,6 +57,18 @@ public final class DateMath {
       case WEEKS -> date.with(DayOfWeek.MONDAY);
       default -> date;
     };
+  }
+
+  /** A UTC timestamp that needs no rounding takes the much faster parser of the write path. */
+  private static long parseDate(String text, DateFormat format, ZoneId zone, boolean roundUp) {
+    if (format.isIsoFirst() && text.endsWith("Z") && (!roundUp || text.contains("."))) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      long millis = IsoTimestamps.parseMillis(bytes, 0, bytes.length);
+      if (millis != IsoTimestamps.INVALID) {
+        return millis;
+      }
+    }
+    return format.parseMillis(text, zone, roundUp);
   }
 
   private static ZonedDateTime applyOperation(

@@ -120,12 +120,13 @@ public final class Options {
   }
 
   public boolean has(String key) {
-    return !isAbsent(node.path(key));
+    return node.hasNonNull(key);
   }
 
   /** Returns the value, or a missing node. */
   public JsonNode get(String key) {
-    return has(key) ? node.path(key) : MissingNode.getInstance();
+    JsonNode value = node.get(key);
+    return value == null || value.isNull() ? MissingNode.getInstance() : value;
   }
 
   public JsonNode require(String key) {
