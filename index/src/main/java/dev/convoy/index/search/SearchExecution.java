@@ -4,6 +4,7 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.aggregation.AggregatedFields;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.TopHits;
@@ -39,6 +40,7 @@ public final class SearchExecution {
   /** Searches a shard of {@code index}. The snapshot must stay open until {@link #finish}. */
   public void searchShard(IndexInfo index, ShardSnapshot snapshot) {
     budget.checkDeadline();
+    checkResultWindow(index);
     SearchPlan plan =
         plans.computeIfAbsent(
             selectMapping(index, snapshot),
@@ -47,7 +49,7 @@ public final class SearchExecution {
     byte[] aggregations;
     // The shard's buckets are garbage once they are serialized.
     try (SearchBudget shardBudget = budget.createChild()) {
-      var search = new ShardSearch(request, plan, snapshot, index.getName(), queue, shardBudget);
+      var search = new ShardSearch(request, plan, snapshot, index, queue, shardBudget);
       matchCount +=
           ShardReadException.attributeFailure(
               snapshot.getShardId(),
@@ -68,6 +70,18 @@ public final class SearchExecution {
                 Objects.requireNonNull(snapshots.get(new ShardName(hit.indexName(), hit.shard()))),
             budget);
     return new PartialResult(hits, matchCount, shardAggregations, fields);
+  }
+
+  private void checkResultWindow(IndexInfo index) {
+    String setting = index.getSettingsOrDefault("index.max_result_window", "");
+    long window = (long) request.hits().from() + request.hits().size();
+    SearchLimits.checkLimit(
+        "from + size, which [index.max_result_window] limits,",
+        window,
+        setting.isEmpty() ? SearchLimits.DEFAULT_RESULT_WINDOW : Long.parseLong(setting));
+    if (snapshots.isEmpty()) {
+      budget.reserveBytes(window * HitQueue.HIT_BYTES);
+    }
   }
 
   /** Either the catalog or the shard's history can be ahead. A newer mapping only adds fields. */

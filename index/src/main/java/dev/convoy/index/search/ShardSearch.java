@@ -10,6 +10,7 @@ import dev.convoy.index.search.match.SegmentMatches;
 import dev.convoy.index.search.match.SegmentRange;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
+import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
@@ -23,7 +24,7 @@ final class ShardSearch {
   private final SearchPlan plan;
   private final TimeBoundedQuery query;
   private final ShardSnapshot snapshot;
-  private final String indexName;
+  private final IndexInfo index;
   private final HitQueue queue;
   private final SearchBudget budget;
 
@@ -45,14 +46,14 @@ final class ShardSearch {
       SearchRequest request,
       SearchPlan plan,
       ShardSnapshot snapshot,
-      String indexName,
+      IndexInfo index,
       HitQueue queue,
       SearchBudget budget) {
     this.request = request;
     this.plan = plan;
     this.query = plan.query();
     this.snapshot = snapshot;
-    this.indexName = indexName;
+    this.index = index;
     this.queue = queue;
     this.budget = budget;
   }
@@ -98,7 +99,7 @@ final class ShardSearch {
 
   private Prepared prepare() throws IOException {
     if (prepared == null) {
-      var searcher = new SnapshotSearcher(snapshot, indexName);
+      var searcher = new SnapshotSearcher(snapshot, index);
       Aggregations aggregations = request.aggregations();
       prepared =
           new Prepared(

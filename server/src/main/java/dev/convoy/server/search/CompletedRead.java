@@ -5,6 +5,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.server.http.RestErrors;
+import dev.convoy.transport.TransportException;
 import java.util.List;
 import java.util.Objects;
 import tools.jackson.core.JsonGenerator;
@@ -30,6 +31,9 @@ record CompletedRead<R>(
 
   void requireAllShards() {
     if (!failures.isEmpty()) {
+      if (failures.getFirst().error() instanceof TransportException) {
+        budget.checkDeadline();
+      }
       throw describeFailure(failures.getFirst());
     }
   }

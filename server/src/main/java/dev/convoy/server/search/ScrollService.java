@@ -33,7 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class ScrollService {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int MAX_BODY_BYTES = 128 << 10;
 
   private final SearchService searches;
   private final PointInTimeService pointsInTime;

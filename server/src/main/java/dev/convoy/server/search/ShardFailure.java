@@ -31,7 +31,8 @@ record ShardFailure(ShardTarget target, ConvoyException error, boolean isTransie
    */
   ShardFailure combine(ShardFailure later) {
     boolean prefersLater =
-        error instanceof TransportException || Freshness.isFreshnessError(later.error);
+        (error instanceof TransportException && later.isTransient)
+            || Freshness.isFreshnessError(later.error);
     return new ShardFailure(
         target, prefersLater ? later.error : error, isTransient || later.isTransient);
   }

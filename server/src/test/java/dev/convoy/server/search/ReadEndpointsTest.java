@@ -66,6 +66,20 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
   }
 
   @Test
+  void indexFieldMatchesStreamName() {
+    String body = "{'query':{'term':{'_index':'events'}}}";
+    assertThat(cluster.sendRequest("a", "POST /_search", body).listHitIds())
+        .containsExactly("first");
+  }
+
+  @Test
+  void indexSettingRaisesResultWindow() {
+    assertThat(searchStream("size=20000").status()).isEqualTo(400);
+    cluster.updateIndex(1, index -> index.putSettings("index.max_result_window", "20000"));
+    assertThat(searchStream("size=20000").listHitIds()).hasSize(1);
+  }
+
+  @Test
   void unusedContextExpires() {
     var disposed = new CompletableFuture<String>();
     var contexts = new ExpiringContexts<String>(disposed::complete);

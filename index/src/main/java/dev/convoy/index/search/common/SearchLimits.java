@@ -4,7 +4,8 @@ import dev.convoy.model.ConvoyException;
 
 /** The limits on one search request. */
 public final class SearchLimits {
-  public static final int MAX_RESULT_WINDOW = 10_000;
+  public static final int DEFAULT_RESULT_WINDOW = 10_000;
+  public static final int MAX_RESULT_WINDOW = 1_000_000;
   public static final int MAX_TOP_HITS_WINDOW = 100;
   public static final int MAX_CLAUSE_COUNT = 1_024;
   public static final int MAX_NESTING_DEPTH = 30;

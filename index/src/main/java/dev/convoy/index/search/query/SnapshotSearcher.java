@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -37,14 +39,14 @@ public final class SnapshotSearcher extends IndexSearcher {
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
   private final ShardSnapshot snapshot;
-  private final String indexName;
+  private final IndexInfo index;
   private final IdentityHashMap<Query, Weight> scoringWeights = new IdentityHashMap<>(1);
   private final IdentityHashMap<Query, Weight> filterWeights = new IdentityHashMap<>(1);
 
-  public SnapshotSearcher(ShardSnapshot snapshot, String indexName) {
+  public SnapshotSearcher(ShardSnapshot snapshot, IndexInfo index) {
     super(snapshot.getReader());
     this.snapshot = snapshot;
-    this.indexName = indexName;
+    this.index = index;
     setQueryCache(null);
   }
 
@@ -53,7 +55,13 @@ public final class SnapshotSearcher extends IndexSearcher {
   }
 
   public String getIndexName() {
-    return indexName;
+    return index.getName();
+  }
+
+  /** Returns whether {@code pattern} names this index or its stream. */
+  boolean matchesIndex(String pattern) {
+    return Wildcards.matches(pattern, index.getName())
+        || (!index.getStream().isEmpty() && Wildcards.matches(pattern, index.getStream()));
   }
 
   /** Opens {@code query} on a segment. Its weight is created once per shard. */

@@ -273,8 +273,7 @@ record TermQueries(Mapping mapping, ValueParser parser) {
     return new DeferredQuery(
         "_index",
         searcher -> {
-          boolean matches =
-              patterns.stream().anyMatch(name -> Wildcards.matches(name, searcher.getIndexName()));
+          boolean matches = patterns.stream().anyMatch(searcher::matchesIndex);
           return _ -> matches ? MatchAllDocsQuery.INSTANCE : MatchNoDocsQuery.INSTANCE;
         });
   }
