@@ -8,7 +8,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>convoy-index</artifactId>
-  <description>Mappings, memory tail, Lucene segments, queries and aggregations</description>
+  <description>Mappings, memory tail, segments, queries and aggregations</description>
   <dependencies>
     <dependency>
       <groupId>dev.convoy</groupId>

@@ -11,7 +11,7 @@ also writes over a dozen files per segment, each needing an fsync, and stores a 
 `EngineBenchmark`: the same 6M encoded records over 400 streams, every field, sorted by descending timestamp, a durable
 commit per 32,768 events, merge factor 6. Process CPU per event in the rounds after the first, decoding (about 1.6 us)
 included. The machine was shared. Its load average was about 18 for the last row and 40-90 for the others, which
-overstates the gap somewhat; the engine's later runs at that higher load were no slower than this one.
+overstates the gap somewhat.
 
 | Option | CPU, us | Disk, B |
 |---|---|---|
@@ -20,7 +20,7 @@ overstates the gap somewhat; the engine's later runs at that higher load were no
 | Tail columns through `SortingCodecReader` and `addIndexes`; no geo tree | 12.6-13.4 | 79 + 34 |
 | **Own format, history included** | 4.5-4.9 | 107 |
 
-On 2 KB text events `IndexWriter` took 337 us (one round) and 668 + 892 B; the own format 56-58 us and 1,598 B.
+On 2 KB text events `IndexWriter` took 272 us (one round) and 668 + 892 B; the own format 56-58 us and 1,598 B.
 The three alternatives remain in the benchmark as `LuceneCopy`.
 
 Stored fields cost 6-8 us and 122 B on top of a history that followers need anyway, so sources come from history.
