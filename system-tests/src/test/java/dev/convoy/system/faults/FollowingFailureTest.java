@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.cli.client.RestClient.Response;
+import dev.convoy.cli.emulator.LinkConditions;
 import dev.convoy.system.fixture.ShardCopy;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +65,16 @@ class FollowingFailureTest extends FaultScenario {
     assertThat(cluster.sumBytesSent("home-store", "east-\\d"))
         .isPositive()
         .isLessThan(cluster.sumBytesSent("home-\\d", "home-store"));
+  }
+
+  /** The leader's checkpoints arrive at once, long before the follower has committed them. */
+  @Test
+  void followerWithSlowCommitsDoesNotUnderstateItsLag() throws Exception {
+    load.start(ROLLOVERS);
+    control.setLink("east", "east", LinkConditions.DEFAULT.withRoundTrip(Duration.ofMillis(600)));
+    Thread.sleep(FAULT_DURATION.multipliedBy(2));
+    control.setLink("east", "east", LinkConditions.DEFAULT);
+    load.stopAndCheckPromises("home");
   }
 
   @Test

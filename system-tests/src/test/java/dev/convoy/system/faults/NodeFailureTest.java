@@ -4,6 +4,7 @@ import static dev.convoy.system.load.RecordedLoad.Activity.CONDITIONAL_UPDATES;
 import static dev.convoy.system.load.RecordedLoad.Activity.FLUSHES;
 import static dev.convoy.system.load.RecordedLoad.Activity.ROLLOVERS;
 import static dev.convoy.system.load.RecordedLoad.FIXED_STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.emulator.LinkConditions;
 import java.time.Duration;
@@ -20,9 +21,10 @@ class NodeFailureTest extends FaultScenario {
     load.start(CONDITIONAL_UPDATES);
     List<String> nodes = cluster.listCopyNodes("home", FIXED_STREAM);
     control.pause(nodes.get(1));
+    assertThat(load.tryWriteToFixedStream("home", nodes.getFirst())).isTrue();
     load.waitForWrites("home");
     control.pause(nodes.get(2));
-    load.assertNoAcknowledgements("home", FAULT_DURATION.multipliedBy(2));
+    assertThat(load.tryWriteToFixedStream("home", nodes.getFirst())).isFalse();
     control.resume("home");
     load.stopAndCheckPromises("home");
   }

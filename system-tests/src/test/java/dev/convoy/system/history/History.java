@@ -68,7 +68,7 @@ public record History(
   /**
    * A successful search of a whole stream.
    *
-   * @param reportedStaleness null if the response was marked stale or incomplete
+   * @param reportedStaleness null if the response gave no bound
    * @param checkpointEvents the events that the request's {@code min_checkpoint} covered
    */
   public record Read(
@@ -77,6 +77,7 @@ public record History(
       long sentNanos,
       @Nullable Duration maxStaleness,
       @Nullable Duration reportedStaleness,
+      boolean incomplete,
       List<Event> checkpointEvents,
       Map<EventGroup, Fingerprint> fingerprints) {}
 

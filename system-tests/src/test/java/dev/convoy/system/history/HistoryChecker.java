@@ -108,7 +108,9 @@ public final class HistoryChecker {
       }
     }
     checkStalenessBound(read, read.maxStaleness(), Promise.MAX_STALENESS_HOLDS);
-    checkStalenessBound(read, read.reportedStaleness(), Promise.REPORTED_STALENESS_HOLDS);
+    if (!(read.incomplete() && leaderChanged)) {
+      checkStalenessBound(read, read.reportedStaleness(), Promise.REPORTED_STALENESS_HOLDS);
+    }
     for (Event event : read.checkpointEvents()) {
       Document stored = storedEvents.get(event.number());
       if (stored != null && isPermanent(event.number()) && !isVisible(stored, read)) {

@@ -103,10 +103,11 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsUnderstatedStalenessWhenAWholeIndexIsMissing() {
+  void detectsMissingIndexDespiteAnIncompleteMarkWithoutAFailover() {
     history
         .reads()
-        .add(new Read("east-0", STREAM, READ_NANOS, null, Duration.ZERO, List.of(), Map.of()));
+        .add(
+            new Read("east-0", STREAM, READ_NANOS, null, Duration.ZERO, true, List.of(), Map.of()));
     assertBrokenPromises(Promise.REPORTED_STALENESS_HOLDS);
   }
 
@@ -197,6 +198,7 @@ class HistoryCheckerTest {
                 READ_NANOS,
                 maxStaleness,
                 reported,
+                false,
                 checkpointEvents,
                 fingerprints));
   }

@@ -12,7 +12,10 @@ public enum Promise {
   READS_ARE_PREFIXES,
   /** A read with {@code max_staleness} holds every write acknowledged before that bound. */
   MAX_STALENESS_HOLDS,
-  /** A read holds every write that is older than its reported staleness, or is marked. */
+  /**
+   * A read holds every write that is older than its reported staleness, unless a failover left it
+   * incomplete.
+   */
   REPORTED_STALENESS_HOLDS,
   /** A read with {@code min_checkpoint} holds the write that returned the token. */
   READ_YOUR_WRITES,

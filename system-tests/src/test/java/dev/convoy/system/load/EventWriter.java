@@ -52,6 +52,16 @@ final class EventWriter {
     for (long number = firstNumber; number < firstNumber + newCount; number++) {
       events.add(new Event(number, streams.get((int) (number % streams.size()))));
     }
+    return sendEvents(region, client, events, retryCount);
+  }
+
+  boolean sendSingleEvent(String region, RestClient client, String stream) {
+    return sendEvents(
+        region, client, List.of(new Event(nextEventNumber.getAndIncrement(), stream)), 0);
+  }
+
+  /** The first {@code retryCount} events have an earlier attempt with an unknown outcome. */
+  private boolean sendEvents(String region, RestClient client, List<Event> events, int retryCount) {
     String body = formatBulk(events);
 
     long sentNanos = System.nanoTime();

@@ -29,6 +29,8 @@ record FinalStateReader(TestCluster cluster, String leaderRegion) {
   private FinalState readAllCopies() {
     List<Copy> leaderCopies = new ArrayList<>();
     List<Copy> otherCopies = new ArrayList<>();
+    // The list of copies omits unreachable nodes; green health shows that none is missing.
+    cluster.listRegions().forEach(cluster::waitUntilGreen);
     cluster.waitUntilConverged("*");
     List<String> leaderNodes = cluster.listNodes(leaderRegion);
     for (ShardCopy copy : cluster.waitUntilConverged(RecordedLoad.STREAM_PATTERN)) {

@@ -118,6 +118,15 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
     waitForFreshReads();
   }
 
+  /**
+   * Writes one event to {@link #FIXED_STREAM} and returns whether it was acknowledged. A bulk would
+   * not show that, because its response waits for every stream.
+   */
+  public boolean tryWriteToFixedStream(String region, String node) {
+    return writer.sendSingleEvent(
+        region, cluster.getClient(node).withTimeout(WRITE_TIMEOUT), FIXED_STREAM);
+  }
+
   public void stopWritingTo(String region) {
     unwrittenRegions.add(region);
   }

@@ -63,6 +63,7 @@ record StreamReader(History history, EventWriter writer, String node, RestClient
                 sentNanos,
                 maxStaleness,
                 parseStaleness(response),
+                response.requiredAt("/_freshness/incomplete").asBoolean(),
                 checkpointEvents,
                 parseFingerprints(response)));
   }
@@ -87,9 +88,7 @@ record StreamReader(History history, EventWriter writer, String node, RestClient
 
   private static Duration parseStaleness(JsonNode response) {
     JsonNode freshness = response.required("_freshness");
-    if (freshness.required("stale").asBoolean()
-        || freshness.required("incomplete").asBoolean()
-        || freshness.required("staleness_ms").isNull()) {
+    if (freshness.required("staleness_ms").isNull()) {
       return null;
     }
     // The server may round down to whole milliseconds.
