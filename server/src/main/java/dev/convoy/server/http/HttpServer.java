@@ -34,6 +34,13 @@ public final class HttpServer implements Closeable {
   private static final int BODY_IDLE_TIMEOUT_SECONDS = 30;
 
   private final Options options;
+
+  /**
+   * A busy I/O thread accepts only a few connections per turn, so an overload would wait in the
+   * listen backlog, where no budget sees it, instead of getting 429.
+   */
+  private final EventLoopGroup acceptor = Sockets.createEventLoops("http-accept", 1);
+
   private final EventLoopGroup eventLoops;
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final Channel listener;
@@ -46,7 +53,7 @@ public final class HttpServer implements Closeable {
             "http", Math.min(MAX_IO_THREADS, Runtime.getRuntime().availableProcessors()));
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(eventLoops)
+            .group(acceptor, eventLoops)
             .channel(Sockets.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -55,7 +62,7 @@ public final class HttpServer implements Closeable {
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      var _ = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      close();
       throw new IOException(
           "cannot listen for HTTP on %s:%d: %s"
               .formatted(address.getHostString(), address.getPort(), binding.cause().getMessage()),
@@ -79,6 +86,7 @@ public final class HttpServer implements Closeable {
 
   @Override
   public void close() {
+    var _ = acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
