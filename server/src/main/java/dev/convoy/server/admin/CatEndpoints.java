@@ -103,6 +103,12 @@ final class CatEndpoints {
     Map<String, List<CopyReport>> reportsByIndex = CopyReport.groupByIndex(reports);
     for (IndexInfo index : indices) {
       List<CopyReport> indexReports = reportsByIndex.getOrDefault(index.getName(), List.of());
+      // A sum over only some of the primaries would look like lost documents.
+      boolean complete =
+          indexReports.stream()
+                  .filter(copy -> copy.role() == CopyReport.Role.PRIMARY && !copy.hasFailed())
+                  .count()
+              == index.getShardCount();
       table.addRow(
           healthByIndex.getOrDefault(index.getName(), Health.EMPTY).status(),
           "open",
@@ -110,8 +116,12 @@ final class CatEndpoints {
           ShardId.formatUuid(index.getUuid()),
           index.getShardCount(),
           IndexSettings.getReplicaCount(state, index),
-          CopyReport.sumStatistic(indexReports, true, CopyStatus::getDocumentCount),
-          CopyReport.sumStatistic(indexReports, true, CopyStatus::getDeletedCount),
+          complete
+              ? CopyReport.sumStatistic(indexReports, true, CopyStatus::getDocumentCount)
+              : null,
+          complete
+              ? CopyReport.sumStatistic(indexReports, true, CopyStatus::getDeletedCount)
+              : null,
           new ByteSize(CopyReport.sumStatistic(indexReports, false, CopyStatus::getSizeBytes)),
           new ByteSize(CopyReport.sumStatistic(indexReports, true, CopyStatus::getSizeBytes)));
     }
