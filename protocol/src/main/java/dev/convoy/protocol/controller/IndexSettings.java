@@ -24,6 +24,7 @@ public final class IndexSettings {
   static final List<String> LOCAL_KEYS = List.of(REPLICA_COUNT, SEARCH_REPLICA_COUNT);
 
   private static final int MAX_REPLICA_COUNT = 1024;
+  private static final int MAX_RESULT_WINDOW = 1_000_000;
   private static final Settings.Validator POSITIVE = Settings.requireInteger(1, Integer.MAX_VALUE);
   private static final Map<String, Settings.Validator> VALIDATORS =
       Map.ofEntries(
@@ -34,8 +35,7 @@ public final class IndexSettings {
           Map.entry(LEASE_PERIOD, Quantities::parseDuration),
           Map.entry(FIELD_LIMIT, POSITIVE),
           Map.entry(DEPTH_LIMIT, POSITIVE),
-          // Searches have a fixed result window, so only its value is accepted.
-          Map.entry("index.max_result_window", Settings.requireOneOf("10000")),
+          Map.entry("index.max_result_window", Settings.requireInteger(1, MAX_RESULT_WINDOW)),
           // Accepted without effect: writes are always synced, searchable at once and compressed.
           Map.entry(
               "index.refresh_interval",

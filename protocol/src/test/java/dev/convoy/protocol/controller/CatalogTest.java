@@ -63,7 +63,7 @@ class CatalogTest {
     assertFails(
         "illegal_argument_exception",
         "[index.max_result_window]",
-        () -> home.putStreamTemplate("{'max_result_window':50000}"));
+        () -> home.putStreamTemplate("{'max_result_window':1000001}"));
     assertFails(
         "illegal_argument_exception",
         "must be >= 1",
