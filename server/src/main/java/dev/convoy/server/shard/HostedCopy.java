@@ -262,7 +262,8 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   private void discardIfReplaceable() {
     ShardPlacement placement = context.metadata.getState().shards().get(shardId);
-    if (!deleted && placement != null && placement.getVotersCount() > 1) {
+    // After a failed apply, the index reports corruption on every copy.
+    if (!deleted && !applier.isStopped() && placement != null && placement.getVotersCount() > 1) {
       LOGGER.error("discarding the corrupt copy of shard {}", shardId);
       context.getReplication().onCopyLost(shardId);
     }

@@ -1,0 +1,123 @@
+package dev.convoy.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.convoy.index.ShardWriter;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.server.ScriptedMetadata;
+import dev.convoy.server.config.ConfigParser;
+import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.shard.ShardService.LocalCopy;
+import dev.convoy.transport.NettyTransport;
+import dev.convoy.transport.TransportSettings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataNodeTest {
+  private static final ShardId SHARD_ID = new ShardId(1, 0);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private final ScriptedMetadata metadata = new ScriptedMetadata();
+  private final Deque<Closeable> components = new ArrayDeque<>();
+
+  @AfterEach
+  void closeComponents() throws IOException {
+    IOUtils.close(components);
+  }
+
+  @Test
+  void recordThatNoCopyCanApplyDiscardsNoCopy(@TempDir Path directory) throws IOException {
+    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
+    addShard(SHARD_ID, nodes);
+    List<LocalCopy> copies = nodes.stream().map(node -> node.findCopy(SHARD_ID)).toList();
+    LocalCopy primary = copies.getFirst();
+    byte[] source = {'{', '}'};
+    var item =
+        new WriteItem(
+            WriteItem.Type.CREATE,
+            null,
+            WriteItem.UNCONDITIONAL,
+            WriteItem.UNCONDITIONAL,
+            source,
+            0,
+            source.length);
+    WriterTask write = (writer, index) -> writer.prepare(RequestId.INTERNAL, List.of(item), index);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> primary.runOnWriter(1, write).join() instanceof ShardWriteResponse.Committed);
+
+    var malformed = RecordBatch.ofRecord(1, 1, 1, 1, RequestId.INTERNAL, new ByteWriter(0));
+    primary.runOnWriter(1, (_, _) -> new ShardWriter.Prepared(malformed, List.of())).join();
+    for (LocalCopy copy : copies) {
+      await().atMost(TIMEOUT).until(() -> copy.getState() == ShardService.State.RECOVERING);
+      assertThatThrownBy(() -> copy.flush().join()).hasCauseInstanceOf(CorruptDataException.class);
+    }
+
+    // The protocol loop handles this change after any pending discard.
+    addShard(new ShardId(2, 0), nodes);
+    assertThat(nodes).map(node -> node.findCopy(SHARD_ID)).isEqualTo(copies);
+  }
+
+  private DataNode startNode(String name, Path directory) throws IOException {
+    var transport = NettyTransport.start(TransportSettings.forLoopback("home", name, "zone"));
+    components.push(transport);
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addNodes(
+                NodeInfo.newBuilder()
+                    .setName(name)
+                    .setSessionId(1)
+                    .setAlive(true)
+                    .setTransportAddress(transport.getLocalPeer().address())));
+    NodeConfig config =
+        ConfigParser.parse(
+            "{cluster_name: home, node_name: %s, data_dir: %s}".formatted(name, name), directory);
+    DataNode node = DataNode.start(config, transport, metadata, null);
+    components.push(node);
+    return node;
+  }
+
+  private void addShard(ShardId shardId, List<DataNode> nodes) {
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addIndices(
+                IndexInfo.newBuilder()
+                    .setUuid(shardId.indexUuid())
+                    .setName(shardId.toString())
+                    .setShardCount(1)
+                    .setMappingVersion(1))
+            .addShards(
+                ShardPlacement.newBuilder()
+                    .setKey(shardId.toKey())
+                    .setTerm(1)
+                    .setPrimary("a")
+                    .addAllVoters(List.of("a", "b"))));
+    for (DataNode node : nodes) {
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> node.findCopy(shardId),
+              copy -> copy != null && copy.getState() == ShardService.State.STARTED);
+    }
+  }
+}
