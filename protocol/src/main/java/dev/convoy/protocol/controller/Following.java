@@ -69,10 +69,7 @@ public final class Following {
     for (String name : request.getStreamsList()) {
       StreamInfo stream =
           transaction.getState().streams().getOrDefault(name, StreamInfo.getDefaultInstance());
-      uuids.addAll(
-          stream.getIndexUuidsList().reversed().stream()
-              .takeWhile(uuid -> !uuids.contains(uuid))
-              .toList());
+      uuids.addAll(stream.getIndexUuidsList());
     }
     for (long uuid : uuids) {
       IndexInfo.Builder index = getFollowedIndex(transaction, uuid).toBuilder();

@@ -114,6 +114,22 @@ class CatalogFollowingTest {
     assertThat(east.getIndex(writeIndex).getFollow().getPaused()).isTrue();
   }
 
+  /** An adopted index is inserted before the write index. */
+  @Test
+  void pauseOfAStreamCoversAnUnlistedEarlierGeneration() {
+    String writeIndex = home.rollOver("events-0").getNewIndex();
+    east.mirror(home);
+    var pause =
+        SetFollowPaused.newBuilder()
+            .setPaused(true)
+            .addStreams("events-0")
+            .addIndexUuids(east.getIndex(writeIndex).getUuid());
+
+    east.execute(Command.newBuilder().setSetFollowPaused(pause));
+
+    assertThat(east.getIndex(".ds-events-0-000001").getFollow().getPaused()).isTrue();
+  }
+
   @Test
   void unfollowedIndexIgnoresTheLeader() {
     east.execute(

@@ -51,12 +51,13 @@ final class FollowEndpoints {
 
   private CompletableFuture<RestResponse> setPaused(RestRequest request, boolean paused) {
     SetFollowPaused.Builder change = SetFollowPaused.newBuilder().setPaused(paused);
-    for (IndexInfo index : TargetResolver.resolveIndices(metadata.getState(), request)) {
-      change.addIndexUuids(index.getUuid());
-      if (!index.getStream().isEmpty() && index.getRolledOverMillis() == 0) {
-        change.addStreams(index.getStream());
-      }
-    }
+    ClusterState state = metadata.getState();
+    TargetResolver.resolveIndices(state, request)
+        .forEach(index -> change.addIndexUuids(index.getUuid()));
+    Set<Long> uuids = Set.copyOf(change.getIndexUuidsList());
+    state.streams().values().stream()
+        .filter(stream -> uuids.containsAll(stream.getIndexUuidsList()))
+        .forEach(stream -> change.addStreams(stream.getName()));
     return CatalogEndpoints.submitCommands(
         metadata, List.of(Command.newBuilder().setSetFollowPaused(change)));
   }

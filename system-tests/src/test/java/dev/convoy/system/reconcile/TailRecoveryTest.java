@@ -8,8 +8,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Home fails while west holds a part of its tail and east, the next leader, holds none of it. */
 class TailRecoveryTest {
@@ -18,10 +19,11 @@ class TailRecoveryTest {
 
   @RegisterExtension final TestCluster cluster = new TestCluster(3, 3);
 
-  @Test
-  void everyAcknowledgedWriteSurvivesAndOnlyTheDifferenceCrossesRegions() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void everyAcknowledgedWriteSurvivesAndOnlyTheDifferenceCrossesRegions(boolean awaitRollover) {
     writeSharedPrefix();
-    writeTailAndKillHome();
+    writeTailAndKillHome(awaitRollover);
     writeOnEast();
 
     long bytesBefore = cluster.getControl().getTraffic().crossRegionBytes();
@@ -50,15 +52,18 @@ class TailRecoveryTest {
     cluster.waitUntilConverged("events,orders");
   }
 
-  private void writeTailAndKillHome() {
+  private void writeTailAndKillHome(boolean awaitRollover) {
     cluster.getControl().partition("home", "east");
     getEvents("home").writeAll("create", "=seen by west");
     getEvents("west").waitUntilContains("*", "early", "seen by west");
     cluster.getClient("west").post("/events,orders/_ccr/pause_follow", null);
     getEvents("home").writeAll("create", "=generated", "retried=retried", "reused=first use");
     getEvents("home").rollOver();
-    // West learns of the new index but gets none of its operations.
-    waitUntilAsserted(() -> cluster.getClient("west").get("/.ds-events-000002/_settings"));
+    // West learns of the new index but gets none of its operations. Without the wait, it may
+    // do so during resume_follow, or not at all.
+    if (awaitRollover) {
+      waitUntilAsserted(() -> cluster.getClient("west").get("/.ds-events-000002/_settings"));
+    }
     getEvents("home").writeAll("create", "adopted=adopted", "adopted-retried=adopted and retried");
     getOrders("home").writeAll("index", "1=order 1 by home", "2=order 2 by home", "=order by home");
     getOrders("home").writeAll("delete", "3");
