@@ -67,3 +67,16 @@ with an empty log.
 "Bytes track the change" passed a test that added 2,000 streams, and was still false. Each rollover resent the stream's
 list of generations: 400 rollovers cost 217-225 kB at 25,200 shards and 829-835 kB at 100,000. Sending only the appended
 indices gives 12-15 kB at both sizes.
+
+## A leader that reuses version numbers
+
+Followers ask for the catalog changes since a version. A leader restored from an old disk counts through the same numbers
+again. Once it had passed the follower's, the follower took deltas from another history, never learned of a rollover,
+and answered a `max_staleness` count with 1 event of 2. The earlier test of a restored leader changed only documents,
+whose digests did expose the fork.
+
+| Option | Verdict |
+|---|---|
+| Compare Raft terms | A restored disk reuses terms too |
+| Send a snapshot after every change of Raft leader | 1.1-4.9 MB and its processing, at the moment when a controller is busiest |
+| A random 64-bit tag per version, stored in the Raft entry; a mismatch gets a snapshot | Chosen: 9 bytes per entry, request and response |

@@ -80,6 +80,14 @@ an election. A rollover before the sweep closes the race with no new state: the 
 index, or refused and restarted from the oldest generation. It costs extra backing indices, only on streams that use
 client ids and had a tail.
 
+Two holes in this design were found later by reading, and each stored a create twice on real processes
+(`FailoverRetryTest`).
+
+| Hole | Options | Choice |
+|---|---|---|
+| Every recovered shard rolled the stream over. With 12 shards that pushed the tail's index out of the window of 10 generations, and a retry got 201 | Raise the limit: a stream may have 1,024 shards. One rollover per index: its shards' primaries would have to coordinate | These rollovers do not count. Shards that recover together share one, by naming the write index that they saw after a read barrier |
+| The sweep's start lived only in the leader's placement. A failback that came before the sweep left both copies for good, because the returning leader had nothing to import | Refuse a promotion during recovery: an election cannot wait. Mirror the start position: it does not exist before the import begins | `incomplete` is mirrored already, so a cluster that is promoted with it sweeps those shards from 0. Generations that overlap no other epoch are skipped |
+
 ## Evidence
 
 `TailImportTest` runs the real engine and writer through 11 random failovers per seed, with crashes and client writes

@@ -12,7 +12,10 @@ public final class RetryWindow {
   /** How long after its rollover a backing index is still checked. */
   public static final Duration DURATION = Duration.ofMinutes(10);
 
-  /** Each generation costs a create one round trip. Includes the write index. */
+  /**
+   * Each generation costs a create one round trip. Includes the write index. Tail recovery may add
+   * one per shard, and those do not count.
+   */
   private static final int MAX_GENERATION_COUNT = 10;
 
   private RetryWindow() {}
@@ -28,11 +31,14 @@ public final class RetryWindow {
       ClusterState state, StreamInfo stream, long nowMillis) {
     List<Long> uuids = stream.getIndexUuidsList();
     var generations = new ArrayList<IndexInfo>(2);
-    for (long uuid :
-        uuids.subList(Math.max(0, uuids.size() - MAX_GENERATION_COUNT), uuids.size())) {
-      IndexInfo index = Objects.requireNonNull(state.indices().get(uuid));
+    int countedGenerations = 0;
+    for (int position = uuids.size() - 1;
+        position >= 0 && countedGenerations < MAX_GENERATION_COUNT;
+        position--) {
+      IndexInfo index = Objects.requireNonNull(state.indices().get(uuids.get(position)));
+      countedGenerations += index.getCreatedByRecovery() ? 0 : 1;
       if (isOpen(index, nowMillis)) {
-        generations.add(index);
+        generations.addFirst(index);
       }
     }
     return generations;

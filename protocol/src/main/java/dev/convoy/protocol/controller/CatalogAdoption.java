@@ -179,7 +179,7 @@ public final class CatalogAdoption {
     IndexInfo index = TailSources.setIncomplete(builder.clearFollow(), sources).build();
     Indices.add(transaction, index, neighbor);
     for (ShardPlacement shard : transaction.listShards(index)) {
-      transaction.putShard(shard.toBuilder().addAllTailSources(TailSources.create(sources)));
+      transaction.putShard(shard.toBuilder().addAllTailSources(TailSources.create(sources, false)));
     }
   }
 

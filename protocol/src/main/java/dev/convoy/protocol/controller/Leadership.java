@@ -4,7 +4,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
 import java.util.Set;
@@ -62,20 +61,22 @@ public final class Leadership {
             cluster.getCatalogBuilder().setLineage(cluster.getUuid());
           }
         });
-    List<RemoteShard> tailSources = TailSources.create(peers);
     for (IndexInfo index : transaction.getState().indices().values()) {
       IndexInfo.Builder promoted = index.toBuilder().clearFollow();
       if (index.hasFollow()) {
+        // An incomplete index may hold duplicates, so it stays incomplete even after a drain.
+        List<String> sources =
+            index.getIncomplete() ? listFormerLeaders(before, false) : formerLeaders;
         TailSources.setIncomplete(
             promoted,
             Lists.copyWithout(
-                Lists.computeUnion(index.getIncompleteClustersList(), formerLeaders),
-                before.getName()));
+                Lists.computeUnion(index.getIncompleteClustersList(), sources), before.getName()));
       } else if (!isLeader(before)) {
         // A local index enters the shared catalog only now.
         promoted.setOrigin(transaction.createOrigin());
       }
-      Following.changeRole(transaction, promoted.build(), tailSources);
+      Following.changeRole(
+          transaction, promoted.build(), TailSources.create(peers, index.getIncomplete()));
     }
     Following.markResources(transaction, false);
     for (StreamInfo stream : transaction.getState().streams().values()) {

@@ -50,9 +50,10 @@ public final class Streams {
     long expected = request.getExpectedWriteIndex();
     CommandResult.Builder result = CommandResult.newBuilder();
     if (expected == 0 || expected == writeIndex.getUuid()) {
-      result
-          .setOldIndex(writeIndex.getName())
-          .setNewIndex(appendWriteIndex(transaction, stream).getName());
+      IndexInfo created = appendWriteIndex(transaction, stream);
+      transaction.putIndex(
+          created.toBuilder().setCreatedByRecovery(request.getForRecovery()).build());
+      result.setOldIndex(writeIndex.getName()).setNewIndex(created.getName());
       Indices.checkShardLimit(transaction);
     } else {
       result

@@ -17,9 +17,14 @@ public final class TailSources {
         || transaction.getCluster().getFailover().getUnadoptedClustersList().contains(cluster);
   }
 
-  static List<RemoteShard> create(List<String> clusters) {
+  static List<RemoteShard> create(List<String> clusters, boolean recoveryInterrupted) {
     return clusters.stream()
-        .map(cluster -> RemoteShard.newBuilder().setCluster(cluster).build())
+        .map(
+            cluster ->
+                RemoteShard.newBuilder()
+                    .setCluster(cluster)
+                    .setRecoveryInterrupted(recoveryInterrupted)
+                    .build())
         .toList();
   }
 

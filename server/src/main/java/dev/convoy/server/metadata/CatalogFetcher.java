@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +70,9 @@ final class CatalogFetcher implements Closeable {
     Position position = Position.of(cluster);
     Source existing = sources.get(name);
     Source source =
-        existing != null && existing.position.equals(position) ? existing : new Source(position);
+        existing != null && existing.position.equals(position)
+            ? existing
+            : new Source(position, cluster.getCatalog().getAppliedVersionTag());
     sources.put(name, source);
     if (source.inFlight || System.nanoTime() < source.retryAtNanos) {
       return;
@@ -82,6 +83,7 @@ final class CatalogFetcher implements Closeable {
             .setLineage(position.lineage())
             .setEpoch(position.epoch())
             .setKnownVersion(source.knownVersion)
+            .setKnownVersionTag(source.knownVersionTag)
             .build()
             .toByteArray();
     loop.runAfterCommit(
@@ -107,12 +109,9 @@ final class CatalogFetcher implements Closeable {
   private void applyResponse(
       Controller controller, Source source, CatalogResponse response, long sentAtNanos) {
     boolean isLeader = Leadership.isLeader(controller.getState().cluster());
-    BiConsumer<Transaction, MetadataDelta> applier =
-        isLeader ? CatalogAdoption::apply : CatalogMirror::apply;
     try {
       controller.update(
-          System.currentTimeMillis(),
-          transaction -> applier.accept(transaction, response.getUpdate()));
+          System.currentTimeMillis(), transaction -> applyUpdate(transaction, response));
     } catch (RuntimeException failure) {
       LOGGER.warn(
           "could not apply the catalog of [{}]",
@@ -123,12 +122,24 @@ final class CatalogFetcher implements Closeable {
     }
     source.position = Position.of(controller.getState().cluster());
     source.knownVersion = response.getUpdate().getVersion();
+    source.knownVersionTag = response.getVersionTag();
     if (!isLeader && response.hasFreshOffsetNanos()) {
       loop.runAfterCommit(
           () ->
               freshAtNanos =
                   OptionalLong.of(
                       sentAtNanos + WriteLease.discountClockDrift(response.getFreshOffsetNanos())));
+    }
+  }
+
+  private static void applyUpdate(Transaction transaction, CatalogResponse response) {
+    MetadataDelta update = response.getUpdate();
+    if (Leadership.isLeader(transaction.getCluster())) {
+      CatalogAdoption.apply(transaction, update);
+    } else if (update.hasCluster()) {
+      CatalogMirror.apply(transaction, update);
+      transaction.updateCluster(
+          cluster -> cluster.getCatalogBuilder().setAppliedVersionTag(response.getVersionTag()));
     }
   }
 
@@ -156,12 +167,14 @@ final class CatalogFetcher implements Closeable {
     /** Runs ahead of the persisted version over updates that change nothing. */
     long knownVersion;
 
+    long knownVersionTag;
     long retryAtNanos = Long.MIN_VALUE;
     boolean inFlight;
 
-    Source(Position position) {
+    Source(Position position, long knownVersionTag) {
       this.position = position;
       this.knownVersion = position.appliedVersion();
+      this.knownVersionTag = knownVersionTag;
     }
   }
 }

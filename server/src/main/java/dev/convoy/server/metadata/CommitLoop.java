@@ -54,6 +54,7 @@ final class CommitLoop {
   private final Set<Runnable> stopCallbacks = ConcurrentHashMap.newKeySet();
   private final List<Runnable> commitCallbacks = new ArrayList<>();
   private final Map<String, CommandResult> batchResults = new LinkedHashMap<>();
+  private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
   private boolean commitRequired;
   private long tickIntervalMillis;
   private volatile boolean stopped;
@@ -159,7 +160,7 @@ final class CommitLoop {
               context.clusterName(),
               context.history().getState(),
               CommitLoop::mergeMappings,
-              new SplittableRandom(new SecureRandom().nextLong()));
+              random);
       LOGGER.info("leading the controllers in Raft term {}", context.raftTerm());
       Consumer<Controller> task = null;
       while (!stopped) {
@@ -200,7 +201,7 @@ final class CommitLoop {
     if (delta != null || commitRequired) {
       MetadataEntry.Builder entry = MetadataEntry.newBuilder().setRaftTerm(context.raftTerm());
       if (delta != null) {
-        entry.setDelta(delta);
+        entry.setDelta(delta).setVersionTag(random.nextLong());
       }
       batchResults.forEach(
           (id, result) -> entry.addReceiptsBuilder().setCommandId(id).setResult(result));

@@ -113,7 +113,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     if (isCurrent) {
       addReceipts(entry);
       if (entry.hasDelta()) {
-        history.append(MetadataCodec.internMappings(entry.getDelta()));
+        history.append(MetadataCodec.internMappings(entry.getDelta()), entry.getVersionTag());
       }
     }
     updateLastAppliedTermIndex(logEntry.getTerm(), logEntry.getIndex());
@@ -123,8 +123,9 @@ final class MetadataStateMachine extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex applied = getLastAppliedTermIndex();
+    StateHistory.Step whole = history.getChangeSince(0);
     MetadataEntry.Builder snapshot =
-        MetadataEntry.newBuilder().setDelta(history.getState().toSnapshot());
+        MetadataEntry.newBuilder().setDelta(whole.delta()).setVersionTag(whole.resultTag());
     synchronized (receipts) {
       snapshot.addAllReceipts(receipts.values());
     }
@@ -153,7 +154,9 @@ final class MetadataStateMachine extends BaseStateMachine {
           MetadataCodec.decompress(
               MetadataEntry.parser(), Files.readAllBytes(info.getFile().getPath()));
       addReceipts(snapshot);
-      history.reset(ClusterState.EMPTY.apply(MetadataCodec.internMappings(snapshot.getDelta())));
+      history.reset(
+          ClusterState.EMPTY.apply(MetadataCodec.internMappings(snapshot.getDelta())),
+          snapshot.getVersionTag());
       setLastAppliedTermIndex(info.getTermIndex());
     }
   }

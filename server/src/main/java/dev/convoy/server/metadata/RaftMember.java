@@ -100,7 +100,7 @@ final class RaftMember implements Closeable {
           "moved the Raft files to {}; copying the metadata from the other controllers",
           directory.quarantineFiles(),
           failure);
-      history.reset(ClusterState.EMPTY);
+      history.reset(ClusterState.EMPTY, 0);
       voteGuard.requireExistingLog();
       started = startServer(builder, directory.getRoot());
     }

@@ -16,6 +16,7 @@ final class StateHistory {
   private final VersionWaiters waiters = new VersionWaiters();
   private final TreeMap<Long, Step> stepsByBaseVersion = new TreeMap<>();
   private volatile ClusterState state = ClusterState.EMPTY;
+  private long versionTag;
   private int retainedEntityCount;
 
   ClusterState getState() {
@@ -26,7 +27,7 @@ final class StateHistory {
     return waiters;
   }
 
-  void append(MetadataDelta delta) {
+  void append(MetadataDelta delta, long nextTag) {
     ClusterState next = state.apply(delta);
     synchronized (this) {
       while (stepsByBaseVersion.size() >= MAX_RETAINED_VERSIONS
@@ -34,18 +35,20 @@ final class StateHistory {
         retainedEntityCount -=
             countEntities(requireNonNull(stepsByBaseVersion.pollFirstEntry()).getValue().delta());
       }
-      stepsByBaseVersion.put(state.version(), new Step(state, next, delta));
+      stepsByBaseVersion.put(state.version(), new Step(state, versionTag, next, nextTag, delta));
       retainedEntityCount += countEntities(delta);
       state = next;
+      versionTag = nextTag;
     }
     waiters.advance(next.version());
   }
 
-  void reset(ClusterState snapshot) {
+  void reset(ClusterState snapshot, long snapshotTag) {
     synchronized (this) {
       stepsByBaseVersion.clear();
       retainedEntityCount = 0;
       state = snapshot;
+      versionTag = snapshotTag;
     }
     waiters.advance(snapshot.version());
   }
@@ -55,17 +58,25 @@ final class StateHistory {
     return version != 0 && (version == state.version() || stepsByBaseVersion.containsKey(version));
   }
 
+  /** Returns whether {@code version} is retained and has {@code tag}. */
+  synchronized boolean isRetained(long version, long tag) {
+    Step step = stepsByBaseVersion.get(version);
+    return isRetained(version) && tag == (step == null ? versionTag : step.baseTag());
+  }
+
   /** Returns the change from {@code version}, or from the empty state if that is not retained. */
   Step getChangeSince(long version) {
     ClusterState current;
+    long currentTag;
     List<Step> steps;
     synchronized (this) {
       current = state;
+      currentTag = versionTag;
       steps =
           isRetained(version) ? List.copyOf(stepsByBaseVersion.tailMap(version).values()) : null;
     }
     if (steps == null) {
-      return new Step(ClusterState.EMPTY, current, current.toSnapshot());
+      return new Step(ClusterState.EMPTY, 0, current, currentTag, current.toSnapshot());
     }
     if (steps.size() == 1) {
       return steps.getFirst();
@@ -73,7 +84,9 @@ final class StateHistory {
     ClusterState base = steps.isEmpty() ? current : steps.getFirst().base();
     return new Step(
         base,
+        steps.isEmpty() ? currentTag : steps.getFirst().baseTag(),
         current,
+        currentTag,
         ChangedKeys.mergeDeltas(base, current, steps.stream().map(Step::delta).toList()));
   }
 
@@ -86,5 +99,6 @@ final class StateHistory {
   }
 
   /** {@code delta} turns {@code base} into {@code result}. */
-  record Step(ClusterState base, ClusterState result, MetadataDelta delta) {}
+  record Step(
+      ClusterState base, long baseTag, ClusterState result, long resultTag, MetadataDelta delta) {}
 }

@@ -48,24 +48,29 @@ final class StatePublisher implements Closeable {
       LeaderSession session, String reader, CatalogRequest request) {
     long arrivalNanos = System.nanoTime();
     checkReadable(history.getState(), reader, request);
+    long baseVersion =
+        history.isRetained(request.getKnownVersion(), request.getKnownVersionTag())
+            ? request.getKnownVersion()
+            : 0;
     return history
         .getWaiters()
-        .waitUntil(request.getKnownVersion() + 1, CATALOG_POLL_TIMEOUT)
+        .waitUntil(baseVersion + 1, CATALOG_POLL_TIMEOUT)
         .thenApplyAsync(
             _ -> {
               // Read before the state, which then holds everything acknowledged by this time.
               OptionalLong freshAtNanos = session.getCatalogFreshAtNanos();
-              StateHistory.Step change = history.getChangeSince(request.getKnownVersion());
+              StateHistory.Step change = history.getChangeSince(baseVersion);
               checkReadable(change.result(), reader, request);
               CatalogResponse.Builder response =
                   CatalogResponse.newBuilder()
+                      .setVersionTag(change.resultTag())
                       .setUpdate(
                           CatalogExport.export(
                               change.base(), change.result(), change.delta(), reader));
               freshAtNanos.ifPresent(nanos -> response.setFreshOffsetNanos(nanos - arrivalNanos));
               return MetadataCodec.compress(response.build());
             },
-            selectThread(request.getKnownVersion()));
+            selectThread(baseVersion));
   }
 
   @Override

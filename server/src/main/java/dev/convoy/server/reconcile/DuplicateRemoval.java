@@ -15,6 +15,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PrimaryLookupResponse.Document;
 import dev.convoy.model.proto.Rollover;
+import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.server.write.BulkItem;
 import java.io.IOException;
@@ -23,7 +24,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -35,17 +35,25 @@ final class DuplicateRemoval {
   private final NodeServices node;
   private final long indexUuid;
   private long checkedEnd;
-  private boolean isFenced;
+  private boolean needsFence;
 
-  /** The operations from {@code startSeqNo} on are checked. The tail must be committed. */
-  DuplicateRemoval(NodeServices node, long indexUuid, long startSeqNo) {
+  /**
+   * The operations from {@code startSeqNo} on are checked. The tail must be committed.
+   *
+   * @param needsFence whether this leader imported any of them
+   */
+  DuplicateRemoval(NodeServices node, long indexUuid, long startSeqNo, boolean needsFence) {
     this.node = node;
     this.indexUuid = indexUuid;
     this.checkedEnd = startSeqNo;
+    this.needsFence = needsFence;
   }
 
   /** Continues where an earlier call failed. */
   void removeDuplicates(PrimaryAccess primary) throws IOException {
+    if (listOverlappingIndices(node.metadata().getState()).isEmpty()) {
+      return;
+    }
     for (long end = primary.getIndex().getAppliedEnd(); checkedEnd < end; ) {
       RecordBatch page =
           HistoryReads.readPage(primary.getIndex(), checkedEnd, HistoryReads.PAGE_BYTES).batch();
@@ -81,16 +89,24 @@ final class DuplicateRemoval {
    * index. After a rollover it is either visible there, or refused and checked again.
    */
   private void fenceCreatesInFlight() {
-    if (isFenced) {
+    if (!needsFence) {
       return;
     }
     ClusterState state = node.metadata().getState();
     IndexInfo index = getIndex(state, indexUuid);
     if (RetryWindow.isOpen(index, System.currentTimeMillis() - RetryWindow.DURATION.toMillis())) {
-      node.submitCommand(
-          Command.newBuilder().setRollover(Rollover.newBuilder().setStream(index.getStream())));
+      // After this read barrier, whichever rollover replaces the write index follows the import.
+      // Shards that recover together therefore share one.
+      node.submitCommand(Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()));
+      StreamInfo stream = getStream(node.metadata().getState(), index);
+      var rollover =
+          Rollover.newBuilder()
+              .setStream(stream.getName())
+              .setExpectedWriteIndex(stream.getIndexUuidsList().getLast())
+              .setForRecovery(true);
+      node.submitCommand(Command.newBuilder().setRollover(rollover));
     }
-    isFenced = true;
+    needsFence = false;
   }
 
   /**
@@ -98,8 +114,7 @@ final class DuplicateRemoval {
    */
   private List<IndexInfo> listOverlappingIndices(ClusterState state) {
     IndexInfo index = getIndex(state, indexUuid);
-    StreamInfo stream = Objects.requireNonNull(state.streams().get(index.getStream()));
-    return stream.getIndexUuidsList().stream()
+    return getStream(state, index).getIndexUuidsList().stream()
         .map(uuid -> getIndex(state, uuid))
         .filter(other -> other.getOrigin().getEpoch() != index.getOrigin().getEpoch())
         .filter(other -> RetryWindow.isOpen(index, other.getCreatedMillis()))
@@ -159,6 +174,11 @@ final class DuplicateRemoval {
       throw ConvoyException.shardUnavailable(
           "a duplicate in [" + index.getName() + "] changed during its removal");
     }
+  }
+
+  /** Returns a stream without generations for a plain index. */
+  private static StreamInfo getStream(ClusterState state, IndexInfo index) {
+    return state.streams().getOrDefault(index.getStream(), StreamInfo.getDefaultInstance());
   }
 
   private static IndexInfo getIndex(ClusterState state, long uuid) {

@@ -16,6 +16,7 @@ import dev.convoy.server.shard.WriterTask;
 import dev.convoy.transport.Action;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Recovers one cluster's tail of one shard in one term, then releases that cluster to follow. */
@@ -37,11 +38,7 @@ final class TailRecovery implements TailImport.Effects {
     PrimaryAccess primary = openPrimary();
     if (!isImported) {
       new TailImport(task.shardId, primary.getIndex(), this).importTail();
-      RemoteShard source = getSource();
-      if (source.hasRecoveryStart()) {
-        duplicateRemoval =
-            new DuplicateRemoval(node, task.shardId.indexUuid(), source.getRecoveryStart());
-      }
+      duplicateRemoval = planDuplicateRemoval();
       isImported = true;
     }
     if (duplicateRemoval != null) {
@@ -79,14 +76,34 @@ final class TailRecovery implements TailImport.Effects {
     ConflictStream.recordConflicts(node, conflicts);
   }
 
+  /**
+   * Covers the other sources' operations too, because this source's report may clear {@code
+   * incomplete}.
+   */
+  private @Nullable DuplicateRemoval planDuplicateRemoval() {
+    OptionalLong importStart =
+        getPlacement().getTailSourcesList().stream()
+            .filter(RemoteShard::hasRecoveryStart)
+            .mapToLong(RemoteShard::getRecoveryStart)
+            .min();
+    OptionalLong start = getSource().getRecoveryInterrupted() ? OptionalLong.of(0) : importStart;
+    return start.isEmpty()
+        ? null
+        : new DuplicateRemoval(
+            node, task.shardId.indexUuid(), start.getAsLong(), importStart.isPresent());
+  }
+
+  private ShardPlacement getPlacement() {
+    ClusterState state = node.metadata().getState();
+    return state.shards().getOrDefault(task.shardId, ShardPlacement.getDefaultInstance());
+  }
+
   private PrimaryAccess openPrimary() {
     return PrimaryAccess.open(node.shards(), task.shardId, task.term);
   }
 
   private RemoteShard getSource() {
-    ClusterState state = node.metadata().getState();
-    ShardPlacement placement =
-        state.shards().getOrDefault(task.shardId, ShardPlacement.getDefaultInstance());
+    ShardPlacement placement = getPlacement();
     return placement.getTailSourcesList().stream()
         .filter(
             source -> placement.getTerm() == task.term && source.getCluster().equals(task.cluster))

@@ -7,11 +7,14 @@ import dev.convoy.cli.client.RestClient;
 import dev.convoy.system.fixture.ShardCopy;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -56,6 +59,48 @@ class CatalogFollowingTest extends FaultScenario {
   }
 
   @Test
+  void followerMirrorsTheIndicesThatARestoredLeaderCreatesUnderReusedVersions() throws Exception {
+    RestClient home = cluster.getClient("home");
+    RestClient east = cluster.getClient("east");
+    createStream();
+    Path snapshot = snapshotDisk("home-0");
+    advanceCatalogVersion(20);
+    waitUntilAsserted(() -> east.get("/_index_template/filler-19"));
+
+    restoreDisk("home-0", snapshot);
+    cluster.waitUntilGreen("home");
+    home.post("/events/_rollover", null);
+    home.post("/events/_doc", Map.of("@timestamp", 2));
+    long acknowledgedNanos = System.nanoTime();
+    advanceCatalogVersion(40);
+
+    List<Integer> freshCounts = new ArrayList<>();
+    waitUntilAsserted(
+        () -> {
+          long ageMillis = Duration.ofNanos(System.nanoTime() - acknowledgedNanos).toMillis();
+          String path = "/events/_count?max_staleness=" + ageMillis + "ms";
+          freshCounts.add(east.get(path).required("count").asInt());
+        });
+    assertThat(freshCounts).containsExactly(2);
+  }
+
+  @Test
+  void resumeThatRacesAMirroredRolloverLeavesNoIndexPaused() {
+    RestClient home = cluster.getClient("home");
+    RestClient east = cluster.getClient("east");
+    createStream();
+    for (int delayMillis = 0; delayMillis < 80; delayMillis++) {
+      east.post("/events/_ccr/pause_follow", null);
+      String newIndex = home.post("/events/_rollover", null).required("new_index").asString();
+      LockSupport.parkNanos(Duration.ofMillis(delayMillis).toNanos());
+      east.post("/events/_ccr/resume_follow", null);
+      waitUntilAsserted(() -> east.get("/" + newIndex + "/_settings"));
+      assertThat(east.get("/events/_ccr/stats").findValuesAsString("status"))
+          .containsOnly("active");
+    }
+  }
+
+  @Test
   void crossRegionBytesOfAChangeDoNotGrowWithTheCatalog() {
     long smallCatalogBytes = measureIndexCreation("first", 20);
     measureIndexCreation("filler", 400);
@@ -76,6 +121,22 @@ class CatalogFollowingTest extends FaultScenario {
     }
     cluster.waitUntilConverged(prefix + "-*");
     return control.getTraffic().crossRegionBytes() - bytesBefore;
+  }
+
+  private void createStream() {
+    RestClient home = cluster.getClient("home");
+    home.put(
+        "/_index_template/events", Map.of("index_patterns", "events", "data_stream", Map.of()));
+    home.post("/events/_doc", Map.of("@timestamp", 1));
+    cluster.waitUntilConverged("events");
+  }
+
+  private void advanceCatalogVersion(int changeCount) {
+    for (int i = 0; i < changeCount; i++) {
+      cluster
+          .getClient("home")
+          .put("/_index_template/filler-" + i, Map.of("index_patterns", "filler-" + i));
+    }
   }
 
   private void writeDocuments(String branch, int count) {

@@ -1,0 +1,77 @@
+package dev.convoy.system.reconcile;
+
+import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cli.emulator.LinkConditions;
+import dev.convoy.cli.local.LocalCluster;
+import dev.convoy.system.fixture.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class FailoverRetryTest {
+  @RegisterExtension final TestCluster cluster = new TestCluster(2, 1);
+  private LocalCluster control;
+  private Documents home;
+  private Documents east;
+
+  @BeforeEach
+  void createClients() {
+    control = cluster.getControl();
+    home = new Documents(cluster.getClient("home"), "events");
+    east = new Documents(cluster.getClient("east"), "events");
+  }
+
+  @Test
+  void retriedCreateIsStoredOnceWhenFailbackPrecedesTailRecovery() {
+    home.createStream();
+    promoteEastWithout("retried=retried", "unretried=unretried");
+    east.writeAll("create", "retried=retried");
+
+    // The switchover stops east's writes in fewer round trips than tail recovery takes.
+    control.setLink("home", "east", LinkConditions.DEFAULT.withRoundTrip(Duration.ofMillis(300)));
+    control.heal();
+    waitUntilAsserted(
+        () ->
+            assertThat(home.client().get("/_failover").required("leader").asString())
+                .isEqualTo("east"));
+    home.client().post("/_failover/promote", null);
+
+    home.waitUntilContains("*", "retried", "unretried");
+    east.waitUntilContains("*", "retried", "unretried");
+  }
+
+  @Test
+  void recoveryOfManyShardsDoesNotEndTheRetryWindow() {
+    home.client()
+        .put(
+            "/_index_template/events",
+            """
+            {"index_patterns": ["events"], "data_stream": {},
+             "template": {"settings": {"number_of_shards": 12}}}
+            """);
+    home.client().put("/_data_stream/events", null);
+    String[] ids = IntStream.range(0, 200).mapToObj(Integer::toString).toArray(String[]::new);
+    List<String> documents = Stream.of(ids).map(id -> id + "=" + id).toList();
+    promoteEastWithout(documents.toArray(String[]::new));
+    control.heal();
+    east.waitUntilContains("*", ids);
+
+    assertThat(east.sendBulk("create", documents)).containsOnly(409);
+  }
+
+  private void promoteEastWithout(String... tail) {
+    east.waitUntilContains("*");
+    control.partition("home", "east");
+    home.writeAll("create", tail);
+    east.client().post("/_failover/promote", null);
+  }
+}
