@@ -31,6 +31,8 @@ public record SearchRequest(
     long countLimit,
     Aggregations aggregations) {
   private static final int DEFAULT_COUNT_LIMIT = 10_000;
+  private static final List<String> EMPTY_ONLY_OPTIONS =
+      List.of("fields", "docvalue_fields", "script_fields");
 
   /** Throws a 400 for an invalid or unsupported option. */
   public static SearchRequest parse(JsonNode body, long nowMillis, @Nullable Hit cursor) {
@@ -51,7 +53,15 @@ public record SearchRequest(
             "track_scores",
             "version",
             "seq_no_primary_term",
-            "stored_fields");
+            "stored_fields",
+            "fields",
+            "docvalue_fields",
+            "script_fields");
+    for (String key : EMPTY_ONLY_OPTIONS) {
+      if (options.has(key) && !(options.get(key).isContainer() && options.get(key).isEmpty())) {
+        throw Options.createError("[" + key + "] must be empty: use [_source] instead");
+      }
+    }
     // No field is stored apart from the source, so "*" selects none.
     if (!List.of("*").containsAll(options.getStrings("stored_fields"))) {
       throw Options.createError("[stored_fields] is not supported: use [_source] instead");

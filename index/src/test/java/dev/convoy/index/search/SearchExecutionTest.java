@@ -66,6 +66,8 @@ final class SearchExecutionTest {
           ac; 'query':{'ids':{'values':['c','a','absent']}}
           a; 'query':{'geo_bounding_box':{'location':{'top_left':[170,1],'bottom_right':[-170,-1]}}}
           ba; 'sort':{'_geo_distance':{'location':[1,1]}},'size':2
+          bc; 'query':{'query_string':{'query':'count:(2 OR 3 OR 4)'}}
+          c; 'sort':'_doc','query':{'query_string':{'query':'count:2 count:3 count:9223372036854775807','minimum_should_match':2}}
           bac; 'sort':'tag'
           cab; 'sort':{'@timestamp':{'order':'desc','missing':'_first'}}
           bc; 'sort':{'@timestamp':'desc'},'search_after':['2027-01-04T11:50:00Z']

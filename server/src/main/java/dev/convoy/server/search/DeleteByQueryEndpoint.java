@@ -54,6 +54,7 @@ record DeleteByQueryEndpoint(
                 "conflicts",
                 "max_docs",
                 "scroll_size",
+                "slices",
                 "refresh",
                 "wait_for_completion"),
             request -> routes.executor().admit(() -> new Deletion(this, request).start()));

@@ -135,6 +135,7 @@ public final class QueryCompiler {
     if (isPureNegative && options.getBoolean("adjust_pure_negative", true)) {
       builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
     }
-    return applyBoost(MinimumShouldMatch.apply(builder.build(), options), options);
+    return applyBoost(
+        LongRangeQuery.addSetFilter(MinimumShouldMatch.apply(builder.build(), options)), options);
   }
 }

@@ -76,7 +76,8 @@ final class QueryStringCompiler extends QueryParser {
     try {
       var parser = new QueryStringCompiler(options, terms.withDateOptions(options));
       Query query = text.isBlank() ? MatchNoDocsQuery.INSTANCE : parser.parse(text);
-      return QueryCompiler.applyBoost(MinimumShouldMatch.apply(query, options), options);
+      return QueryCompiler.applyBoost(
+          LongRangeQuery.addSetFilter(MinimumShouldMatch.apply(query, options)), options);
     } catch (ParseException malformed) {
       String reason = String.valueOf(malformed.getMessage()).lines().findFirst().orElseThrow();
       throw new ConvoyException(400, "query_shard_exception", reason);

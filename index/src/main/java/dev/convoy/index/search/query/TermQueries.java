@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.lucene.document.NumericDocValuesField;
-import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -247,8 +246,7 @@ record TermQueries(Mapping mapping, ValueParser parser) {
         }
       }
     }
-    Query set = SortedNumericDocValuesField.newSlowSetQuery(name, exactValues.build().toArray());
-    builder.add(new DeferredQuery(name, _ -> _ -> set), Occur.SHOULD);
+    builder.add(LongRangeQuery.createSet(name, exactValues.build()), Occur.SHOULD);
     return new ConstantScoreQuery(builder.build());
   }
 
