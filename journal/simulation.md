@@ -1,0 +1,62 @@
+# What the simulator found
+
+## Design
+
+The protocol classes are I/O-free, so the simulator hosts them unchanged. Three choices kept it small and fast, at about
+33 ms of CPU per seed:
+
+- The index is an immutable linked list that only the logging primary extends. "Gap-free, duplicate-free prefix" is then
+  a pointer comparison on every apply, and a disk image or stored commit is a reference.
+- Raft is a model, because Ratis has no injectable clock. The model keeps the two behaviours that matter to its callers:
+  an entry in flight may or may not commit, and a deposed leader keeps answering.
+- Planted bugs are text replacements compiled in the test. Switches in production code would have shipped the bugs.
+
+## Bugs in the protocol
+
+Rates are failing seeds among those run when the bug appeared.
+
+| Rate | Kind | Cause | Fix |
+|---|---|---|---|
+| 59 / 4,000 | Wrong answer | When `incomplete` cleared, a copy without the recovered tail passed `max_staleness` with an older mark | Void marks from before the flag cleared |
+| 3 / 10,000 | Wrong answer | A switchover compared log ends. A former leader's forked log was long enough, so it was promoted as drained | An end counts only after the upstream digest matched in this term |
+| 2 / 12,000 | Uncommitted data | After a flush, replay skips records that were later truncated. An intermediate reset beyond them raised the committed end | Only the last reset counts, and only to detect loss |
+| 5 / 1,500 | Outage | An election needed an empty voter, its commit was lost, and only an active primary uploads | The voter replays history after one failed bootstrap |
+| 9 / 10,000 | Outage | An imported commit was lost before any copy installed it; every candidate waited for it | The candidate discards it if another region has the data |
+| 1 / 100,000 | Outage | The same cycle with a diverged voter, which cannot replay | An elected primary discards a damaged commit |
+| 3 / 1,500 | Outage | A killed boot's registration committed after its successor's, so the live node counted as dead | A node whose session is superseded exits |
+| 1 / 20,000 | Livelock | Removing the primary chose an empty successor, which nominated the old one and reversed the change, ten times a second | Hand over first, then remove |
+| 2 / 100,000 | Livelock | After a failed region election, the old leader and the first follower had equal timeouts and kept voting for each other | The old leader waits 1 s longer |
+
+Three of the nine share one cause: repairing the store needs an active primary, and activating one could need the store.
+Comparing the model with the server showed a related gap: real downloads retried without limit, and the first two of those
+fixes act only when a download aborts.
+
+## False alarms
+
+- A paused node replayed term 1 and started writes on an empty log. It could commit nothing; the check now covers only the
+  current term's primary.
+- Lost writes with two voters were double disk losses. An elected primary counted as reliable before syncing what it had
+  caught up on, so the injector destroyed the other copy. It now counts only after the sync. Three more seeds destroyed
+  the only voter of a shard created while two nodes were removed; the server quarantines such a shard.
+- A late upload overwrote a rollback. The server records commits by compare-and-set, and the model did not.
+- One commit held both a rollover and the loss of leadership, so the new order was never seen on a leader.
+
+## How much a pass proves
+
+The first run of seeds 1 to 100,000 had ten failures: three from the bugs above and seven false alarms. At commit ee27f7b
+all of them pass.
+
+The first scenarios had a fault every 0.1 to 2 s. 20,000 of those seeds missed the replay bug, and "an old disk votes"
+failed only 4 of 1,500. A scenario with one index, 5 to 50 faults a second and false suspicions found the replay bug in
+12,000 seeds, and moved the old-disk mutant's first failure from seed 318 to 45. Two checks became direct: durability at
+the acknowledgement (fsync mutant, seed 476 to 1), and shard freshness without the catalog's bound (510 to 25, together
+with the new scenario).
+
+Four subtler mutants caused no safety violation in 3,000 seeds, so a pass is weak evidence for these rules:
+
+| Mutant | Result |
+|---|---|
+| Commit inherited records before the term's start is on a majority | Undetected |
+| Stop abstaining before the catch-up is durable | Undetected |
+| Ignore the outgoing voters | One liveness failure |
+| Keep voting after truncating without known terms | One liveness failure |
