@@ -43,6 +43,26 @@ With the tail budget cut to a tenth of this heap, and in the last run with apply
 The 99th percentile of a 429 was 0.9 to 5.2 s, measured from the intended send time. The load generator competed for the
 same cores.
 
-**Still open.** Twenty-eight concurrent documents of 500,000 numbers each exhaust a 256 MB heap even then. The heap
-holds 140 MB of `long[]` and `int[]` at that point, against 45 MB allowed for tails. The likely owner is the column
-buffer of a flush, 24 bytes per value, which no budget covers.
+**Many dense documents.** Twenty-eight concurrent documents of 500,000 numbers each exhausted the heap even then, with
+140 MB of `long[]` and `int[]` against 45 MB allowed for tails. Since flushes share the merges' memory permits and a tail
+freezes at a size scaled to the heap, the node survives 15 s of them, and of 250,000 short strings or 170,000 distinct
+words each (one run of each). Applying then lags the acknowledgements by 12 to 15 s, which `_freshness` reports.
+
+**A queue that no budget saw.** A second load generator opened a connection for each bulk. Almost nothing was refused,
+and answers took up to 55 s. The listener shared a thread with connections, and a thread that is busy with bulks accepts
+only a few connections per turn, so the excess waited in the kernel. The listener now has its own thread. These runs
+alternate, with the node pinned to two cores that other processes used too; each offers three times the closed-loop rate
+of four clients, measured just before it, for 25 s. Latency is from the actual send time.
+
+| Listener thread | Offered events/s | Bulks with 200 / 429 | Median and p99 of 200, s | Median and p99 of 429, s |
+|---|---|---|---|---|
+| Shared | 105,800 | 4,045 / 620 | 42.7, 47.1 | 45.2, 47.1 |
+| Own | 179,400 | 1,896 / 2,596 | 1.3, 2.4 | 0.6, 1.9 |
+| Shared | 156,500 | 3,355 / 567 | 11.2, 23.7 | 7.5, 19.2 |
+| Own | 35,400 | 601 / 284 | 1.5, 11.7 | 3.8, 6.9 |
+| Shared | 178,600 | 3,809 / 788 | 17.1, 26.3 | 18.2, 26.2 |
+| Own | 157,100 | 1,071 / 3,369 | 2.8, 6.1 | 2.2, 4.4 |
+
+In all six the node stayed up, and its count equalled the acknowledged items, also after SIGKILL and a restart. A refusal
+still waits for the admitted bulks on its I/O thread. Moving bulks to another pool would shorten that at the price of a
+thread hand-off for each; it was not tried.
