@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ import org.slf4j.LoggerFactory;
 final class PrimaryWrites {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryWrites.class);
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
+  private static final long CONFIRMATION_POLL_MILLIS = 20;
   private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
   private static final int MAX_MAPPING_UPDATES = 100;
 
@@ -152,7 +155,10 @@ final class PrimaryWrites {
       case ShardWriter.Prepared prepared ->
           enqueue(
               new PendingWrite(
-                  prepared.record(), writer.getPreparedEnd(), prepared.results(), responder));
+                  prepared.record(),
+                  writer.getPreparedEnd(),
+                  prepared.results(),
+                  isUnloggedSuccess(prepared) ? requireCurrentTerm(responder) : responder));
       case ShardWriter.MappingUpdateRequired(String mappingJson) ->
           resubmitAfter(
               updateMapping(index, mappingJson, mappingUpdateCount),
@@ -160,6 +166,33 @@ final class PrimaryWrites {
               task,
               responder,
               mappingUpdateCount + 1);
+    }
+  }
+
+  private static boolean isUnloggedSuccess(ShardWriter.Prepared prepared) {
+    return prepared.record() == null
+        && prepared.results().stream().anyMatch(WriteResult.Success.class::isInstance);
+  }
+
+  /**
+   * Without a record, no majority vouches that this copy is still the primary. A deposed one would
+   * acknowledge an update as a no-op although its successor has changed the document.
+   */
+  private Consumer<ShardWriteResponse> requireCurrentTerm(Consumer<ShardWriteResponse> responder) {
+    long preparedAtNanos = System.nanoTime();
+    return response -> respondOnceConfirmed(response, preparedAtNanos, responder);
+  }
+
+  private void respondOnceConfirmed(
+      ShardWriteResponse response, long preparedAtNanos, Consumer<ShardWriteResponse> responder) {
+    if (!stopped && copy.getStatus().getFreshAtNanos(copy.getAppliedEnd()) >= preparedAtNanos) {
+      responder.accept(response);
+    } else if (stopped || System.nanoTime() - preparedAtNanos > CONFIRMATION_TIMEOUT.toNanos()) {
+      responder.accept(new ShardWriteResponse.Retry(false));
+    } else {
+      CompletableFuture.delayedExecutor(
+              CONFIRMATION_POLL_MILLIS, TimeUnit.MILLISECONDS, context.loop)
+          .execute(() -> respondOnceConfirmed(response, preparedAtNanos, responder));
     }
   }
 

@@ -11,6 +11,7 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
@@ -23,6 +24,7 @@ import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,20 +53,7 @@ class DataNodeTest {
     addShard(SHARD_ID, nodes);
     List<LocalCopy> copies = nodes.stream().map(node -> node.findCopy(SHARD_ID)).toList();
     LocalCopy primary = copies.getFirst();
-    byte[] source = {'{', '}'};
-    var item =
-        new WriteItem(
-            WriteItem.Type.CREATE,
-            null,
-            WriteItem.UNCONDITIONAL,
-            WriteItem.UNCONDITIONAL,
-            source,
-            0,
-            source.length);
-    WriterTask write = (writer, index) -> writer.prepare(RequestId.INTERNAL, List.of(item), index);
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> primary.runOnWriter(1, write).join() instanceof ShardWriteResponse.Committed);
+    commitWrite(primary, WriteItem.Type.CREATE, "{}");
 
     var malformed = RecordBatch.ofRecord(1, 1, 1, 1, RequestId.INTERNAL, new ByteWriter(0));
     primary.runOnWriter(1, (_, _) -> new ShardWriter.Prepared(malformed, List.of())).join();
@@ -76,6 +65,47 @@ class DataNodeTest {
     // The protocol loop handles this change after any pending discard.
     addShard(new ShardId(2, 0), nodes);
     assertThat(nodes).map(node -> node.findCopy(SHARD_ID)).isEqualTo(copies);
+  }
+
+  /** A later primary may have changed the document, and the update would be lost. */
+  @Test
+  void isolatedPrimaryDoesNotAcknowledgeAnUpdateAsNoop(@TempDir Path directory) throws IOException {
+    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
+    addShard(SHARD_ID, nodes);
+    LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
+    String update = "{\"doc\":{}}";
+    commitWrite(primary, WriteItem.Type.CREATE, "{}");
+    assertThat(commitWrite(primary, WriteItem.Type.UPDATE, update).outcome())
+        .isEqualTo(WriteResult.Outcome.NOOP);
+
+    components.remove(nodes.getLast());
+    nodes.getLast().close();
+
+    assertThat(sendWrite(primary, WriteItem.Type.UPDATE, update))
+        .isEqualTo(new ShardWriteResponse.Retry(false));
+  }
+
+  private static WriteResult.Success commitWrite(
+      LocalCopy primary, WriteItem.Type type, String source) {
+    var response =
+        (ShardWriteResponse.Committed)
+            await()
+                .atMost(TIMEOUT)
+                .until(
+                    () -> sendWrite(primary, type, source),
+                    ShardWriteResponse.Committed.class::isInstance);
+    return (WriteResult.Success) response.results().getFirst();
+  }
+
+  private static ShardWriteResponse sendWrite(
+      LocalCopy primary, WriteItem.Type type, String source) {
+    byte[] bytes = source.getBytes(StandardCharsets.UTF_8);
+    var item =
+        new WriteItem(
+            type, "1", WriteItem.UNCONDITIONAL, WriteItem.UNCONDITIONAL, bytes, 0, bytes.length);
+    return primary
+        .runOnWriter(1, (writer, index) -> writer.prepare(RequestId.INTERNAL, List.of(item), index))
+        .join();
   }
 
   private DataNode startNode(String name, Path directory) throws IOException {
