@@ -37,3 +37,5 @@ s; a search-only phase after the counts have converged checks both systems exact
 - Preload latencies stayed in the recorder and appeared in the first interval, as a p99 of 21 s.
 - Progress lines read the byte counters. An overloaded OpenSearch took seconds to answer, which moved the interval's end.
 - Final counts were requested one at a time: 3,600 requests, minutes at cross-region round trips.
+- One thread encoded all bulks. Against a mock server on a machine with a load average of 60 to 80, it fell 8 s behind an
+  offer of 300,000 events/s. Encoding eight bulks ahead held that rate and 25,000 searches/s on 3.1 cores (one run each).

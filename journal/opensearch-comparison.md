@@ -13,7 +13,7 @@ The 400-stream run used `--generations 0`, because one rollover of its streams t
 
 ## Results
 
-Every row is one measured run. No run had a wrong answer or a failed request; 869,296 searches were checked.
+Every row is one measured run. No run had a wrong answer or a failed request; 869,295 searches were checked.
 
 | Streams | Replication | Offered/s | Events/s | Searches/s | CPU us/event | CPU us/search | Zone B | Region B | Disk B/copy |
 |---|---|---|---|---|---|---|---|---|---|

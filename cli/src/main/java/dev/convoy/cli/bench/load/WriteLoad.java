@@ -10,9 +10,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -24,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 /** Sends consecutive bulks, without retries, and records their outcomes. Thread-safe. */
 public final class WriteLoad {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int PREFETCH_COUNT = 8;
   private static final String NDJSON = "application/x-ndjson";
 
   private final LoadClient client;
@@ -32,6 +35,7 @@ public final class WriteLoad {
   private final int bulkSize;
   private final VisibilityProbes probes;
   private final List<WriteLedger> ledgers;
+  private final Queue<CompletableFuture<byte[]>> prefetchedBodies = new ArrayDeque<>();
   private final AtomicInteger nextBulkNumber = new AtomicInteger();
   private final LongAdder acknowledgedItemCount = new LongAdder();
   private final LongAdder remoteBulkBytes = new LongAdder();
@@ -56,9 +60,15 @@ public final class WriteLoad {
             .toList();
   }
 
-  public PreparedRequest prepareBulk() {
+  public synchronized PreparedRequest prepareBulk() {
     int bulkNumber = nextBulkNumber.getAndIncrement();
-    byte[] body = workload.encodeBulk((long) bulkNumber * bulkSize, bulkSize);
+    // Encoding several bulks ahead keeps one thread from limiting the rate.
+    while (prefetchedBodies.size() < PREFETCH_COUNT) {
+      long firstEventNumber = ((long) bulkNumber + prefetchedBodies.size()) * bulkSize;
+      prefetchedBodies.add(
+          CompletableFuture.supplyAsync(() -> workload.encodeBulk(firstEventNumber, bulkSize)));
+    }
+    byte[] body = prefetchedBodies.remove().join();
     var request =
         new Request(HttpMethod.POST, "/_bulk", Map.of("content-type", NDJSON), body, TIMEOUT);
     CompletableFuture<Request> remoteRequest =
