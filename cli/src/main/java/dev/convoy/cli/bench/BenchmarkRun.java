@@ -86,13 +86,20 @@ final class BenchmarkRun {
     System.err.println("Checking " + searches.getAnswerCount() + " search responses");
     var wrongAnswers = new FailureCounter("wrong answer");
     oracle.checkObservations(
-        searches.getObservations(), message -> wrongAnswers.recordFailures(1, message));
+        searches.getObservations(),
+        options.allowsIncomplete,
+        message -> wrongAnswers.recordFailures(1, message));
     return report
         .put("acknowledged_events", writes.getAcknowledgedEventCount())
         .put("failed_events", writes.getFailedItemCount())
         .put("failed_searches", searches.getFailureCount())
         .put("checked_searches", searches.getAnswerCount())
         .put("checked_hits", searches.getHitCount())
+        .put(
+            "incomplete_answers",
+            searches.getObservations().stream()
+                .filter(observation -> observation.answer().isIncomplete())
+                .count())
         .put("wrong_counts", wrongCountCount)
         .put("wrong_answers", wrongAnswers.getCount() + wrongCountCount);
   }

@@ -48,6 +48,11 @@ final class LoadOptions {
   @Option(names = "--no-rollover", description = "Omit the rollover during the measured run.")
   boolean omitsRollover;
 
+  @Option(
+      names = "--allow-incomplete",
+      description = "Accept responses marked incomplete, for a run with a region failover.")
+  boolean allowsIncomplete;
+
   @Option(names = "--client-ids", description = "Give each event a random UUID as its _id.")
   boolean hasClientIds;
 

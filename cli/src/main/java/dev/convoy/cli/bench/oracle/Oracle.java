@@ -53,7 +53,8 @@ public final class Oracle {
   }
 
   /** Passes a description of each wrong answer to {@code listener}, from several threads. */
-  public void checkObservations(Collection<Observation> observations, Consumer<String> listener) {
+  public void checkObservations(
+      Collection<Observation> observations, boolean allowsIncomplete, Consumer<String> listener) {
     Map<Partition, List<Observation>> partitions =
         observations.stream()
             .collect(
@@ -64,7 +65,7 @@ public final class Oracle {
         .forEach(
             entry ->
                 joinEvents(entry.getKey(), entry.getValue()).parallelStream()
-                    .forEach(group -> checkGroup(group, listener)));
+                    .forEach(group -> checkGroup(group, allowsIncomplete, listener)));
   }
 
   private List<KeyGroup> joinEvents(Partition partition, List<Observation> observations) {
@@ -90,11 +91,15 @@ public final class Oracle {
     return groupsByType.values().stream().flatMap(groups -> groups.values().stream()).toList();
   }
 
-  private void checkGroup(KeyGroup group, Consumer<String> listener) {
+  private void checkGroup(KeyGroup group, boolean allowsIncomplete, Consumer<String> listener) {
     group.candidates().sort(Comparator.comparingLong(candidate -> -candidate.timestampMillis));
     for (Observation observation : group.observations()) {
       Search search = observation.search();
       try {
+        if (observation.answer().isIncomplete() && !allowsIncomplete) {
+          throw new WrongAnswerException(
+              "_freshness.incomplete is true without --allow-incomplete");
+        }
         HitChecker.checkHits(workload, observation, group.candidates());
         if (search.type().size() == 0) {
           AggregationChecker.checkAggregations(observation, group.candidates());

@@ -19,7 +19,8 @@ public record SearchAnswer(
     int[] hitChecksums,
     Map<String, Long> categoryCounts,
     List<Interval> intervals,
-    long stalenessMillis) {
+    long stalenessMillis,
+    boolean isIncomplete) {
   public static final long NO_FRESHNESS = -1;
 
   /** A date histogram bucket. {@code average} is NaN if no event in it has the metric. */

@@ -25,6 +25,7 @@ public final class SearchAnswerParser {
   private final List<SearchAnswer.Interval> intervals = new ArrayList<>();
   private long totalHits = -1;
   private boolean isTotalExact;
+  private boolean isIncomplete;
   private long stalenessMillis = SearchAnswer.NO_FRESHNESS;
 
   private SearchAnswerParser(byte[] body, JsonParser parser) {
@@ -66,17 +67,17 @@ public final class SearchAnswerParser {
         checksums.build().toArray(),
         Map.copyOf(categoryCounts),
         List.copyOf(intervals),
-        stalenessMillis);
+        stalenessMillis,
+        isIncomplete);
   }
 
   private void parseFreshness(JsonNode freshness) {
     // A copy that does not know its staleness, or may lack a former leader's writes, promises
     // nothing.
     long reported = freshness.path("staleness_ms").longValue(-1);
+    isIncomplete = freshness.path("incomplete").booleanValue(false);
     stalenessMillis =
-        reported < 0 || freshness.path("incomplete").booleanValue(false)
-            ? Integer.MAX_VALUE
-            : Math.min(reported, Integer.MAX_VALUE);
+        reported < 0 || isIncomplete ? Integer.MAX_VALUE : Math.min(reported, Integer.MAX_VALUE);
   }
 
   private void parseHitsObject() {

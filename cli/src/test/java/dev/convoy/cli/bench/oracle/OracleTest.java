@@ -42,6 +42,7 @@ class OracleTest {
 
   private final WriteLedger ledger = new WriteLedger(1000, 20);
   private final Oracle oracle = new Oracle(WORKLOAD, EVENT_COUNT);
+  private boolean allowsIncomplete;
 
   OracleTest() {
     for (int bulk = 0; bulk < 20; bulk++) {
@@ -158,6 +159,18 @@ class OracleTest {
   }
 
   @Test
+  void incompleteAnswersAreWrongUnlessAllowed() {
+    ObjectNode response = createResponse(NOTES, number -> number < REQUIRED_END);
+    response.putObject("_freshness").put("staleness_ms", 10).put("incomplete", true);
+    assertThat(findErrors(NOTES, response)).singleElement().asString().contains("incomplete");
+
+    allowsIncomplete = true;
+    assertThat(findErrors(NOTES, response)).isEmpty();
+    getHits(response).set(9, getHits(response).get(8));
+    assertThat(findErrors(NOTES, response)).singleElement().asString().contains("duplicate");
+  }
+
+  @Test
   void failedItemsAreOptional() {
     long failedEvent = findMatches(NOTES, number -> number < REQUIRED_END).getFirst();
     var failedItems = new BitSet();
@@ -197,7 +210,7 @@ class OracleTest {
 
   private List<String> findErrors(List<Observation> observations) {
     var errors = new CopyOnWriteArrayList<String>();
-    oracle.checkObservations(observations, errors::add);
+    oracle.checkObservations(observations, allowsIncomplete, errors::add);
     return errors;
   }
 
