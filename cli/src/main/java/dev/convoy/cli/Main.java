@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "convoy",
     mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
     scope = ScopeType.INHERIT,
     subcommands = {
       BenchCommand.class,
@@ -48,5 +49,13 @@ public final class Main {
       default -> throw failure;
     }
     return 1;
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Convoy " + Main.class.getPackage().getImplementationVersion()};
+    }
   }
 }
