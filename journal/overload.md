@@ -48,6 +48,12 @@ same cores.
 freezes at a size scaled to the heap, the node survives 15 s of them, and of 250,000 short strings or 170,000 distinct
 words each (one run of each). Applying then lags the acknowledgements by 12 to 15 s, which `_freshness` reports.
 
+**The restart after an overload.** A node that had survived the documents with distinct words ran out of heap when it
+restarted after SIGKILL, in four of four runs, and again on a further restart. The first guess, that tails underestimate
+distinct terms, was not the cause. The replayed log, 37 MB in one run, reached the index as a single batch, and the tail
+budget is checked only between batches. With batches of 64 KiB, or one larger log entry, three of three restarts
+succeeded with exact counts.
+
 **A queue that no budget saw.** A second load generator opened a connection for each bulk. Almost nothing was refused,
 and answers took up to 55 s. The listener shared a thread with connections, and a thread that is busy with bulks accepts
 only a few connections per turn, so the excess waited in the kernel. The listener now has its own thread. These runs

@@ -8,6 +8,9 @@ import dev.convoy.model.ShardId;
  * the index once they are both committed and locally durable.
  */
 final class ShardLog {
+  /** The host checks its memory budget between batches, so a replayed log must not be one batch. */
+  static final int MAX_DELIVERY_BYTES = 64 << 10;
+
   private final ShardId shardId;
   private final CopyHost host;
   private final LogWriter writer;
@@ -118,9 +121,10 @@ final class ShardLog {
 
   private void deliverCommitted() {
     long limit = Math.min(committedEnd, durableEnd);
-    if (deliveredEnd < limit) {
-      host.apply(window.read(deliveredEnd, limit, Integer.MAX_VALUE));
-      deliveredEnd = limit;
+    while (deliveredEnd < limit) {
+      RecordBatch batch = window.read(deliveredEnd, limit, MAX_DELIVERY_BYTES);
+      host.apply(batch);
+      deliveredEnd = batch.end();
     }
   }
 }
