@@ -8,6 +8,7 @@ import dev.convoy.index.search.query.ValueQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -31,6 +32,7 @@ public final class MatchPlan {
   private final TimeBoundedQuery query;
   private final boolean needsScores;
   private final List<Clause> clauses = new ArrayList<>();
+  private boolean testsColumnValues;
 
   @FunctionalInterface
   private interface Clause {
@@ -53,23 +55,30 @@ public final class MatchPlan {
       SnapshotSearcher searcher, SegmentRange range, boolean checksTime) throws IOException {
     List<DocumentFilter> filters = new ArrayList<>();
     Scores scores = _ -> Float.NaN;
-    DocumentSource source;
+    DocumentSource source = null;
+    // Lucene would advance every clause to each document that a column test then rejects.
+    if (!needsScores || testsColumnValues) {
+      source = openConjunction(searcher, range, filters);
+      if (source == null) {
+        return null;
+      }
+    }
     if (needsScores) {
       Scorer scorer =
           searcher.openScorerSupplier(query.remainder(), true, range.leaf()).get(Long.MAX_VALUE);
       var cursor = new ScorerCursor(scorer, range, true);
-      source = cursor;
       scores = cursor;
-    } else {
-      source = openConjunction(searcher, range, filters);
-    }
-    if (source == null) {
-      return null;
+      if (source == null) {
+        source = cursor;
+      } else {
+        filters.add(cursor);
+      }
     }
     if (checksTime) {
       filters.add(range.openValueFilter(Mapping.TIMESTAMP_FIELD, query::containsTimestamp));
     }
-    return new SegmentMatches(source, filters, range.leaf().reader().getLiveDocs(), scores);
+    return new SegmentMatches(
+        Objects.requireNonNull(source), filters, range.leaf().reader().getLiveDocs(), scores);
   }
 
   /**
@@ -106,8 +115,10 @@ public final class MatchPlan {
       case MatchAllDocsQuery _ -> {}
       case ConstantScoreQuery constant -> addRequiredQuery(constant.getQuery());
       case BoostQuery boosted -> addRequiredQuery(boosted.getQuery());
-      case ValueQuery values ->
-          clauses.add((searcher, range) -> ValueClause.open(searcher, values, range));
+      case ValueQuery values -> {
+        testsColumnValues = true;
+        clauses.add((searcher, range) -> ValueClause.open(searcher, values, range));
+      }
       // A single term is the likeliest lead, so its cost is estimated first.
       case TermQuery term -> clauses.addFirst(createClause(term, List.of(term.getTerm())));
       case BooleanQuery bool when isConjunction(bool) -> bool.forEach(this::addBooleanClause);

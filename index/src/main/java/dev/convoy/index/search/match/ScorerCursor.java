@@ -25,6 +25,7 @@ public final class ScorerCursor implements DocumentSource, DocumentFilter, Score
   // The last batch, before any filter removed documents from it.
   private int[] scoredDocs = new int[0];
   private float[] scores = new float[0];
+  private int scoredCount;
 
   public ScorerCursor(Scorer scorer, SegmentRange range, boolean recordsScores) {
     this.scorer = scorer;
@@ -41,22 +42,17 @@ public final class ScorerCursor implements DocumentSource, DocumentFilter, Score
     while (count < maxCount && doc < range.endDoc()) {
       doc = doc < 0 ? candidates.advance(range.startDoc()) : candidates.nextDoc();
       if (doc < range.endDoc() && verifyCandidate()) {
-        if (recordsScores) {
-          scores = ArrayUtil.grow(scores, count + 1);
-          scores[count] = scorer.score();
-        }
+        recordScore(count, doc);
         docs[count++] = doc;
       }
     }
-    if (recordsScores) {
-      scoredDocs = Arrays.copyOf(docs, count);
-    }
+
     return count;
   }
 
   @Override
   public float getScore(int doc) {
-    return scores[Arrays.binarySearch(scoredDocs, doc)];
+    return scores[Arrays.binarySearch(scoredDocs, 0, scoredCount, doc)];
   }
 
   @Override
@@ -64,6 +60,7 @@ public final class ScorerCursor implements DocumentSource, DocumentFilter, Score
     int matchCount = 0;
     for (int i = 0; i < count; i++) {
       if (contains(docs[i])) {
+        recordScore(matchCount, docs[i]);
         docs[matchCount++] = docs[i];
       }
     }
@@ -78,6 +75,16 @@ public final class ScorerCursor implements DocumentSource, DocumentFilter, Score
       lastTestResult = candidate == doc && verifyCandidate();
     }
     return lastTestResult;
+  }
+
+  private void recordScore(int row, int doc) throws IOException {
+    if (recordsScores) {
+      scoredCount = row + 1;
+      scoredDocs = ArrayUtil.grow(scoredDocs, scoredCount);
+      scores = ArrayUtil.grow(scores, scoredCount);
+      scoredDocs[row] = doc;
+      scores[row] = scorer.score();
+    }
   }
 
   private boolean verifyCandidate() throws IOException {
