@@ -34,5 +34,6 @@ The first comparison with OpenSearch 3.5 found 260 differing responses.
 - Apparent faults of OpenSearch, which the generator now avoids: `"mode": "sum"` returns the wrong next page; `min` of an
   unmapped field empties its parent's buckets. A few valid sorts get a 500; the test tolerates under 1% of those.
 
-With seed 1 no difference remains. Seed 2 with 6,000 searches has one: OpenSearch returns no hits for a `search_after`
-that starts with a missing date, although documents follow it.
+Two later runs each had one difference, both in OpenSearch's `search_after` on a sparse date field. One appeared with a
+seed that had passed before; sorting the source documents independently confirmed Convoy's page. The test now compares
+Convoy's `search_after` page with the page that OpenSearch returns for the equivalent `from`.

@@ -63,3 +63,5 @@ the noise. It was rejected: a page fault or a slow query would stall every conne
 
 Numbers have no index, which looked harmless because a column scan is fast. A `bool` of 1,000 numeric terms scanned the
 column 1,000 times and timed out after 30 s on a million documents. Such a disjunction now gets one set filter in front.
+On 3.6M events that takes 0.5-1.6 s without scores, but still took 52 s with them, because Lucene advances every clause
+before it verifies any. Scoring only the documents that pass the column filters takes 1.0-1.4 s.

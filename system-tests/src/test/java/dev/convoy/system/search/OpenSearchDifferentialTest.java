@@ -73,9 +73,11 @@ final class OpenSearchDifferentialTest {
       JsonNode hits = compareResponses("POST", path, body).at("/hits/hits");
       if (!hits.isEmpty() && !body.has("collapse")) {
         nonEmptyCount++;
-        body.set("search_after", hits.get(hits.size() - 1).get("sort"))
-            .remove(List.of("from", "aggs"));
-        compareResponses("POST", path, body);
+        body.remove("aggs");
+        // OpenSearch's search_after can skip hits, so its second page is read by offset.
+        ObjectNode byOffset = body.deepCopy().put("from", body.path("from").asInt(0) + hits.size());
+        body.set("search_after", hits.get(hits.size() - 1).get("sort")).remove("from");
+        compareResponses("POST", path, body, byOffset);
       }
     }
     assertThat(differences).withFailMessage(String.join("\n", differences)).isEmpty();
@@ -127,7 +129,11 @@ final class OpenSearchDifferentialTest {
 
   /** Records any difference and returns the response of OpenSearch. */
   private JsonNode compareResponses(String method, String path, Object body) {
-    JsonNode expected = normalize(openSearch.send(method, path, body), body);
+    return compareResponses(method, path, body, body);
+  }
+
+  private JsonNode compareResponses(String method, String path, Object body, Object peerBody) {
+    JsonNode expected = normalize(openSearch.send(method, path, peerBody), body);
     Response actual = convoy.send(method, path, body);
     // OpenSearch 3.5 fails internally on a few valid sorts, which leaves nothing to compare with.
     if (expected.get("status").asInt() == 500 && actual.isSuccessful()) {
