@@ -80,4 +80,10 @@ abstract class FaultScenario {
     Files.move(snapshot, cluster.getDataDirectory(node));
     control.start(node);
   }
+
+  void isolateRegion(String region) {
+    cluster.listRegions().stream()
+        .filter(other -> !other.equals(region))
+        .forEach(other -> control.partition(region, other));
+  }
 }

@@ -3,6 +3,7 @@ package dev.convoy.system.faults;
 import static dev.convoy.system.load.RecordedLoad.Activity.FLUSHES;
 import static dev.convoy.system.load.RecordedLoad.Activity.ROLLOVERS;
 
+import dev.convoy.cli.client.RestClient;
 import dev.convoy.cli.emulator.LinkConditions;
 import dev.convoy.system.load.RecordedLoad.Activity;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomFaultTest extends FaultScenario {
   private static final int MAX_PAUSE_MILLIS = Integer.getInteger("faults.millis", 3000);
 
+  private final List<Thread> promotions = new ArrayList<>();
   private Random random;
   private int faultyDiskIndex;
 
@@ -56,6 +59,9 @@ class RandomFaultTest extends FaultScenario {
     for (int round = 0; round < Integer.getInteger("faults.rounds", 6); round++) {
       Collections.shuffle(targets, random);
       List<Executable> repairs = new ArrayList<>();
+      if (cluster.listRegions().size() == 3) {
+        repairs.add(beginLeaderChange());
+      }
       for (String target : targets.subList(0, random.nextInt(1, 5))) {
         repairs.add(random.nextBoolean() ? injectProcessFault(target) : injectNetworkFault(target));
         Thread.sleep(random.nextInt(MAX_PAUSE_MILLIS));
@@ -66,7 +72,28 @@ class RandomFaultTest extends FaultScenario {
       }
       Thread.sleep(random.nextInt(MAX_PAUSE_MILLIS));
     }
+    for (Thread promotion : promotions) {
+      promotion.join();
+    }
     load.stopAndCheckPromises(waitForLeader());
+  }
+
+  /** The round's other faults then overlap the promotion and the recovery of tails. */
+  private Executable beginLeaderChange() throws InterruptedException {
+    if (random.nextBoolean()) {
+      RestClient candidate = cluster.getClient(selectRegion());
+      // Any outcome of the request is valid under faults.
+      var promotion = new FutureTask<>(() -> candidate.post("/_failover/promote", null));
+      promotions.add(Thread.startVirtualThread(promotion));
+      return control::heal;
+    }
+    String leader = waitForLeader();
+    isolateRegion(leader);
+    Thread.sleep(random.nextInt(13_000, 18_000));
+    if (random.nextBoolean()) {
+      control.heal();
+    }
+    return control::heal;
   }
 
   /** Returns the action that ends the fault. */

@@ -111,10 +111,4 @@ class RegionFailoverTest extends FaultScenario {
     waitUntilAsserted(() -> assertThat(leader.get()).isNotEqualTo(formerLeader));
     return leader.get();
   }
-
-  private void isolateRegion(String region) {
-    cluster.listRegions().stream()
-        .filter(other -> !other.equals(region))
-        .forEach(other -> control.partition(region, other));
-  }
 }

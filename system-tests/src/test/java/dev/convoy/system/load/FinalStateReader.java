@@ -2,6 +2,7 @@ package dev.convoy.system.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cli.local.LocalCluster;
 import dev.convoy.model.Json;
 import dev.convoy.system.fixture.ShardCopy;
 import dev.convoy.system.fixture.TestCluster;
@@ -23,6 +24,10 @@ record FinalStateReader(TestCluster cluster, String leaderRegion) {
   FinalState readFinalState() {
     AtomicReference<FinalState> state = new AtomicReference<>();
     TestCluster.waitUntilAsserted(() -> state.set(readAllCopies()));
+    LocalCluster control = cluster.getControl();
+    assertThat(control.readManifest().listNodes())
+        .as("no node has crashed")
+        .allMatch(control::isRunning);
     return state.get();
   }
 

@@ -1,0 +1,76 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulator runs the protocol, but not Raft, the files, the REST layer or the code that connects them. The promises are
+about what clients see, so they also need a check that uses only requests and responses, written from the requirements
+rather than from the server's code.
+
+## Recording a search
+
+A follower must show a gap-free prefix at every moment, so the check needs thousands of samples per run.
+
+| Option | Cost per sample | Verdict |
+|---|---|---|
+| Compare `_checkpoints` | Constant | Trusts the server. A known OpenSearch bug lost documents with equal checkpoints |
+| Fetch all hits | Grows with the shard; paging is not atomic | Used once per copy, at the end |
+| Count only | Constant | Misses a gap: any n events look like the first n |
+| Count, and the sum of a random 30-bit token per event | One aggregation | Chosen |
+
+The final history gives the sum of every prefix, and the earliest acknowledgement that each prefix omits. One lookup then
+decides both "is this a prefix" and "was it as fresh as it claimed". A three-region run checks 3,000 to 15,000 searches.
+
+## Testing the harness
+
+The checker's unit tests plant each violation in a synthetic history. That does not show that the scenarios provoke
+violations, so six bugs were also planted in the server, one run each.
+
+| Planted bug | Scenario | Result |
+|---|---|---|
+| A data node's old or empty disk votes | `OldDiskTest` | 171 and 172 acknowledged events lost |
+| A controller's old disk votes | `OldDiskTest` | 6,083 lost. The empty-disk case passed: Ratis has its own guard for it |
+| Retries are not deduplicated | Connection resets | 21 duplicates |
+| The write lease is ignored | Paused leader | Caught: home acknowledged after east had taken over |
+| One copy counts as a majority | Two paused backups | 201 lost, but **the assertion "nothing is acknowledged" passed** |
+| Freshness counts before the data is applied | Partitioned and paused followers | **Missed** |
+
+Both misses were faults of the tests. Every bulk also touched shards whose primaries were paused, so no bulk returned,
+whatever the remaining primary did; the test now sends a single event to that primary. A follower that is cut off receives
+no freshness marks either, so it cannot overstate them; a new scenario delays the follower's own commits by 600 ms and
+finds 11 violations. A first old-disk scenario on three nodes had a similar flaw: the controllers' guard stopped the whole
+cluster, so the shards' guard was never exercised. It now uses separate controller and data nodes.
+
+## Bugs found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a failover, a search with `min_checkpoint` returned 200 without the write | The isolated leader had rolled over. The new leader took the unknown index for a deleted one | The token carries the epoch; an older one is refused while indices are incomplete |
+| A node with corrupt Raft files exited with a bare `IllegalStateException` | Ratis fails on inconsistent metadata files | The directory is set aside and copied again |
+| A retried create was stored twice, in 2 of 8 runs with overlapping failovers | A second leader change, about 2 s after the first leader returned, dropped the pending removal of duplicates | Recovery restarts for indices that are still incomplete ([tail recovery](tail-recovery.md)) |
+
+None lost an acknowledged write. The first and third needed a region failover combined with a rollover or another
+failover. Uniformly random faults rarely outlast the 15 s lease, and four such three-region runs did not find the third;
+starting every round with a leader change did.
+
+## Wrong expectations
+
+- A resumed former leader seemed to show 55 non-prefixes. It showed events that clients had meanwhile retried on the new
+  leader, which recovery then deletes from the old index. After a failover the checker compares generated ids only.
+- The successor of `east` is not always `west`. `home` has priority unless it is still behind.
+- Until a shard has a stored commit, new replicas replay its history from a peer, and a follower of a restored leader
+  rebuilds through an empty copy that is marked `stale`. Neither breaks a promise.
+
+## An impaired backup
+
+`SlowBackupBenchmark` sends 100 bulks of 50 events per second, open-loop, to one primary for 10 s per phase. The goal is a
+p99 within 1.2 times normal.
+
+| Round | Normal p50 / p99, ms | One backup 200 ms slow | One backup paused |
+|---|---|---|---|
+| 1 | 7.9 / 18 | 10.4 / 119 | 16.9 / 148 |
+| 2 | 11.0 / 31 | 14.4 / 61 | 12.5 / 51 |
+| 3 | 9.5 / 32 | 9.3 / 42 | 9.9 / 36 |
+
+Writes clearly do not wait for the impaired copy, but the goal is not shown. The machine's load average rose from 29 to 76
+on 32 cores during the run. Some increase is inherent: normally the faster of two backups completes the majority, and with
+one impaired, every delay of the other is visible.
