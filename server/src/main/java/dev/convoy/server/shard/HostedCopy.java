@@ -29,6 +29,7 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   final RecordApplier applier;
   final CopyMaintenance maintenance;
+  final RetryDetector initialRetryDetector;
 
   private final ShardContext context;
   private final ShardId shardId;
@@ -57,6 +58,7 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
             context,
             index,
             failure -> LOGGER.error("shard {} is unavailable: apply failed", shardId, failure));
+    this.initialRetryDetector = new RetryDetector(index);
     this.maintenance = new CopyMaintenance(context, this);
   }
 

@@ -60,7 +60,7 @@ final class PrimaryWrites {
     this.epoch = context.protocolState.cluster().getEpoch();
     this.term = term;
     this.inheritedEnd = inheritedEnd;
-    this.retryDetector = new RetryDetector(copy.getIndex());
+    this.retryDetector = copy.initialRetryDetector.createSuccessor();
   }
 
   /** Runs on a worker. The caller wakes the protocol loop afterwards. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +26,23 @@ final class RetryDetector {
 
   private final ShardIndex index;
   private final Deque<RecordBatch> unappliedRecords = new ArrayDeque<>(1);
-  private final LinkedHashSet<RequestId> retriedRequests = new LinkedHashSet<>();
+  private final SequencedSet<RequestId> retriedRequests;
 
   RetryDetector(ShardIndex index) {
+    this(index, new LinkedHashSet<>());
+  }
+
+  private RetryDetector(ShardIndex index, SequencedSet<RequestId> retriedRequests) {
     this.index = index;
+    this.retriedRequests = retriedRequests;
+  }
+
+  /**
+   * Returns a detector for a new writer. It shares the retries seen so far, because writes resume
+   * in the same term after an aborted handover, when a delayed first attempt is still admissible.
+   */
+  RetryDetector createSuccessor() {
+    return new RetryDetector(index, retriedRequests);
   }
 
   void addPreparedRecord(RecordBatch record) {
