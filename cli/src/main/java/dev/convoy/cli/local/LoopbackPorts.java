@@ -4,7 +4,9 @@ import static dev.convoy.cli.emulator.EmulatorConfig.LOOPBACK_ADDRESS;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 
 /** Formats and binds ports of the loopback interface. */
 final class LoopbackPorts {
@@ -22,8 +24,14 @@ final class LoopbackPorts {
     return new ServerSocket(port, 1, InetAddress.ofLiteral(LOOPBACK_ADDRESS));
   }
 
+  /**
+   * Probes without listening. A process that another thread is starting inherits the probe socket
+   * until it calls exec, and a listening one would keep the port in use for that long.
+   */
   static boolean isFree(int port) {
-    try (var _ = bindPort(port)) {
+    try (var socket = new Socket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK_ADDRESS), port));
       return true;
     } catch (IOException e) {
       return false;

@@ -4,6 +4,8 @@ import dev.convoy.cli.local.ClusterManifest.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,7 @@ record ProcessSupervisor(
   static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
+  private static final int REPORTED_LINE_COUNT = 20;
 
   /** Starts the selected members that are not running, and waits until they answer HTTP. */
   void startMembers(Predicate<Member> filter) {
@@ -78,8 +81,19 @@ record ProcessSupervisor(
   void requireAlive(Member member) {
     // The command line is no evidence here: it is briefly empty while the process calls exec.
     if (Optional.ofNullable(member.pid()).flatMap(ProcessHandle::of).isEmpty()) {
+      Path logFile = directory.getLogFile(member.name());
       throw new IllegalStateException(
-          member.name() + " exited; see " + directory.getLogFile(member.name()));
+          "%s exited; %s ends with:%n%s".formatted(member.name(), logFile, readLastLines(logFile)));
+    }
+  }
+
+  private static String readLastLines(Path logFile) {
+    try {
+      List<String> lines = Files.readAllLines(logFile);
+      return String.join(
+          "\n", lines.subList(Math.max(0, lines.size() - REPORTED_LINE_COUNT), lines.size()));
+    } catch (IOException e) {
+      return e.toString();
     }
   }
 
