@@ -8,6 +8,7 @@ import dev.convoy.cli.bench.load.LoadClient;
 import dev.convoy.cli.bench.load.Region;
 import dev.convoy.cli.bench.load.Topology;
 import dev.convoy.cli.bench.workload.Schema;
+import dev.convoy.cli.local.ClusterSecurity;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -60,6 +61,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--nodes", description = "Nodes per region.")
   int nodesPerRegion = 3;
+
+  @Option(names = "--tls", description = "Turn on TLS for HTTP and transport, and authentication.")
+  boolean isSecured;
 
   @Option(names = "--node-jvm-option", description = "A JVM option of every node.")
   List<String> nodeJvmOptions = new ArrayList<>();
@@ -114,14 +118,24 @@ public final class BenchCommand implements Callable<Integer> {
     if (!regionUrls.isEmpty() && runCount * selectedSystems.size() > 1) {
       throw new IllegalArgumentException("--url allows only one run of one system");
     }
+    if ((isSecured || load.killsNode)
+        && !(regionUrls.isEmpty() && selectedSystems.equals(List.of("convoy")))) {
+      throw new IllegalArgumentException(
+          "--tls and --kill-node require --system convoy without --url");
+    }
+    if (load.killsNode && nodesPerRegion < 3) {
+      throw new IllegalArgumentException(
+          "--kill-node requires --nodes 3 or more, got " + nodesPerRegion);
+    }
   }
 
   private ObjectNode measureSystem(String system) throws IOException {
-    var launch = new LaunchOptions(parentDirectory, nodesPerRegion, nodeJvmOptions, retainsFiles);
+    var launch =
+        new LaunchOptions(parentDirectory, nodesPerRegion, nodeJvmOptions, retainsFiles, isSecured);
     int readThreadCount = Math.clamp(load.getSearchesPerSecond() / 8000, 1, 8);
     try (Deployment deployment = startDeployment(system, launch);
-        var writeClient = new LoadClient(2, headers, caCertificate);
-        var readClient = new LoadClient(readThreadCount, headers, caCertificate)) {
+        var writeClient = createClient(2, deployment);
+        var readClient = createClient(readThreadCount, deployment)) {
       return new BenchmarkRun(
               load, deployment, launch.getCopiesPerRegion(), writeClient, readClient)
           .runPhases();
@@ -129,6 +143,16 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalStateException(
           "a request to the cluster failed: " + exception.getCause(), exception);
     }
+  }
+
+  private LoadClient createClient(int threadCount, Deployment deployment) throws IOException {
+    ClusterSecurity security = deployment.getSecurity().orElse(null);
+    if (security == null) {
+      return new LoadClient(threadCount, headers, caCertificate);
+    }
+    var authorizedHeaders = new LinkedHashMap<>(headers);
+    authorizedHeaders.put("Authorization", security.readAuthorization());
+    return new LoadClient(threadCount, authorizedHeaders, security.getCaCertificate());
   }
 
   private Deployment startDeployment(String system, LaunchOptions launch) throws IOException {

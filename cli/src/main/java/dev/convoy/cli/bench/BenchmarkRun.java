@@ -9,6 +9,7 @@ import dev.convoy.cli.bench.deployment.ResourceProbes;
 import dev.convoy.cli.bench.load.FailureCounter;
 import dev.convoy.cli.bench.load.LatencyRecorder;
 import dev.convoy.cli.bench.load.LoadClient;
+import dev.convoy.cli.bench.load.NodeSelector;
 import dev.convoy.cli.bench.load.RequestScheduler;
 import dev.convoy.cli.bench.load.SearchClient;
 import dev.convoy.cli.bench.load.SearchLoad;
@@ -30,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** One run on one deployment. docs/benchmark.md describes the phases and the reported figures. */
 final class BenchmarkRun {
   private static final long PROGRESS_INTERVAL_NANOS = SECONDS.toNanos(5);
+  private static final String KILLED_NODE = "east-1";
 
   private final LoadOptions options;
   private final Deployment deployment;
@@ -40,6 +42,7 @@ final class BenchmarkRun {
   private final VisibilityProbes probes;
   private final WriteLoad writes;
   private final SearchLoad searches;
+  private final NodeSelector selector = new NodeSelector(System::nanoTime);
   private final ObjectNode report = Json.MAPPER.createObjectNode();
 
   private record Rollover(long failureCount, double durationMillis) {}
@@ -56,7 +59,7 @@ final class BenchmarkRun {
     this.copiesPerRegion = copiesPerRegion;
     workload = options.createWorkload();
     Topology topology = deployment.getTopology();
-    var searchClient = new SearchClient(readClient, topology, workload);
+    var searchClient = new SearchClient(readClient, topology, workload, selector);
     resources = new ResourceProbes(deployment);
     streams = new StreamAdministration(writeClient, topology, workload);
     probes = new VisibilityProbes(searchClient);
@@ -93,6 +96,7 @@ final class BenchmarkRun {
         .put("acknowledged_events", writes.getAcknowledgedEventCount())
         .put("failed_events", writes.getFailedItemCount())
         .put("failed_searches", searches.getFailureCount())
+        .put("search_retries", selector.getRetryCount())
         .put("checked_searches", searches.getAnswerCount())
         .put("checked_hits", searches.getHitCount())
         .put(
@@ -155,6 +159,8 @@ final class BenchmarkRun {
         startThread(() -> runSearchSchedule(warmupStartNanos, endNanos));
     CompletableFuture<Rollover> rollover =
         startThread(() -> rollOverAt(startNanos + durationNanos / 2));
+    CompletableFuture<Boolean> isNodeDown =
+        startThread(() -> runNodeOutage(startNanos + durationNanos / 4));
     monitorUntil(startNanos, false);
     probes.start();
     Usage measured = monitorUntil(endNanos, true);
@@ -174,7 +180,29 @@ final class BenchmarkRun {
     report
         .put("failed_rollovers", rollover.join().failureCount())
         .put("visibility_timeouts", probes.getTimeoutCount());
+    if (isNodeDown.join()) {
+      deployment.restartNode(KILLED_NODE);
+    }
     return measured;
+  }
+
+  /** Kills and restarts a node as the options specify, and returns whether it is still down. */
+  private boolean runNodeOutage(long killNanos) {
+    if (!options.killsNode) {
+      return false;
+    }
+    RequestScheduler.sleepUntil(killNanos);
+    System.err.println("Killing " + KILLED_NODE);
+    // A process's CPU time cannot be read after it exits.
+    resources.readCpuMicros(ProcessClass.NODE);
+    deployment.killNode(KILLED_NODE);
+    if (options.restartDelaySeconds == null) {
+      return true;
+    }
+    RequestScheduler.sleepUntil(killNanos + SECONDS.toNanos(options.restartDelaySeconds));
+    System.err.println("Restarting " + KILLED_NODE);
+    deployment.restartNode(KILLED_NODE);
+    return false;
   }
 
   private Rollover rollOverAt(long startNanos) {

@@ -53,6 +53,16 @@ final class LoadOptions {
       description = "Accept responses marked incomplete, for a run with a region failover.")
   boolean allowsIncomplete;
 
+  @Option(
+      names = "--kill-node",
+      description = "Kill one follower node after a quarter of the measured run.")
+  boolean killsNode;
+
+  @Option(
+      names = "--restart-after-seconds",
+      description = "Restart the killed node under load. Default: after the measured run.")
+  @Nullable Integer restartDelaySeconds;
+
   @Option(names = "--client-ids", description = "Give each event a random UUID as its _id.")
   boolean hasClientIds;
 
@@ -87,6 +97,12 @@ final class LoadOptions {
     requireRange("--preload", preloadCount, 0, Integer.MAX_VALUE);
     requireRange("--generations", generationCount, 0, 1000);
     requireRange("--event-bytes", minEventBytes, 0, 65_536);
+    if (restartDelaySeconds != null) {
+      requireRange("--restart-after-seconds", restartDelaySeconds, 0, measuredSeconds * 3 / 4);
+      if (!killsNode) {
+        throw new IllegalArgumentException("--restart-after-seconds requires --kill-node");
+      }
+    }
   }
 
   int getSearchesPerSecond() {

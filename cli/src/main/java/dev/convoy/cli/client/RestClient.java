@@ -26,11 +26,13 @@ import tools.jackson.databind.JsonNode;
  */
 public record RestClient(
     String baseUrl, Duration timeout, HttpClient httpClient, @Nullable String authorization) {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+
   private static final HttpClient HTTP_CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   public RestClient(String baseUrl) {
-    this(baseUrl, Duration.ofSeconds(60), HTTP_CLIENT, null);
+    this(baseUrl, DEFAULT_TIMEOUT, HTTP_CLIENT, null);
   }
 
   public RestClient withTimeout(Duration newTimeout) {

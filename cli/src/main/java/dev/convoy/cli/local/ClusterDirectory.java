@@ -44,6 +44,11 @@ record ClusterDirectory(Path root) {
     return getFile(memberName, "output.log");
   }
 
+  /** The cluster uses TLS and authentication if this directory exists. */
+  Path getSecurityDirectory() {
+    return root.resolve("security");
+  }
+
   Optional<ClusterManifest> findManifest() {
     return Files.exists(getManifestFile())
         ? Optional.of(MAPPER.readValue(getManifestFile(), ClusterManifest.class))
@@ -85,6 +90,7 @@ record ClusterDirectory(Path root) {
   }
 
   private ClusterManifest createManifest(ClusterLayout layout, Map<String, Long> pids) {
+    boolean isSecured = Files.exists(getSecurityDirectory());
     List<ClusterManifest.Region> regions = new ArrayList<>();
     for (String region : layout.listRegions()) {
       List<ClusterManifest.Node> nodes = new ArrayList<>();
@@ -93,9 +99,11 @@ record ClusterDirectory(Path root) {
             new ClusterManifest.Node(
                 node.name(),
                 node.zone(),
-                LoopbackPorts.formatUrl(layout.getHttpPort(node)),
+                (isSecured ? "https://" : "http://")
+                    + LoopbackPorts.formatAddress(layout.getHttpPort(node)),
                 pids.get(node.name()),
-                getDataDirectory(node.name()).toString()));
+                getDataDirectory(node.name()).toString(),
+                isSecured ? getSecurityDirectory().toString() : null));
       }
       String storeName = ClusterLayout.getStoreName(region);
       var store =

@@ -1,6 +1,8 @@
 package dev.convoy.cli.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.convoy.cli.client.RestClient;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +32,22 @@ public record ClusterManifest(List<Region> regions, Emulator emulator, ClusterLa
     }
   }
 
-  /** A Convoy node. */
-  public record Node(String name, String zone, String url, @Nullable Long pid, String dataDir)
-      implements Member {}
+  /** A Convoy node. {@code securityDir} is the cluster's {@link ClusterSecurity}, if it has one. */
+  public record Node(
+      String name,
+      String zone,
+      String url,
+      @Nullable Long pid,
+      String dataDir,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String securityDir)
+      implements Member {
+    @Override
+    public RestClient createClient() {
+      return securityDir == null
+          ? new RestClient(url)
+          : new ClusterSecurity(Path.of(securityDir)).createClient(url);
+    }
+  }
 
   /** An S3 server. Requests to {@code url} bypass the emulator. */
   public record Store(String name, String url, @Nullable Long pid, String dataDir)

@@ -8,6 +8,7 @@ import dev.convoy.cli.emulator.EmulatorConfig.Listener;
 import dev.convoy.cli.emulator.LinkConditions;
 import dev.convoy.cli.emulator.LinkRule;
 import dev.convoy.cli.local.ClusterLayout.NodeSlot;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,11 @@ record ConfigGenerator(ClusterLayout layout) {
         .putObject("transport")
         .put("host", LOOPBACK_ADDRESS)
         .put("port", layout.getTransportPort(node));
+    if (member.securityDir() != null) {
+      config
+          .putObject("security")
+          .put("directory", Path.of(member.securityDir(), node.region(), node.name()).toString());
+    }
     ArrayNode controllers = config.putArray("controllers");
     for (NodeSlot controller : layout.listControllers(node.region())) {
       String address = LoopbackPorts.formatAddress(layout.getTransportPort(controller));

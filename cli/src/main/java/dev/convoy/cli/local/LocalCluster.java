@@ -70,6 +70,14 @@ public final class LocalCluster {
     return new LocalCluster(root, new ClusterDirectory(root).readManifest().layout(), List.of());
   }
 
+  /** Turns on TLS and authentication. Must precede the first {@link #up}. */
+  public ClusterSecurity enableSecurity() {
+    var security = new ClusterSecurity(directory.getSecurityDirectory());
+    security.generateFiles(layout);
+    directory.updatePids(layout, _ -> {});
+    return security;
+  }
+
   /** Starts every process that is not running, and returns when the cluster is ready. */
   public void up() {
     supervisor.signalMembers(_ -> true, "CONT");

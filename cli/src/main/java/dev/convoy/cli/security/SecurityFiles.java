@@ -40,8 +40,11 @@ public final class SecurityFiles {
         new CertificateAuthority(
             readPem(root.resolve(AUTHORITY_FILE), X509CertificateHolder.class),
             new JcaPEMKeyConverter().getPrivateKey(key));
-    adminKey =
-        new ApiKey(ApiKey.ADMIN_NAME, Files.readString(root.resolve(ADMIN_SECRET_FILE)).strip());
+    adminKey = readAdminKey(root);
+  }
+
+  public static ApiKey readAdminKey(Path root) throws IOException {
+    return new ApiKey(ApiKey.ADMIN_NAME, Files.readString(root.resolve(ADMIN_SECRET_FILE)).strip());
   }
 
   /** Never replaces an existing authority or admin key, on which running nodes depend. */

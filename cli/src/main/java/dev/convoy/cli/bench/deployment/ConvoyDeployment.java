@@ -6,16 +6,21 @@ import dev.convoy.cli.bench.load.Region;
 import dev.convoy.cli.bench.load.Topology;
 import dev.convoy.cli.emulator.Traffic;
 import dev.convoy.cli.local.ClusterManifest;
+import dev.convoy.cli.local.ClusterSecurity;
 import dev.convoy.cli.local.TemporaryCluster;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Three Convoy regions behind the link emulator, which counts their bytes. */
 public final class ConvoyDeployment implements Deployment {
   private final TemporaryCluster cluster;
   private final ClusterManifest manifest;
-  private final List<LocalProcess> processes;
+  private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
+  private final @Nullable ClusterSecurity security;
 
   public ConvoyDeployment(LaunchOptions options) {
     cluster =
@@ -28,9 +33,32 @@ public final class ConvoyDeployment implements Deployment {
     if (options.retainsFiles()) {
       cluster.retainFiles();
     }
-    cluster.getCluster().up();
+    security = options.isSecured() ? cluster.getCluster().enableSecurity() : null;
+    try {
+      cluster.getCluster().up();
+    } catch (RuntimeException e) {
+      // The error names a log file.
+      cluster.retainFiles();
+      throw e;
+    }
     manifest = cluster.getCluster().readManifest();
-    processes = manifest.listMembers().stream().map(ConvoyDeployment::findProcess).toList();
+    manifest.listMembers().forEach(member -> processes.add(findProcess(member)));
+  }
+
+  @Override
+  public Optional<ClusterSecurity> getSecurity() {
+    return Optional.ofNullable(security);
+  }
+
+  @Override
+  public void killNode(String name) {
+    cluster.getCluster().kill(name);
+  }
+
+  @Override
+  public void restartNode(String name) {
+    cluster.getCluster().start(name);
+    processes.add(findProcess(cluster.getCluster().readManifest().getNode(name)));
   }
 
   @Override

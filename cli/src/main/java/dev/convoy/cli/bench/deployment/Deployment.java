@@ -1,9 +1,11 @@
 package dev.convoy.cli.bench.deployment;
 
 import dev.convoy.cli.bench.load.Topology;
+import dev.convoy.cli.local.ClusterSecurity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A running system under test. Closing it stops the processes that it started. */
 public interface Deployment extends AutoCloseable {
@@ -24,10 +26,25 @@ public interface Deployment extends AutoCloseable {
 
   Topology getTopology();
 
+  default Optional<ClusterSecurity> getSecurity() {
+    return Optional.empty();
+  }
+
+  /** Sends SIGKILL to a node and waits until it has exited. */
+  default void killNode(String name) {
+    throw new UnsupportedOperationException("cannot kill node " + name);
+  }
+
+  /** Starts a killed node on its old data and waits until it answers HTTP. */
+  default void restartNode(String name) {
+    throw new UnsupportedOperationException("cannot restart node " + name);
+  }
+
   default Map<String, String> getIndexSettings() {
     return Map.of();
   }
 
+  /** Includes killed processes, whose CPU time still counts. */
   default List<LocalProcess> listProcesses() {
     return List.of();
   }

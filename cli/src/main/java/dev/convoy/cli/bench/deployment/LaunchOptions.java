@@ -8,9 +8,14 @@ import java.util.List;
  *
  * @param parentDirectory the run's files go in a new subdirectory of this
  * @param retainsFiles whether that subdirectory is kept after the run
+ * @param isSecured whether TLS and authentication are on
  */
 public record LaunchOptions(
-    Path parentDirectory, int nodesPerRegion, List<String> nodeJvmOptions, boolean retainsFiles) {
+    Path parentDirectory,
+    int nodesPerRegion,
+    List<String> nodeJvmOptions,
+    boolean retainsFiles,
+    boolean isSecured) {
   public static final List<String> REGION_NAMES = List.of("home", "east", "west");
 
   public int getCopiesPerRegion() {

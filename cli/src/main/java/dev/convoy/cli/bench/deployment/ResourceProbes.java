@@ -7,15 +7,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads a deployment's CPU and disk use. A result is NaN if it has no such local processes. */
 public final class ResourceProbes {
   private final Deployment deployment;
 
   /** Retains the last reading of a process that has exited. */
-  private final Map<ProcessHandle, Double> cpuMicrosByProcess = new HashMap<>();
+  private final Map<ProcessHandle, Double> cpuMicrosByProcess = new ConcurrentHashMap<>();
 
   public ResourceProbes(Deployment deployment) {
     this.deployment = deployment;

@@ -179,8 +179,7 @@ public final class LoadClient implements AutoCloseable {
         response.complete(body);
       } else {
         String excerpt = new String(body, 0, Math.min(body.length, MAX_ERROR_BYTES), UTF_8);
-        response.completeExceptionally(
-            new IOException("HTTP " + message.status() + ": " + excerpt));
+        response.completeExceptionally(new HttpStatusException(message.status().code(), excerpt));
       }
     }
 

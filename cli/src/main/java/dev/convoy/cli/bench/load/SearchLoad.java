@@ -47,7 +47,7 @@ public final class SearchLoad {
     return intendedNanos -> {
       long sentNanos = System.nanoTime();
       return client
-          .searchStream(region.selectUrl(number / regions.size()), search.streamIndex(), body)
+          .searchStream(region, number / regions.size(), search.streamIndex(), body)
           .whenComplete(
               (answer, failure) -> {
                 long nowNanos = System.nanoTime();

@@ -1,7 +1,6 @@
 package dev.convoy.cli.bench.load;
 
 import dev.convoy.cli.bench.workload.Workload;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,9 +57,7 @@ public final class VisibilityProbes {
             .map(
                 region ->
                     CompletableFuture.supplyAsync(
-                        () ->
-                            measureDelay(
-                                region.selectUrl(probeNumber), eventNumber, acknowledgedNanos),
+                        () -> measureDelay(region, probeNumber, eventNumber, acknowledgedNanos),
                         executor))
             .toList();
     executor.execute(
@@ -98,14 +95,15 @@ public final class VisibilityProbes {
     latency.recordNanos(sample.delayNanos());
   }
 
-  private long measureDelay(URI server, long eventNumber, long acknowledgedNanos) {
+  private long measureDelay(
+      Region region, long probeNumber, long eventNumber, long acknowledgedNanos) {
     Workload workload = client.workload();
     String body = workload.formatProbeBody(eventNumber);
     byte[] source = workload.encodeSource(eventNumber);
     while (true) {
       boolean isVisible =
           client
-              .searchStream(server, workload.getStreamIndex(eventNumber), body)
+              .searchStream(region, probeNumber, workload.getStreamIndex(eventNumber), body)
               .handle((answer, failure) -> failure == null && answer.containsSource(source))
               .join();
       long delayNanos = System.nanoTime() - acknowledgedNanos;
@@ -113,7 +111,7 @@ public final class VisibilityProbes {
         return delayNanos;
       }
       if (delayNanos > TIMEOUT_NANOS) {
-        timeouts.recordFailures(1, "event " + eventNumber + " on " + server);
+        timeouts.recordFailures(1, "event " + eventNumber + " in " + region.name());
         return delayNanos;
       }
       // Backing off keeps a lagging server's polling load logarithmic in its lag.
