@@ -17,8 +17,34 @@ counts differ by at most 4 (`PlacementTest`). The effect on CPU was not measured
 ## Balancing write load at rollover
 
 Moving a hot shard copies up to 50 GB that will be cold within the hour. Placing its successor elsewhere copies nothing. So
-measured rates are used only at rollover, and only when the move gains 20%, because it separates the stream's generations.
-Existing copies are balanced by count. This is tested on synthetic rates only; a hot plain index is never moved for load.
+measured rates are used only at rollover, and only for overloaded nodes, because a move separates the stream's generations.
+Existing copies are balanced by count, and a hot plain index is never moved for load.
+
+The first version moved each voter alone to the least loaded node of its zone. On 30 machines it put all four shards of the
+hottest stream on the same three of nine nodes. Their write load was even, but every search of a stream reads all its shards,
+so those nodes got most of the search work. `WriteBalanceTest` reproduced that, and showed three more faults:
+
+| Fault | Change |
+|---|---|
+| Shards of one index share nodes | The number of sibling shards on a node ranks before its load |
+| A paused follower measures no rate, and one that catches up a wrong one | The leader records the rate in the new index, which followers mirror |
+| Voters that move separately leave their copyset | A shard's voters move together |
+| A promotion follows 15 s without writes, so it shrank the hottest indices | It uses the recorded rate, and a rollover at most halves the shard count |
+
+400 streams with Zipf rates, after one rollover, before / after. Load counts a primary twice. These are the controller's
+decisions on synthetic samples, not CPU measurements.
+
+| Nodes, events/s | Cluster | Nodes that hold the hottest stream | Highest load / mean | Most peers of a node | Streams moved |
+|---|---|---|---|---|---|
+| 9, 250,000 | Leader | 3 / 9 | 1.16 / 1.05 | 2 / 4 | 20 / 30 |
+| | Paused follower | 3 / 9 | 1.32 / 1.07 | 2 / 6 | 0 / 48 |
+| 60, 1 million | Leader | 42 / 48 | 1.26 / 1.18 | 2 / 4 | 64 / 84 |
+| | Paused follower | 24 / 48 | 2.06 / 1.11 | 2 / 4 | 0 / 141 |
+| 200, 3 million | Leader | 135 / 138 | 1.36 / 1.23 | 14 / 6 | 66 / 67 |
+| | Paused follower | 108 / 138 | 1.65 / 1.15 | 6 / 7 | 0 / 224 |
+
+Under the same load, the next two rollovers move 0-11 streams each. The guess that nodes had many replication peers was
+mostly wrong: only the largest cluster had, and the smaller ones now have more than before.
 
 ## What failed
 

@@ -34,6 +34,7 @@ final class Allocator {
           "cannot place index [%s]: no data node is registered".formatted(index.getName()));
     }
     int voterCount = topology.getDesiredVoterCount(index);
+    var balancer = new WriteBalancer(transaction, index);
     for (int number = 0; number < index.getShardCount(); number++) {
       var shardId = new ShardId(index.getUuid(), number);
       var shard = ShardPlacement.newBuilder().setKey(shardId.toKey()).setTerm(1);
@@ -54,9 +55,7 @@ final class Allocator {
       if (!topology.isAvailable(shard.getPrimary())) {
         shard.setPrimary(selectPrimary(transaction, shard.getVotersList()));
       }
-      if (previous != null) {
-        transaction.getSamples().getWriteLoad().placeSuccessor(topology, previous, index, shard);
-      }
+      balancer.balanceShard(shard);
       placeSearchReplicas(transaction, index, shard);
       transaction.putShard(shard);
     }

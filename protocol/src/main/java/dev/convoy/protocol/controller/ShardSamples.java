@@ -20,7 +20,7 @@ final class ShardSamples {
   private final Set<ShardId> staleShards = new HashSet<>();
   private final Map<ShardId, Long> operationsInWindow = new TreeMap<>();
   private @Nullable Long windowStartMillis;
-  private WriteLoad writeLoad = new WriteLoad();
+  private @Nullable WriteLoad writeLoad;
 
   void record(ClusterState state, Collection<ShardSample> samples, long nowMillis) {
     for (ShardSample sample : samples) {
@@ -41,8 +41,7 @@ final class ShardSamples {
     if (windowStartMillis == null || nowMillis < windowStartMillis) {
       startWindow(nowMillis);
     } else if (nowMillis - windowStartMillis >= RATE_WINDOW_MILLIS) {
-      writeLoad =
-          WriteLoad.compute(state, operationsInWindow, (nowMillis - windowStartMillis) / 1e3);
+      writeLoad = new WriteLoad(state, operationsInWindow, (nowMillis - windowStartMillis) / 1e3);
       startWindow(nowMillis);
     }
   }
@@ -61,7 +60,10 @@ final class ShardSamples {
     return !staleShards.isEmpty();
   }
 
-  WriteLoad getWriteLoad() {
+  WriteLoad getWriteLoad(ClusterState state) {
+    if (writeLoad == null) {
+      writeLoad = new WriteLoad(state, Map.of(), 1);
+    }
     return writeLoad;
   }
 

@@ -92,6 +92,10 @@ public final class Streams {
           formatIndexName(
               stream.getName(), updated.getGeneration(), transaction.getCluster().getEpoch()));
     } while (Names.isUsed(transaction.getState(), index.getName()));
+    if (previous != null) {
+      WriteLoad load = transaction.getSamples().getWriteLoad(transaction.getState());
+      index.setExpectedWriteRate((int) Math.ceil(load.getStreamRate(stream.getName())));
+    }
     IndexInfo created = index.setStream(stream.getName()).build();
     Indices.add(transaction, created, previous);
     if (previous != null) {
@@ -131,7 +135,7 @@ public final class Streams {
     int count =
         transaction
             .getSamples()
-            .getWriteLoad()
+            .getWriteLoad(transaction.getState())
             .selectShardCount(
                 previous, ClusterSettings.getTargetShardRate(transaction.getCluster()));
     return Math.max(1, Math.min(count, transaction.getTopology().getDataNodes().size()));

@@ -22,6 +22,7 @@ final class Topology {
   private final Map<String, NodeInfo> dataNodes = new LinkedHashMap<>();
   private final Map<String, List<String>> nodesByZone = new TreeMap<>();
   private final Map<String, Integer> copysetByNode = new HashMap<>();
+  private final Map<Integer, List<String>> nodesByCopyset = new TreeMap<>();
 
   Topology(Collection<NodeInfo> nodes) {
     for (NodeInfo node : nodes) {
@@ -39,6 +40,9 @@ final class Topology {
     for (List<String> zone : nodesByZone.values()) {
       for (int rank = 0; rank < zone.size(); rank++) {
         copysetByNode.put(zone.get(rank), rank % copysetCount);
+        nodesByCopyset
+            .computeIfAbsent(rank % copysetCount, _ -> new ArrayList<>())
+            .add(zone.get(rank));
       }
     }
   }
@@ -51,8 +55,8 @@ final class Topology {
     return nodesByZone.values();
   }
 
-  List<String> listNodesInZoneOf(String node) {
-    return nodesByZone.getOrDefault(getZone(node), List.of());
+  Collection<List<String>> listCopysets() {
+    return nodesByCopyset.values();
   }
 
   int getCopyset(String node) {
@@ -117,7 +121,7 @@ final class Topology {
     return Math.max(1, Math.min(IndexSettings.getConfiguredVoterCount(index), dataNodes.size()));
   }
 
-  private String getZone(String name) {
+  String getZone(String name) {
     return dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance()).getZone();
   }
 

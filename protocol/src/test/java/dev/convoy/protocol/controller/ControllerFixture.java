@@ -179,15 +179,18 @@ public final class ControllerFixture {
   }
 
   void recordSample(String index, long operationCount) {
-    controller.recordSamples(
+    recordSamples(
         List.of(
             ShardSample.newBuilder()
                 .setKey(getShard(index).getKey())
                 .setEnd(operationCount)
                 .setDocumentCount(operationCount)
                 .setSizeBytes(100 * operationCount)
-                .build()),
-        nowMillis);
+                .build()));
+  }
+
+  void recordSamples(List<ShardSample> samples) {
+    controller.recordSamples(samples, nowMillis);
   }
 
   void advance(Duration duration) {
