@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One copy's committed history and its search index: a function of a prefix of the shard's log.
  *
- * <p>{@link #apply}, {@link #openWriter} and the writer's methods are called by one thread at a
+ * <p>Both apply methods, {@link #openWriter} and the writer's methods are called by one thread at a
  * time. Every other method may be called by any thread. An idle instance holds no thread, timer or
  * open Lucene writer.
  */
@@ -24,6 +24,12 @@ public interface ShardIndex extends Closeable {
    */
   void apply(RecordBatch batch);
 
+  /**
+   * Like {@link #apply}, but leaves at most about a millisecond of indexing to the next snapshot.
+   * Snapshots of the previous end remain available while it indexes.
+   */
+  void applyAndIndex(RecordBatch batch);
+
   /** Returns a validator for a primary whose whole log is applied. It replaces any earlier one. */
   ShardWriter openWriter(long epoch, long term);
 
@@ -32,11 +38,8 @@ public interface ShardIndex extends Closeable {
 
   ShardSnapshot acquireSnapshot() throws IOException;
 
-  /**
-   * Returns whether this copy is searched and has so many operations to index that a snapshot
-   * should be acquired in the background, to spare the next search the delay. Cheap.
-   */
-  boolean shouldRefresh();
+  /** Returns whether a snapshot was acquired since the previous call. Cheap. */
+  boolean pollSearched();
 
   /**
    * Returns whole records from {@code fromSeqNo} on: at least one, then no more than {@code

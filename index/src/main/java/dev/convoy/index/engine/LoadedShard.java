@@ -99,7 +99,7 @@ final class LoadedShard {
   void addFlushedSegment(Segment segment) {
     flushedDeletions = frozenTails.removeFirst().deletions;
     segments = Stream.concat(segments.stream(), Stream.of(segment)).toList();
-    if (frozenTails.isEmpty() && tail.isEmpty()) {
+    if (isFlushed()) {
       decoder.unpinDecoder();
     }
   }
@@ -137,6 +137,10 @@ final class LoadedShard {
 
   long getFlushedDigest() {
     return segments.isEmpty() ? 0 : segments.getLast().getHistory().endDigest();
+  }
+
+  boolean isFlushed() {
+    return frozenTails.isEmpty() && tail.isEmpty();
   }
 
   boolean shouldFlush() {

@@ -22,7 +22,7 @@ record ShardCapture(
     ShardSnapshot.@Nullable LoggedMapping mapping) {
   record TailView(Tail tail, History history) {}
 
-  /** Brings the tails' columns up to date. The caller holds the indexing lock of {@code scope}. */
+  /** Brings the tails' columns up to date. See {@link ViewCache} for the locking. */
   ShardView createView(ShardId shardId, TailIndexer.Scope scope) {
     var leaves = new ArrayList<ShardView.Leaf>(segments.size() + tails.size());
     for (Segment segment : segments) {

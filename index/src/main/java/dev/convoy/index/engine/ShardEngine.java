@@ -34,12 +34,14 @@ import org.jspecify.annotations.Nullable;
  * A shard's history and search index: immutable segment files followed by a memory tail. The files
  * are mapped on first use, and unmapped again when the shard is idle.
  *
- * <p>Lock order: merge, flush, indexing, state. {@link #apply} takes only the state lock, which is
- * held across I/O only to load the shard.
+ * <p>Lock order: merge, flush, update, view cache, state. The state lock is held across I/O only to
+ * load the shard. A snapshot of an unchanged shard takes no lock.
  */
 public final class ShardEngine implements ShardIndex, DocumentLookup {
-  /** About 5 ms of indexing. */
-  private static final int MAX_SEARCH_BACKLOG = 2048;
+  /** Under a millisecond of indexing, in the units of {@link #estimateIndexingCost}. */
+  private static final int MAX_SEARCH_BACKLOG = 256;
+
+  private static final int SMALL_OPERATION_BYTES = 48;
 
   private final ShardId shardId;
   private final ShardDirectory directory;
@@ -47,10 +49,13 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private final Object mergeLock = new Object();
   private final Object flushLock = new Object();
 
-  private final ViewCache searchViews = new ViewCache(TailIndexer.Scope.ALL_FIELDS);
+  /** Held to apply records and to change the segments, so the search view outlasts an apply. */
+  private final ReentrantLock updateLock = new ReentrantLock();
+
+  private final ViewCache searchViews;
 
   /** Separate, so that a primary's id lookups neither index other fields nor wait for a flush. */
-  private final ViewCache lookupViews = new ViewCache(TailIndexer.Scope.IDS);
+  private final ViewCache lookupViews;
 
   private final ReentrantLock stateLock = new ReentrantLock();
   private final DecoderReference decoder = new DecoderReference();
@@ -59,42 +64,18 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   /** What the shard reported when it was unloaded. */
   private volatile @Nullable IdleSummary idleSummary;
 
-  /** Increases when the cached views become outdated. */
-  private long stateVersion;
-
-  private boolean isRecentlyUsed;
+  private volatile boolean isRecentlyUsed;
+  private volatile boolean isSearched;
 
   private boolean isClosed;
   private boolean hasApplyFailed;
   private volatile long appliedEnd;
   private volatile boolean shouldFlush;
 
-  /** The end of the newest view for searches, or -1 if there has been none. */
-  private volatile long searchableEnd = -1;
+  /** The sum of {@link #estimateIndexingCost} over the applied batches. */
+  private long appliedCost;
 
   private record IdleSummary(long end, long digest, ShardStatistics statistics) {}
-
-  /**
-   * The newest view of one scope, guarded by the state lock. The monitor is the scope's indexing
-   * lock. It is held from capturing a tail until it is indexed, so no indexer gets ahead of a
-   * capture.
-   */
-  private static final class ViewCache {
-    final TailIndexer.Scope scope;
-    @Nullable ShardView view;
-
-    ViewCache(TailIndexer.Scope scope) {
-      this.scope = scope;
-    }
-
-    @Nullable ShardSnapshot acquireSnapshot(LoadedShard shard) {
-      if (view == null) {
-        return null;
-      }
-      shard.getSegments().forEach(Segment::retain);
-      return view.openSnapshot();
-    }
-  }
 
   private record Merge(List<Segment> sources, SegmentWriter.@Nullable Purge purge) {}
 
@@ -104,6 +85,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     this.shardId = shardId;
     this.directory = directory;
     this.limiter = limiter;
+    this.searchViews = new ViewCache(shardId, TailIndexer.Scope.ALL_FIELDS);
+    this.lookupViews = new ViewCache(shardId, TailIndexer.Scope.IDS);
     this.appliedEnd = directory.getEnd();
   }
 
@@ -124,26 +107,12 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public void apply(RecordBatch batch) {
-    if (batch.firstSeqNo() != appliedEnd) {
-      throw new IllegalArgumentException(
-          "batch starts at %d but shard %s has applied end %d"
-              .formatted(batch.firstSeqNo(), shardId, appliedEnd));
-    }
-    if (batch.operationCount() == 0) {
-      return;
-    }
-    try {
-      updateShard(
-          shard -> {
-            // Stays set if a malformed record leaves the decoder and the tail half updated.
-            hasApplyFailed = true;
-            shard.applyBatch(batch);
-            hasApplyFailed = false;
-            appliedEnd = batch.end();
-          });
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    applyBatch(batch, /* limitsBacklog= */ false);
+  }
+
+  @Override
+  public void applyAndIndex(RecordBatch batch) {
+    applyBatch(batch, /* limitsBacklog= */ true);
   }
 
   @Override
@@ -170,22 +139,25 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public ShardSnapshot acquireSnapshot() throws IOException {
-    ShardSnapshot snapshot = acquireScopedSnapshot(searchViews);
-    if (snapshot.getEnd() > searchableEnd) {
-      searchableEnd = snapshot.getEnd();
+    if (!isSearched) {
+      isSearched = true;
     }
-    return snapshot;
+    return acquireScopedSnapshot(searchViews);
   }
 
   @Override
-  public boolean shouldRefresh() {
-    return searchableEnd >= 0
-        && appliedEnd - Math.max(searchableEnd, getFlushedEnd()) >= MAX_SEARCH_BACKLOG;
+  public boolean pollSearched() {
+    boolean wasSearched = isSearched;
+    if (wasSearched) {
+      isSearched = false;
+    }
+    return wasSearched;
   }
 
   @Override
   public @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) throws IOException {
-    if (fromSeqNo < 0 || fromSeqNo > appliedEnd) {
+    long end = appliedEnd;
+    if (fromSeqNo < 0 || fromSeqNo > end) {
       return null;
     }
     IdleSummary summary = idleSummary;
@@ -194,7 +166,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
     RetainedHistory retained = readShard(shard -> retainHistory(shard, fromSeqNo));
     try {
-      return retained.history.readSlice(fromSeqNo, maxBytes);
+      HistorySlice slice = retained.history.readSlice(fromSeqNo, maxBytes);
+      // The tail holds a batch before the applied end advances.
+      return slice == null || slice.batch().end() <= end
+          ? slice
+          : new HistorySlice(slice.digestBefore(), slice.batch().slice(fromSeqNo, end));
     } finally {
       if (retained.segment != null) {
         retained.segment.release();
@@ -286,7 +262,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       return false;
     }
     try {
-      boolean isIdle = !isRecentlyUsed && !hasApplyFailed && getFlushedEnd() == appliedEnd;
+      boolean isIdle =
+          !isRecentlyUsed && !hasApplyFailed && (loadedShard == null || loadedShard.isFlushed());
       isRecentlyUsed = false;
       if (isIdle && loadedShard != null) {
         idleSummary =
@@ -305,13 +282,60 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       loadedShard.getSegments().forEach(Segment::release);
     }
     loadedShard = null;
-    invalidateView();
+    invalidateViews();
   }
 
-  private void invalidateView() {
-    searchViews.view = null;
-    lookupViews.view = null;
-    stateVersion++;
+  private void invalidateViews() {
+    searchViews.invalidateView();
+    lookupViews.invalidateView();
+  }
+
+  private void applyBatch(RecordBatch batch, boolean limitsBacklog) {
+    if (batch.firstSeqNo() != appliedEnd) {
+      throw new IllegalArgumentException(
+          "batch starts at %d but shard %s has applied end %d"
+              .formatted(batch.firstSeqNo(), shardId, appliedEnd));
+    }
+    if (batch.operationCount() == 0) {
+      return;
+    }
+    updateLock.lock();
+    try {
+      if (limitsBacklog && getSearchBacklog() + estimateIndexingCost(batch) > MAX_SEARCH_BACKLOG) {
+        // Until the applied end advances, searches take this view and leave the indexers alone.
+        acquireScopedSnapshot(searchViews).close();
+        appendBatch(batch);
+        searchViews.createSnapshot(captureState(searchViews)).close();
+      } else {
+        appendBatch(batch);
+      }
+      appliedEnd = batch.end();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
+      updateLock.unlock();
+    }
+  }
+
+  private void appendBatch(RecordBatch batch) throws IOException {
+    updateShard(
+        shard -> {
+          // Stays set if a malformed record leaves the decoder and the tail half updated.
+          hasApplyFailed = true;
+          shard.applyBatch(batch);
+          hasApplyFailed = false;
+          appliedCost += estimateIndexingCost(batch);
+        });
+  }
+
+  /** Returns an upper bound of the indexing cost that the next snapshot pays. */
+  long getSearchBacklog() {
+    return appliedCost - searchViews.getIndexedCost();
+  }
+
+  /** Returns the number of small operations that take as long to index as {@code batch}. */
+  private static int estimateIndexingCost(RecordBatch batch) {
+    return Math.max(batch.operationCount(), batch.bytes().length / SMALL_OPERATION_BYTES);
   }
 
   /** Calls {@code action} under the state lock, after loading the shard if necessary. */
@@ -329,7 +353,6 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     stateLock.lock();
     try {
       LoadedShard shard = loadShard();
-      invalidateView();
       action.accept(shard);
       if (shouldFlush != shard.shouldFlush()) {
         shouldFlush = shard.shouldFlush();
@@ -357,42 +380,22 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   private ShardSnapshot acquireScopedSnapshot(ViewCache cache) throws IOException {
-    ShardSnapshot snapshot = this.<@Nullable ShardSnapshot>readShard(cache::acquireSnapshot);
-    return snapshot != null ? snapshot : acquireNewSnapshot(cache);
-  }
-
-  private ShardSnapshot acquireNewSnapshot(ViewCache cache) throws IOException {
+    if (!isRecentlyUsed) {
+      isRecentlyUsed = true;
+    }
+    long minEnd = appliedEnd;
+    ShardSnapshot snapshot = cache.findSnapshot(minEnd);
+    if (snapshot != null) {
+      return snapshot;
+    }
     synchronized (cache) {
-      ShardCapture capture;
-      long version;
-      stateLock.lock();
-      try {
-        capture = loadShard().captureState();
-        capture.segments().forEach(Segment::retain);
-        version = stateVersion;
-      } finally {
-        stateLock.unlock();
-      }
-      try {
-        ShardView view = capture.createView(shardId, cache.scope);
-        cacheView(cache, view, version);
-        return view.openSnapshot();
-      } catch (RuntimeException failure) {
-        capture.segments().forEach(Segment::release);
-        throw failure;
-      }
+      snapshot = cache.findSnapshot(minEnd);
+      return snapshot != null ? snapshot : cache.createSnapshot(captureState(cache));
     }
   }
 
-  private void cacheView(ViewCache cache, ShardView view, long version) {
-    stateLock.lock();
-    try {
-      if (version == stateVersion) {
-        cache.view = view;
-      }
-    } finally {
-      stateLock.unlock();
-    }
+  private ViewCache.Capture captureState(ViewCache cache) throws IOException {
+    return readShard(shard -> cache.captureState(shard, appliedCost));
   }
 
   private static RetainedHistory retainHistory(LoadedShard shard, long seqNo) {
@@ -412,7 +415,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
         columns =
             frozen
                 .tail()
-                .getIndexer(searchViews.scope)
+                .getIndexer(TailIndexer.Scope.ALL_FIELDS)
                 .indexHistory(frozen.history(), pinnedDecoder);
       }
       var content =
@@ -478,15 +481,29 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       throws IOException {
     Segment segment = SegmentWriter.writeSegment(directory.getPath(), shardId, contents, purge);
     try {
+      if (searchViews.getIndexedCost() > 0) {
+        segment.preloadColumns();
+      }
+      installSegment(segment, install);
+    } finally {
+      segment.release();
+    }
+  }
+
+  private void installSegment(Segment segment, BiConsumer<LoadedShard, Segment> install)
+      throws IOException {
+    updateLock.lock();
+    try {
       updateShard(
           shard -> {
+            invalidateViews();
             segment.retain();
             install.accept(shard, segment);
             directory.replaceSegments(shard.getSegments().stream().map(Segment::getName).toList());
             limiter.registerEngine(this, shard.getSegments().size());
           });
     } finally {
-      segment.release();
+      updateLock.unlock();
     }
   }
 }

@@ -18,18 +18,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** The immutable state that the snapshots of one applied end share. */
+/**
+ * The immutable state that the snapshots of one applied end share. It starts with one reference,
+ * and holds one to each segment until none is left.
+ */
 final class ShardView {
   private final ShardId shardId;
   private final List<Leaf> leaves;
   private final ShardCapture capture;
   private final SeqNoSet deletions;
+  private final long end;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile @Nullable IndexReader reader;
 
   /** A segment or tail. Its columns lack {@code purgedCount} deleted documents. */
@@ -41,11 +47,20 @@ final class ShardView {
     this.leaves = leaves;
     this.capture = capture;
     this.deletions = capture.deletions();
+    this.end = leaves.isEmpty() ? 0 : leaves.getLast().history.end();
   }
 
-  /** Returns a snapshot that takes over one reference to each segment. */
-  ShardSnapshot openSnapshot() {
-    return new Snapshot();
+  /** Returns null if the last reference was released. */
+  @Nullable ShardSnapshot tryOpenSnapshot() {
+    return referenceCount.updateAndGet(count -> count == 0 ? 0 : count + 1) == 0
+        ? null
+        : new Snapshot();
+  }
+
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      capture.segments().forEach(Segment::release);
+    }
   }
 
   private IndexReader createReader() {
@@ -74,8 +89,8 @@ final class ShardView {
     }
   }
 
-  private long getEnd() {
-    return leaves.isEmpty() ? 0 : leaves.getLast().history.end();
+  long getEnd() {
+    return end;
   }
 
   private History getHistory(long seqNo) {
@@ -145,7 +160,7 @@ final class ShardView {
 
     @Override
     public long getEnd() {
-      return ShardView.this.getEnd();
+      return end;
     }
 
     @Override
@@ -195,7 +210,7 @@ final class ShardView {
     @Override
     public void close() {
       if (!isClosed.getAndSet(true)) {
-        capture.segments().forEach(Segment::release);
+        release();
       }
     }
   }

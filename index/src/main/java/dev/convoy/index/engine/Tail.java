@@ -13,7 +13,7 @@ import org.apache.lucene.util.LongsRef;
 
 /**
  * Operations that will become one segment. The engine's state lock guards everything but the
- * indexers, which their indexing locks guard.
+ * indexers.
  */
 final class Tail implements Consumer<Operation> {
   private static final int FLUSH_OPERATION_COUNT = 32_768;

@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.Term;
@@ -74,18 +75,33 @@ class ShardEngineTest {
   }
 
   @Test
-  void onlyASearchedCopyAsksForARefresh() throws IOException {
+  void applyAndIndexBoundsTheBacklogOfTheNextSearch() throws IOException {
+    try (var log = new RandomLog(directory.resolve("primary"), 2);
+        var copy = ShardEngine.open(directory.resolve("copy"), SHARD_ID)) {
+      log.appendOperations(3000);
+      assertThat(log.getPrimary().getSearchBacklog()).isGreaterThanOrEqualTo(3000);
+      List<RecordBatch> records = log.getRecords();
+      copy.applyAndIndex(RecordBatch.concatenate(records.subList(0, records.size() / 2)));
+      assertThat(copy.getSearchBacklog()).isZero();
+      for (RecordBatch record : records.subList(records.size() / 2, records.size())) {
+        copy.applyAndIndex(record);
+        assertThat(copy.getSearchBacklog()).isLessThanOrEqualTo(256);
+      }
+      assertThat(copy.pollSearched()).isFalse();
+      assertMatchesModel(copy, log);
+      assertThat(copy.pollSearched()).isTrue();
+      assertThat(copy.pollSearched()).isFalse();
+    }
+  }
+
+  @Test
+  void unindexedTailReportsTheHeapOfItsColumns() throws IOException {
     try (var log = new RandomLog(directory, 0)) {
       ShardEngine engine = log.getPrimary();
       log.appendOperations(3000);
-      assertThat(engine.shouldRefresh()).isFalse();
       long reservedBytes = engine.getUnflushedBytes();
       engine.acquireSnapshot().close();
       assertThat(engine.getUnflushedBytes()).isLessThan(2 * reservedBytes);
-      log.appendOperations(3000);
-      assertThat(engine.shouldRefresh()).isTrue();
-      engine.acquireSnapshot().close();
-      assertThat(engine.shouldRefresh()).isFalse();
     }
   }
 
@@ -174,8 +190,9 @@ class ShardEngineTest {
     }
   }
 
-  @Test
-  void concurrentSnapshotsAreExactPrefixes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40, 150})
+  void concurrentSnapshotsAreExactPrefixes(int recordsPerBatch) throws Exception {
     try (var log = new RandomLog(directory.resolve("primary"), 11);
         var copy = ShardEngine.open(directory.resolve("copy"), SHARD_ID);
         var executor = Executors.newCachedThreadPool()) {
@@ -200,8 +217,9 @@ class ShardEngineTest {
                           }))
               .toList();
       try {
-        for (RecordBatch record : log.getRecords()) {
-          copy.apply(record);
+        for (List<RecordBatch> records :
+            log.getRecords().stream().gather(Gatherers.windowFixed(recordsPerBatch)).toList()) {
+          copy.applyAndIndex(RecordBatch.concatenate(records));
           search.run();
         }
       } finally {

@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +21,7 @@ final class CopyMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyMaintenance.class);
   private static final long MAX_IDLE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long MAX_MERGE_DELAY_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final long SEARCH_IDLE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration EXPLICIT_UPLOAD_TIMEOUT = Duration.ofSeconds(20);
 
@@ -34,14 +36,16 @@ final class CopyMaintenance {
   private final long idleNanos =
       ThreadLocalRandom.current().nextLong(MAX_IDLE_NANOS / 4, MAX_IDLE_NANOS);
   private final AtomicBoolean flushing = new AtomicBoolean();
-  private final AtomicBoolean refreshing = new AtomicBoolean();
+
   private final AtomicBoolean merging = new AtomicBoolean();
   private final AtomicBoolean uploading = new AtomicBoolean();
   private volatile @Nullable Long mergeAtNanos;
   private volatile long requestedUploadEnd;
+  private volatile boolean isSearchExpected = true;
   // Confined to the protocol loop.
   private long lastAppliedEnd;
   private long lastWriteNanos = System.nanoTime();
+  private long searchIdleAtNanos = lastWriteNanos;
 
   @FunctionalInterface
   private interface IndexOperation {
@@ -56,7 +60,15 @@ final class CopyMaintenance {
   /** Starts whatever is due. Called on the protocol loop. */
   void poll(long nowNanos, boolean checkUpload) {
     ShardIndex index = copy.getIndex();
+    if (index.pollSearched()) {
+      searchIdleAtNanos = nowNanos + SEARCH_IDLE_NANOS;
+      isSearchExpected = true;
+    }
     if (index.getAppliedEnd() != lastAppliedEnd) {
+      isSearchExpected =
+          nowNanos - searchIdleAtNanos < 0
+              || copy.getState() == ShardService.State.RECOVERING
+              || isReadReplica();
       lastAppliedEnd = index.getAppliedEnd();
       lastWriteNanos = nowNanos;
     }
@@ -64,11 +76,7 @@ final class CopyMaintenance {
     if (idle || index.shouldFlush()) {
       startFlush();
     }
-    if (index.shouldRefresh()) {
-      // Otherwise the next search would index the whole backlog itself.
-      startExclusively(
-          refreshing, () -> runAsync(() -> index.acquireSnapshot().close(), context.flushers));
-    }
+
     Long dueNanos = mergeAtNanos;
     if (dueNanos != null && nowNanos - dueNanos >= 0) {
       startExclusively(
@@ -81,6 +89,11 @@ final class CopyMaintenance {
     if (checkUpload && copy.isActivePrimary() && isUploadDue(idle)) {
       startExclusively(uploading, this::upload);
     }
+  }
+
+  /** Other copies defer indexing to the flush, which saves CPU and keeps columns off the heap. */
+  boolean isSearchExpected() {
+    return isSearchExpected;
   }
 
   void startFlush() {
@@ -110,6 +123,13 @@ final class CopyMaintenance {
       mergeAtNanos =
           System.nanoTime() + ThreadLocalRandom.current().nextLong(MAX_MERGE_DELAY_NANOS);
     }
+  }
+
+  private boolean isReadReplica() {
+    IndexInfo index = context.metadata.getState().indices().get(copy.getShardId().indexUuid());
+    ShardPlacement placement = findPlacement();
+    return (index != null && index.hasFollow())
+        || (placement != null && placement.getSearchReplicasList().contains(context.nodeName));
   }
 
   private boolean isUploadDue(boolean idle) {

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Connects one copy's index to the replication protocol and to this node's readers and writers. */
 final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedCopy.class);
+  private static final int MIN_CATCH_UP_BATCH_BYTES = 128 << 10;
 
   final RecordApplier applier;
   final CopyMaintenance maintenance;
@@ -52,14 +53,15 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
     this.shardId = shardId;
     this.copyId = copyId;
     this.index = index;
+    this.maintenance = new CopyMaintenance(context, this);
     // Every copy applies the same records. Discarding this one could therefore discard them all.
     this.applier =
         new RecordApplier(
             context,
             index,
+            this::shouldIndexOnApply,
             failure -> LOGGER.error("shard {} is unavailable: apply failed", shardId, failure));
     this.initialRetryDetector = new RetryDetector(index);
-    this.maintenance = new CopyMaintenance(context, this);
   }
 
   @Nullable PrimaryWrites getWrites() {
@@ -244,6 +246,12 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
     } finally {
       applier.lock.unlock();
     }
+  }
+
+  /** A backup that is catching up would otherwise collect a heap full of unindexed tails. */
+  private boolean shouldIndexOnApply(RecordBatch batch) {
+    return maintenance.isSearchExpected()
+        || (writes == null && batch.bytes().length >= MIN_CATCH_UP_BATCH_BYTES);
   }
 
   /** Readers see a new state before the protocol has discarded the freshness that it outdates. */

@@ -14,17 +14,19 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one copy's committed records in order, and wakes those who wait for them. */
 final class RecordApplier {
-  private static final int MAX_SHARED_TASK_BYTES = 64 << 10;
+  private static final int MAX_SHARED_TASK_BYTES = 16 << 10;
 
   /** Serializes applying with the primary's validation, as {@link ShardIndex} requires. */
   final ReentrantLock lock = new ReentrantLock();
 
   private final ShardContext context;
   private final ShardIndex index;
+  private final Predicate<RecordBatch> shouldIndex;
   private final Consumer<Throwable> failureHandler;
   private final Queue<RecordBatch> batches = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -34,9 +36,14 @@ final class RecordApplier {
 
   private record Waiter(long end, CompletableFuture<@Nullable Void> future) {}
 
-  RecordApplier(ShardContext context, ShardIndex index, Consumer<Throwable> failureHandler) {
+  RecordApplier(
+      ShardContext context,
+      ShardIndex index,
+      Predicate<RecordBatch> shouldIndex,
+      Consumer<Throwable> failureHandler) {
     this.context = context;
     this.index = index;
+    this.shouldIndex = shouldIndex;
     this.failureHandler = failureHandler;
   }
 
@@ -108,7 +115,11 @@ final class RecordApplier {
     try {
       if (!stopped) {
         long bytesBefore = index.getUnflushedBytes();
-        index.apply(batch);
+        if (shouldIndex.test(batch)) {
+          index.applyAndIndex(batch);
+        } else {
+          index.apply(batch);
+        }
         context.tailBytes.addAndGet(Math.max(0, index.getUnflushedBytes() - bytesBefore));
       }
     } catch (RuntimeException failure) {

@@ -13,11 +13,21 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A mapped segment file. It starts with one reference and is unmapped when none is left. */
 public final class Segment implements ColumnSet {
+  /**
+   * Unmapping takes a handshake with every thread, and the kernel then frees a deleted file's
+   * blocks. Neither may delay the search that drops the last reference. Mappings bound the queue.
+   */
+  private static final Executor UNMAPPER =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("segment-unmap").daemon().factory());
+
   private final SegmentName name;
   private final SegmentInput input;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -82,7 +92,7 @@ public final class Segment implements ColumnSet {
 
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      input.close();
+      UNMAPPER.execute(input::close);
     }
   }
 
@@ -124,6 +134,11 @@ public final class Segment implements ColumnSet {
     long[] seqNos = new long[replacedCount];
     replacedSeqNos.copyTo(seqNos, 0, replacedCount);
     return seqNos;
+  }
+
+  /** Verifies and maps every column, which the first search of each would otherwise do. */
+  public void preloadColumns() {
+    columns.keySet().forEach(this::findColumn);
   }
 
   public SegmentContent readContent() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a tail's operations into columns. It runs only when a search or a flush needs them, so a
- * copy that nobody searches indexes each tail in one cache-friendly pass. Not thread-safe.
+ * copy that nobody searches indexes each tail in one cache-friendly pass. Thread-safe.
  */
 public final class TailIndexer {
 
@@ -53,7 +53,7 @@ public final class TailIndexer {
   }
 
   /** Returns the columns of a {@link TailHistory} view that is no shorter than the previous one. */
-  public ColumnSet indexHistory(History history, RecordDecoder decoder) {
+  public synchronized ColumnSet indexHistory(History history, RecordDecoder decoder) {
     byte[] bytes = ((TailHistory.HeapBytes) history.bytes()).array();
     if (isIncomplete) {
       throw new CorruptDataException(
