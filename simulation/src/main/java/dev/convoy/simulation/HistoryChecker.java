@@ -130,6 +130,12 @@ final class HistoryChecker {
         .anyMatch(byTime -> byTime.lastKey() >= sinceNanos);
   }
 
+  long getAcknowledgedEnd(ShardId shardId, long epoch) {
+    TreeMap<Long, History> byTime =
+        acknowledgements.getOrDefault(shardId, new TreeMap<>()).get(epoch);
+    return byTime == null ? 0 : byTime.lastEntry().getValue().getEnd();
+  }
+
   Set<ShardId> getWrittenShards() {
     return acknowledgements.keySet();
   }

@@ -20,6 +20,8 @@ enum Invariant {
   BOOTSTRAP_EQUALS_SOURCE,
   /** A reader that claims freshness as of some time has every write acknowledged before it. */
   NO_SILENT_GAP,
+  /** A primary that a majority confirms has every write acknowledged before it asked. */
+  REALTIME_READ_IS_CURRENT,
   /** An epoch has one leader, and acknowledges no write after a later epoch has. */
   SINGLE_WRITABLE_REGION,
   /** Once faults stop, writes succeed, and all copies become equal and fresh. */

@@ -12,6 +12,7 @@ import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.replication.RebuildRequest;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A shard copy whose index is a {@link History}. It applies, flushes and reads asynchronously. */
@@ -83,7 +84,25 @@ final class SimulatedCopy implements CopyHost {
     store.uploadIfDue();
     if (writer != null) {
       writer.requestTails();
+      if (world.scheduler.sampleBoolean(0.2)) {
+        checkRealtimeRead();
+      }
     }
+  }
+
+  private void checkRealtimeRead() {
+    long requiredEnd =
+        world.histories.getAcknowledgedEnd(shardId, node.getState().cluster().getEpoch());
+    LongConsumer checkEnd =
+        end -> {
+          world.countEvent("realtime reads");
+          Invariant.REALTIME_READ_IS_CURRENT.check(
+              end >= requiredEnd,
+              () ->
+                  "%s confirms end %d after %d was acknowledged".formatted(this, end, requiredEnd));
+        };
+    node.callReplication(
+        replication -> replication.confirmPrimary(shardId, end -> end.ifPresent(checkEnd)));
   }
 
   @Override

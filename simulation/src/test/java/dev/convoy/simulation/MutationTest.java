@@ -63,6 +63,11 @@ class MutationTest {
             "primary.findConfirmedAtNanos(nowNanos)",
             "nowNanos"),
         new Mutation(
+            "a deposed primary answers a realtime read",
+            "replication.Confirmations",
+            "request.primary.findConfirmedNumber() >= request.number",
+            "request.primary.findConfirmedNumber() > 0"),
+        new Mutation(
             "a copy is fresh before it has applied the vouched records",
             "replication.Subscription",
             "freshAtNanos, sourceCommittedEnd,",

@@ -14,6 +14,7 @@ final class NodeContext {
   final ReplicationSettings settings;
   final ReplicationHost host;
   final LogWriter logWriter;
+  final Confirmations confirmations;
   final Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   final Map<String, ReceiverSession> receiverSessions = new LinkedHashMap<>();
   final Map<String, SourceSession> sourceSessions = new LinkedHashMap<>();
@@ -29,6 +30,7 @@ final class NodeContext {
     this.settings = settings;
     this.host = host;
     this.logWriter = new LogWriter(host);
+    this.confirmations = new Confirmations(host);
     this.lastSessionId = bootId << Integer.SIZE;
   }
 

@@ -155,15 +155,20 @@ final class Primary {
 
   /** Returns a time before which no later term can have been won. */
   long findConfirmedAtNanos(long nowNanos) {
-    return Quorum.findMajorityValue(
-        copy.getPlacement(),
-        voter -> {
-          if (voter.equals(node.nodeName)) {
-            return nowNanos;
-          }
-          Feed feed = findFeed(voter);
-          return feed == null ? CopyStatus.NEVER : feed.session.getConfirmedAtNanos();
-        });
+    return findMajoritySessionValue(nowNanos, SourceSession::getConfirmedAtNanos);
+  }
+
+  /** Returns the last number of {@link Confirmations} that a majority echoed in this term. */
+  long findConfirmedNumber() {
+    return findMajoritySessionValue(Long.MAX_VALUE, SourceSession::getConfirmedNumber);
+  }
+
+  void requestConfirmation(long number) {
+    for (Feed feed : copy.feeds) {
+      if (isOfThisTerm(feed)) {
+        feed.session.requestConfirmation(number);
+      }
+    }
   }
 
   /** Adds what the controller has yet to record: when it is new, and again if {@code repeat}. */
@@ -241,6 +246,18 @@ final class Primary {
     }
     votes.put(node.nodeName, copy.summarizeLog());
     return votes;
+  }
+
+  private long findMajoritySessionValue(long ownValue, ToLongFunction<SourceSession> getValue) {
+    return Quorum.findMajorityValue(
+        copy.getPlacement(),
+        voter -> {
+          if (voter.equals(node.nodeName)) {
+            return ownValue;
+          }
+          Feed feed = findFeed(voter);
+          return feed == null ? CopyStatus.NEVER : getValue.applyAsLong(feed.session);
+        });
   }
 
   private long findDurableEnd(String voter) {

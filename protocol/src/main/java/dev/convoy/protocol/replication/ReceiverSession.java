@@ -147,6 +147,11 @@ final class ReceiverSession {
           subscription.onCoverage(coverage);
         }
       }
+      case CONFIRM -> {
+        long number = input.readVarLong();
+        Wire.writeTag(output, Wire.ReceiverMessage.CONFIRMED, 0);
+        output.writeVarLong(number);
+      }
       case VOUCH -> {
         long freshAtNanos = input.readLong();
         lastVouchNanos = input.readLong();

@@ -16,7 +16,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The replication state machine of one boot of a data node.
@@ -110,6 +112,21 @@ public final class ReplicationNode {
     copy.append(records);
   }
 
+  /**
+   * Asks a majority whether this node's copy is still the leader's primary, for an answer that logs
+   * no record. The callback, which must not reenter this node, gets a committed end that covers
+   * every write acknowledged before this call, or nothing if the copy could not be confirmed.
+   */
+  public void confirmPrimary(ShardId shardId, Consumer<OptionalLong> callback) {
+    ShardCopy copy = node.copies.get(shardId);
+    Primary primary = copy == null ? null : copy.findActivePrimary();
+    if (copy == null || primary == null || copy.getIndex().hasFollow()) {
+      callback.accept(OptionalLong.empty());
+    } else {
+      node.confirmations.addRequest(copy, primary, callback);
+    }
+  }
+
   /** Every log frame up to the one with {@code ticket} has been fsynced. */
   public void onDurable(long ticket) {
     node.logWriter.onDurable(ticket);
@@ -141,6 +158,7 @@ public final class ReplicationNode {
         session.close();
       }
     }
+    node.confirmations.completeRequests();
     List<ShardReport> reports = new ArrayList<>();
     for (ShardCopy copy : node.copies.values()) {
       copy.tick(nowNanos, hasWriteLease, maintenance, reports);

@@ -57,6 +57,10 @@ final class ShardCopy {
     return primary != null && primary.isElected();
   }
 
+  @Nullable Primary findActivePrimary() {
+    return status.isActivePrimary() ? primary : null;
+  }
+
   boolean grantBootstrapAttempt(String subscriber) {
     return primary == null || primary.grantBootstrapAttempt(subscriber);
   }

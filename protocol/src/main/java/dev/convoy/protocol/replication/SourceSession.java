@@ -37,6 +37,8 @@ final class SourceSession {
   private int historyReadCount;
   private long lastFrameNanos;
   private long confirmedAtNanos = CopyStatus.NEVER;
+  private long unsentConfirmationNumber;
+  private long confirmedNumber;
 
   private record SentRange(long frameNumber, Feed feed, long end) {}
 
@@ -52,6 +54,15 @@ final class SourceSession {
   /** Returns a time at which the receiver knew no higher term than that of any open feed. */
   long getConfirmedAtNanos() {
     return confirmedAtNanos;
+  }
+
+  /** Returns the last number of {@link Confirmations} that the receiver echoed. */
+  long getConfirmedNumber() {
+    return confirmedNumber;
+  }
+
+  void requestConfirmation(long number) {
+    unsentConfirmationNumber = number;
   }
 
   /** Returns false if the frame proves that the session is broken. */
@@ -109,6 +120,11 @@ final class SourceSession {
 
   void flush() {
     serveQueues();
+    if (unsentConfirmationNumber > 0) {
+      Wire.writeTag(output, Wire.SourceMessage.CONFIRM, 0);
+      output.writeVarLong(unsentConfirmationNumber);
+      unsentConfirmationNumber = 0;
+    }
     if (output.length() > 0) {
       sendFrame();
     }
@@ -159,6 +175,10 @@ final class SourceSession {
         }
       }
       case CONSUMED -> unconsumedBytes -= input.readVarLong();
+      case CONFIRMED -> {
+        confirmedNumber = input.readVarLong();
+        node.confirmations.completeRequests();
+      }
       case PROBE -> {
         long probeNanos = input.readLong();
         confirmedAtNanos = input.readLong();

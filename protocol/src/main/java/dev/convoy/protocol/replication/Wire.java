@@ -38,7 +38,9 @@ final class Wire {
     /** Returns flow control credit. */
     CONSUMED,
     /** Pulls committed history and asks for a VOUCH. Echoes the time of the previous one. */
-    PROBE
+    PROBE,
+    /** Echoes a CONFIRM: the receiver knows no higher term for any open subscription. */
+    CONFIRMED
   }
 
   enum SourceMessage {
@@ -48,7 +50,9 @@ final class Wire {
     REFUSE,
     COVERAGE,
     /** Dates the committed ends sent so far, for every subscription that is VOUCHED. */
-    VOUCH
+    VOUCH,
+    /** Asks for an immediate CONFIRMED. */
+    CONFIRM
   }
 
   enum Mode {

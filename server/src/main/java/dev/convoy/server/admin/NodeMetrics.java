@@ -109,7 +109,7 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
         "convoy.cluster.writable",
         () -> {
           boolean leads = metadata.getState().cluster().getLeader().equals(config.clusterName());
-          return leads && metadata.getWriteLeaseRemainingNanos() > 0 ? 1 : 0;
+          return leads && metadata.hasWriteLease() ? 1 : 0;
         });
   }
 

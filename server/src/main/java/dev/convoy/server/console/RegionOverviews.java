@@ -59,9 +59,7 @@ record RegionOverviews(Transport transport, MetadataService metadata) {
                 .setNodeCount(state.nodes().size())
                 .setIncompleteIndexCount(
                     state.indices().values().stream().filter(IndexInfo::getIncomplete).count())
-                .setWritable(
-                    Leadership.isLeader(state.cluster())
-                        && metadata.getWriteLeaseRemainingNanos() > 0)
+                .setWritable(Leadership.isLeader(state.cluster()) && metadata.hasWriteLease())
                 .build());
     for (NodeInfo node : state.nodes().values()) {
       if (node.getAlive()) {

@@ -40,6 +40,10 @@ public interface MetadataService {
    */
   long getWriteLeaseRemainingNanos();
 
+  default boolean hasWriteLease() {
+    return getWriteLeaseRemainingNanos() > 0;
+  }
+
   /**
    * The controller's answer to a boot.
    *

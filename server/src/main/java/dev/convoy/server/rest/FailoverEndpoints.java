@@ -90,8 +90,7 @@ public final class FailoverEndpoints {
   }
 
   private boolean isWritable() {
-    return Leadership.isLeader(metadata.getState().cluster())
-        && metadata.getWriteLeaseRemainingNanos() > 0;
+    return Leadership.isLeader(metadata.getState().cluster()) && metadata.hasWriteLease();
   }
 
   private RestResponse checkWritable() {

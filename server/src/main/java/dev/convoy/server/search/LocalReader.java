@@ -10,9 +10,10 @@ import dev.convoy.server.shard.ShardService;
 import dev.convoy.server.shard.ShardService.LocalCopy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs reads on this node's copies, after checking that each copy may answer. */
@@ -25,37 +26,52 @@ record LocalReader(
   /** After this time another copy is tried, and then this one again. */
   private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
 
-  /** A primary without a more recent confirmation may have been replaced without knowing it. */
-  private static final long MAX_PRIMARY_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
-
   /** Must be called on a search thread. Runs on it unless a copy first has to catch up. */
   <R> CompletableFuture<ReadOutcome<R>> read(NodeRequest<R> request, SearchBudget budget) {
-    List<CompletableFuture<?>> waits = new ArrayList<>();
-    List<ShardTarget> targets = new ArrayList<>(request.targets());
-    targets.replaceAll(this::raiseToCommittedEnd);
-    for (ShardTarget target : targets) {
-      LocalCopy copy = target.minEnd() > 0 ? shards.findCopy(target.shardId()) : null;
-      if (copy != null && copy.getState() == ShardService.State.STARTED) {
-
-        // Half of the remaining time is left for answering with the cause.
-        long timeoutNanos =
-            Math.clamp(budget.getRemainingNanos() / 2, 1, MAX_CHECKPOINT_WAIT.toNanos());
-        waits.add(copy.waitUntilApplied(target.minEnd(), Duration.ofNanos(timeoutNanos)));
+    Map<ShardTarget, CompletableFuture<?>> waits = new HashMap<>();
+    for (ShardTarget target : request.targets()) {
+      if (target.minEnd() > 0 || target.requiresPrimary()) {
+        waits.put(target, waitUntilCurrent(target, budget));
       }
     }
-    var caughtUp = CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new));
+    var caughtUp = CompletableFuture.allOf(waits.values().toArray(CompletableFuture<?>[]::new));
     return caughtUp.handleAsync(
-        (_, _) -> readSnapshots(request.withTargets(targets), budget),
+        (_, _) -> readConfirmedShards(request, budget, waits),
         caughtUp.isDone() ? Runnable::run : executor);
   }
 
-  /** A primary may acknowledge a write before applying it, and a realtime read must see it. */
-  private ShardTarget raiseToCommittedEnd(ShardTarget target) {
-    LocalCopy copy = target.requiresPrimary() ? shards.findCopy(target.shardId()) : null;
-    return copy == null
-        ? target
-        : new ShardTarget(
-            target.shardId(), Math.max(target.minEnd(), copy.getKnownCommittedEnd()), true);
+  private CompletableFuture<?> waitUntilCurrent(ShardTarget target, SearchBudget budget) {
+    LocalCopy copy = shards.findCopy(target.shardId());
+    if (copy == null || copy.getState() != ShardService.State.STARTED) {
+      return CompletableFuture.failedFuture(
+          ConvoyException.shardUnavailable(describeCopy("has not started")));
+    }
+    // Half of the remaining time is left for answering with the cause.
+    Duration timeout =
+        Duration.ofNanos(
+            Math.clamp(budget.getRemainingNanos() / 2, 1, MAX_CHECKPOINT_WAIT.toNanos()));
+    // A primary may acknowledge a write before applying it, and a realtime read must see it.
+    return target.requiresPrimary()
+        ? copy.confirmCommittedEnd()
+            .thenCompose(end -> copy.waitUntilApplied(Math.max(end, target.minEnd()), timeout))
+        : copy.waitUntilApplied(target.minEnd(), timeout);
+  }
+
+  /** An unconfirmed primary may have been replaced without knowing it. */
+  private <R> ReadOutcome<R> readConfirmedShards(
+      NodeRequest<R> request, SearchBudget budget, Map<ShardTarget, CompletableFuture<?>> waits) {
+    List<ShardTarget> targets = new ArrayList<>(request.targets());
+    List<ShardFailure> failures = new ArrayList<>();
+    waits.forEach(
+        (target, wait) -> {
+          if (target.requiresPrimary() && wait.isCompletedExceptionally()) {
+            targets.remove(target);
+            failures.add(
+                createUnavailableFailure(target, "is not confirmed as the current primary"));
+          }
+        });
+    return readSnapshots(request.withTargets(targets), budget)
+        .combine(ReadOutcome.ofFailures(failures));
   }
 
   private <R> ReadOutcome<R> readSnapshots(NodeRequest<R> request, SearchBudget budget) {
@@ -119,17 +135,10 @@ record LocalReader(
     if (index == null || copy == null || state == ShardService.State.RECOVERING) {
       return createUnavailableFailure(target, "has not started");
     }
-    if (target.requiresPrimary() && !copy.isActivePrimary()) {
-      return createUnavailableFailure(target, "is not the active primary");
-    }
     // The staleness bound holds only for a snapshot that is acquired after it was read.
     var freshness =
         new Freshness(
             copy.getStalenessNanos(), state == ShardService.State.STALE, index.getIncomplete());
-    if (target.requiresPrimary() && freshness.stalenessNanos() > MAX_PRIMARY_STALENESS_NANOS) {
-      return createUnavailableFailure(
-          target, "cannot confirm that it is still the leading primary");
-    }
     String violation = freshness.findViolation(requirements);
     if (violation != null) {
       return createStaleFailure(target, violation, freshness.isLikelyToImprove(requirements));

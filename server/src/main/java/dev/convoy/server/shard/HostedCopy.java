@@ -2,6 +2,7 @@ package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
@@ -13,8 +14,11 @@ import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.replication.RebuildRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,7 +34,9 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   final RecordApplier applier;
   final CopyMaintenance maintenance;
-  final RetryDetector initialRetryDetector;
+
+  /** See {@link RetryDetector}. Guarded by the applier's lock. */
+  final SequencedSet<RequestId> retriedRequests = new LinkedHashSet<>();
 
   private final ShardContext context;
   private final ShardId shardId;
@@ -61,7 +67,6 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
             index,
             this::shouldIndexOnApply,
             failure -> LOGGER.error("shard {} is unavailable: apply failed", shardId, failure));
-    this.initialRetryDetector = new RetryDetector(index);
   }
 
   @Nullable PrimaryWrites getWrites() {
@@ -130,6 +135,19 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   @Override
   public long getKnownCommittedEnd() {
     return status.getKnownCommittedEnd();
+  }
+
+  @Override
+  public CompletableFuture<Long> confirmCommittedEnd() {
+    var confirmation = new CompletableFuture<OptionalLong>();
+    context.loop.execute(
+        () -> context.getReplication().confirmPrimary(shardId, confirmation::complete));
+    return confirmation.thenApply(
+        end ->
+            end.orElseThrow(
+                () ->
+                    ConvoyException.shardUnavailable(
+                        "no majority confirmed the primary of shard " + shardId)));
   }
 
   @Override

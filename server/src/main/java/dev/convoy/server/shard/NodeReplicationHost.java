@@ -83,7 +83,7 @@ final class NodeReplicationHost implements ReplicationHost {
 
   @Override
   public boolean hasWriteLease() {
-    return context.metadata.getWriteLeaseRemainingNanos() > 0;
+    return context.metadata.hasWriteLease();
   }
 
   @Override

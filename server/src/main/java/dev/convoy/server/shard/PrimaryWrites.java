@@ -16,7 +16,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +26,6 @@ import org.slf4j.LoggerFactory;
 final class PrimaryWrites {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryWrites.class);
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
-  private static final long CONFIRMATION_POLL_MILLIS = 20;
   private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
   private static final int MAX_MAPPING_UPDATES = 100;
 
@@ -60,7 +57,7 @@ final class PrimaryWrites {
     this.epoch = context.protocolState.cluster().getEpoch();
     this.term = term;
     this.inheritedEnd = inheritedEnd;
-    this.retryDetector = copy.initialRetryDetector.createSuccessor();
+    this.retryDetector = new RetryDetector(copy.getIndex(), copy.retriedRequests);
   }
 
   /** Runs on a worker. The caller wakes the protocol loop afterwards. */
@@ -69,7 +66,7 @@ final class PrimaryWrites {
       WriterTask task,
       Consumer<ShardWriteResponse> responder,
       int mappingUpdateCount) {
-    if (write.term() != term || !hasWriteLease()) {
+    if (write.term() != term || !context.metadata.hasWriteLease()) {
       responder.accept(new ShardWriteResponse.Retry(false));
     } else if (copy.getAppliedEnd() < inheritedEnd) {
       // Validation must see the inherited records.
@@ -108,7 +105,7 @@ final class PrimaryWrites {
       }
       // The lease is checked after the commit, so no other region can have been promoted before it.
       write.responder.accept(
-          hasWriteLease()
+          context.metadata.hasWriteLease()
               ? new ShardWriteResponse.Committed(write.results, committedEnd)
               : new ShardWriteResponse.Retry(true));
     }
@@ -158,7 +155,7 @@ final class PrimaryWrites {
                   prepared.record(),
                   writer.getPreparedEnd(),
                   prepared.results(),
-                  isUnloggedSuccess(prepared) ? requireCurrentTerm(responder) : responder));
+                  requiresConfirmation(prepared) ? requireCurrentTerm(responder) : responder));
       case ShardWriter.MappingUpdateRequired(String mappingJson) ->
           resubmitAfter(
               updateMapping(index, mappingJson, mappingUpdateCount),
@@ -169,31 +166,32 @@ final class PrimaryWrites {
     }
   }
 
-  private static boolean isUnloggedSuccess(ShardWriter.Prepared prepared) {
-    return prepared.record() == null
-        && prepared.results().stream().anyMatch(WriteResult.Success.class::isInstance);
-  }
-
   /**
    * Without a record, no majority vouches that this copy is still the primary. A deposed one would
-   * acknowledge an update as a no-op although its successor has changed the document.
+   * report a no-op, a conflict or a missing document although its successor has changed that.
    */
-  private Consumer<ShardWriteResponse> requireCurrentTerm(Consumer<ShardWriteResponse> responder) {
-    long preparedAtNanos = System.nanoTime();
-    return response -> respondOnceConfirmed(response, preparedAtNanos, responder);
+  private static boolean requiresConfirmation(ShardWriter.Prepared prepared) {
+    return prepared.record() == null
+        && prepared.results().stream().anyMatch(PrimaryWrites::dependsOnDocument);
   }
 
-  private void respondOnceConfirmed(
-      ShardWriteResponse response, long preparedAtNanos, Consumer<ShardWriteResponse> responder) {
-    if (!stopped && copy.getStatus().getFreshAtNanos(copy.getAppliedEnd()) >= preparedAtNanos) {
-      responder.accept(response);
-    } else if (stopped || System.nanoTime() - preparedAtNanos > CONFIRMATION_TIMEOUT.toNanos()) {
-      responder.accept(new ShardWriteResponse.Retry(false));
-    } else {
-      CompletableFuture.delayedExecutor(
-              CONFIRMATION_POLL_MILLIS, TimeUnit.MILLISECONDS, context.loop)
-          .execute(() -> respondOnceConfirmed(response, preparedAtNanos, responder));
-    }
+  private static boolean dependsOnDocument(WriteResult result) {
+    return !(result instanceof WriteResult.Failure(ConvoyException error))
+        || error.getStatus() == 404
+        || error.getStatus() == 409;
+  }
+
+  private Consumer<ShardWriteResponse> requireCurrentTerm(Consumer<ShardWriteResponse> responder) {
+    return response -> {
+      var _ =
+          copy.confirmCommittedEnd()
+              .whenComplete(
+                  (_, failure) ->
+                      responder.accept(
+                          failure == null && !stopped
+                              ? response
+                              : new ShardWriteResponse.Retry(false)));
+    };
   }
 
   /** Called under the lock, so that records reach the loop in sequence number order. */
@@ -252,9 +250,5 @@ final class PrimaryWrites {
                       : new ShardWriteResponse.Retry(false));
             },
             context.workers);
-  }
-
-  private boolean hasWriteLease() {
-    return context.metadata.getWriteLeaseRemainingNanos() > 0;
   }
 }

@@ -9,7 +9,6 @@ import dev.convoy.model.RequestId;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -28,21 +27,15 @@ final class RetryDetector {
   private final Deque<RecordBatch> unappliedRecords = new ArrayDeque<>(1);
   private final SequencedSet<RequestId> retriedRequests;
 
-  RetryDetector(ShardIndex index) {
-    this(index, new LinkedHashSet<>());
-  }
-
-  private RetryDetector(ShardIndex index, SequencedSet<RequestId> retriedRequests) {
+  /**
+   * Creates the detector of one writer.
+   *
+   * @param retriedRequests shared with the copy's earlier writers, because writes resume in the
+   *     same term after an aborted handover, when a delayed first attempt is still admissible
+   */
+  RetryDetector(ShardIndex index, SequencedSet<RequestId> retriedRequests) {
     this.index = index;
     this.retriedRequests = retriedRequests;
-  }
-
-  /**
-   * Returns a detector for a new writer. It shares the retries seen so far, because writes resume
-   * in the same term after an aborted handover, when a delayed first attempt is still admissible.
-   */
-  RetryDetector createSuccessor() {
-    return new RetryDetector(index, retriedRequests);
   }
 
   void addPreparedRecord(RecordBatch record) {

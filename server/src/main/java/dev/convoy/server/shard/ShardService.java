@@ -53,6 +53,12 @@ public interface ShardService {
     /** Returns the highest committed end that this copy or its source has reported. */
     long getKnownCommittedEnd();
 
+    /**
+     * Completes with an end that covers every write acknowledged before this call, once a majority
+     * has confirmed this copy as the leader's primary. Otherwise fails with 503.
+     */
+    CompletableFuture<Long> confirmCommittedEnd();
+
     /** Completes once the applied end reaches {@code end}, or fails with 503 on a timeout. */
     CompletableFuture<@Nullable Void> waitUntilApplied(long end, Duration timeout);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
@@ -79,8 +80,10 @@ final class ReadCluster implements AutoCloseable {
         case "getIndex" -> index;
         case "getState" -> state;
         case "getStalenessNanos" -> stalenessNanos;
-        case "isActivePrimary" -> isPrimary;
-        case "getKnownCommittedEnd" -> index.getAppliedEnd();
+        case "confirmCommittedEnd" ->
+            isPrimary && stalenessNanos == 0
+                ? CompletableFuture.completedFuture(index.getAppliedEnd())
+                : CompletableFuture.failedFuture(ConvoyException.shardUnavailable("unconfirmed"));
         case "waitUntilApplied" -> CompletableFuture.completedFuture(null);
         case "reportFailure" -> reportedFailures.add((Throwable) arguments[0]);
         default -> throw new UnsupportedOperationException(method);

@@ -67,9 +67,9 @@ class DataNodeTest {
     assertThat(nodes).map(node -> node.findCopy(SHARD_ID)).isEqualTo(copies);
   }
 
-  /** A later primary may have changed the document, and the update would be lost. */
+  /** A later primary may have changed or deleted the document. */
   @Test
-  void isolatedPrimaryDoesNotAcknowledgeAnUpdateAsNoop(@TempDir Path directory) throws IOException {
+  void isolatedPrimaryReportsNothingAboutItsDocuments(@TempDir Path directory) throws IOException {
     List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
     addShard(SHARD_ID, nodes);
     LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
@@ -77,12 +77,20 @@ class DataNodeTest {
     commitWrite(primary, WriteItem.Type.CREATE, "{}");
     assertThat(commitWrite(primary, WriteItem.Type.UPDATE, update).outcome())
         .isEqualTo(WriteResult.Outcome.NOOP);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> primary.confirmCommittedEnd().join() == 1);
 
     components.remove(nodes.getLast());
     nodes.getLast().close();
 
     assertThat(sendWrite(primary, WriteItem.Type.UPDATE, update))
         .isEqualTo(new ShardWriteResponse.Retry(false));
+    assertThat(sendWrite(primary, WriteItem.Type.CREATE, "{}"))
+        .isEqualTo(new ShardWriteResponse.Retry(false));
+    assertThatThrownBy(() -> primary.confirmCommittedEnd().join())
+        .hasMessageContaining("no majority");
   }
 
   private static WriteResult.Success commitWrite(

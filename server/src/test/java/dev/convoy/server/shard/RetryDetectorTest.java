@@ -10,6 +10,7 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,13 +25,14 @@ final class RetryDetectorTest {
   @Test
   void successorRemembersRetriesButNotUnloggedRecords(@TempDir Path directory) throws IOException {
     try (ShardIndex index = ShardEngine.open(directory, SHARD)) {
-      var detector = new RetryDetector(index);
+      var retriedRequests = new LinkedHashSet<RequestId>();
+      var detector = new RetryDetector(index, retriedRequests);
       RecordBatch record = RecordBatch.ofRecord(0, 1, 1, 1, REQUEST, new ByteWriter(0));
       detector.addPreparedRecord(record);
       assertThat(detector.isOvertakenByRetry(FIRST_ATTEMPT)).isFalse();
       assertThat(detector.findOriginal(RETRY, 1)).isSameAs(record);
 
-      RetryDetector successor = detector.createSuccessor();
+      RetryDetector successor = new RetryDetector(index, retriedRequests);
 
       assertThat(successor.isOvertakenByRetry(FIRST_ATTEMPT)).isTrue();
       assertThat(successor.findOriginal(RETRY, 1)).isNull();
