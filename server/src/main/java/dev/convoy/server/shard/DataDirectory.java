@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.storage.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
@@ -45,7 +47,7 @@ final class DataDirectory implements Closeable {
     for (String name : List.of(LOG_NAME, "shards", "rebuilds", "scratch", "damaged")) {
       Files.createDirectories(root.resolve(name));
     }
-    IOUtils.fsync(root, true);
+    DurableFiles.syncDirectory(root);
   }
 
   Path getScratchDirectory() {
@@ -98,7 +100,7 @@ final class DataDirectory implements Closeable {
   /** Durably marks {@code name} as damaged, and keeps {@code files} under the mark. */
   void markDamaged(String name, @Nullable Path files) throws IOException {
     Path mark = Files.createDirectories(getDamageMark(name));
-    IOUtils.fsync(root.resolve("damaged"), true);
+    DurableFiles.syncDirectory(root.resolve("damaged"));
     if (files != null) {
       Path target = mark.resolve(files.getFileName());
       IOUtils.rm(target);
@@ -116,7 +118,7 @@ final class DataDirectory implements Closeable {
 
   static void moveDurably(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    IOUtils.fsync(target.getParent(), true);
+    DurableFiles.syncDirectory(Objects.requireNonNull(target.getParent()));
   }
 
   @Override
