@@ -119,7 +119,9 @@ final class BenchmarkRun {
           _ -> writes.prepareBulk(),
           options.getBulksPerGeneration(),
           Math.clamp(12_000 / options.bulkSize, 4, 256));
-      if (streams.rollOverStreams() > 0) {
+      boolean isWriteIndex =
+          options.preloadsWriteIndex && generation == options.generationCount - 1;
+      if (!isWriteIndex && streams.rollOverStreams() > 0) {
         throw new IllegalStateException("a rollover failed during the preload");
       }
       streams.waitUntilGreen();

@@ -45,6 +45,11 @@ final class LoadOptions {
   @Option(names = "--generations", description = "Preloaded hourly generations of each stream.")
   int generationCount = 1;
 
+  @Option(
+      names = "--preload-write-index",
+      description = "Keep writing to the last preloaded generation, for a large hot shard.")
+  boolean preloadsWriteIndex;
+
   @Option(names = "--no-rollover", description = "Omit the rollover during the measured run.")
   boolean omitsRollover;
 

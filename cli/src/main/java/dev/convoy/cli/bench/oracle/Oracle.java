@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * Checks responses after the load has ended, so that checking takes no CPU time from the measured
- * run. It regenerates each stream's events once and joins them with that stream's searches by key.
+ * run. It regenerates each stream's events and joins them with that stream's searches by key.
  */
 public final class Oracle {
   private final Workload workload;
@@ -27,8 +27,11 @@ public final class Oracle {
 
   private record Partition(int streamIndex, WriteLedger ledger) {}
 
-  /** The searches that share a type and a key, and the events that match them. */
-  private record KeyGroup(List<Observation> observations, List<Candidate> candidates) {}
+  /**
+   * The searches that share a type and a key, and the events that match them. The events of all
+   * groups would not fit in the heap, so only their numbers are retained.
+   */
+  private record KeyGroup(List<Observation> observations, LongStream.Builder eventNumbers) {}
 
   public Oracle(Workload workload, long eventCount) {
     this.workload = workload;
@@ -74,7 +77,8 @@ public final class Oracle {
       groupsByType
           .computeIfAbsent(observation.search().type(), _ -> new HashMap<>())
           .computeIfAbsent(
-              observation.search().key(), _ -> new KeyGroup(new ArrayList<>(), new ArrayList<>()))
+              observation.search().key(),
+              _ -> new KeyGroup(new ArrayList<>(), LongStream.builder()))
           .observations()
           .add(observation);
     }
@@ -84,7 +88,7 @@ public final class Oracle {
           (type, groups) -> {
             KeyGroup group = groups.get(type.keyExtractor().applyAsLong(event));
             if (group != null && type.condition().test(event)) {
-              group.candidates().add(new Candidate(number, event, partition.ledger()));
+              group.eventNumbers().add(number);
             }
           });
     }
@@ -92,7 +96,14 @@ public final class Oracle {
   }
 
   private void checkGroup(KeyGroup group, boolean allowsIncomplete, Consumer<String> listener) {
-    group.candidates().sort(Comparator.comparingLong(candidate -> -candidate.timestampMillis));
+    WriteLedger ledger = group.observations().getFirst().ledger();
+    List<Candidate> candidates =
+        group
+            .eventNumbers()
+            .build()
+            .mapToObj(number -> new Candidate(number, workload.createEvent(number), ledger))
+            .sorted(Comparator.comparingLong(candidate -> -candidate.timestampMillis))
+            .toList();
     for (Observation observation : group.observations()) {
       Search search = observation.search();
       try {
@@ -100,9 +111,9 @@ public final class Oracle {
           throw new WrongAnswerException(
               "_freshness.incomplete is true without --allow-incomplete");
         }
-        HitChecker.checkHits(workload, observation, group.candidates());
+        HitChecker.checkHits(workload, observation, candidates);
         if (search.type().size() == 0) {
-          AggregationChecker.checkAggregations(observation, group.candidates());
+          AggregationChecker.checkAggregations(observation, candidates);
         }
       } catch (WrongAnswerException exception) {
         listener.accept(
