@@ -21,6 +21,9 @@ public interface ShardIndex extends Closeable {
   /**
    * Applies committed records that start at {@link #getAppliedEnd}. Deterministic, rejects no
    * record, and does not wait for a flush. Later snapshots contain the records.
+   *
+   * @throws MalformedRecordException if a record cannot be decoded; the index is then unusable
+   * @throws java.io.UncheckedIOException if a file cannot be read; the call may be repeated
    */
   void apply(RecordBatch batch);
 

@@ -64,10 +64,10 @@ final class LoadedShard {
     }
   }
 
-  void applyBatch(RecordBatch batch) {
+  void applyBatch(RecordBatch batch, RecordDecoder pinnedDecoder) {
     RecordCursor record = batch.openCursor();
     while (record.next()) {
-      tail.appendRecord(record, decoder.pinDecoder(segments));
+      tail.appendRecord(record, pinnedDecoder);
       if (tail.shouldFreeze()) {
         freezeTail();
       }

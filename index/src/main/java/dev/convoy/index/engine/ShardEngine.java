@@ -1,6 +1,7 @@
 package dev.convoy.index.engine;
 
 import dev.convoy.index.CommitFiles;
+import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardStatistics;
@@ -16,7 +17,6 @@ import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.index.write.DocumentLookup;
 import dev.convoy.index.write.PrimaryWriter;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
@@ -68,7 +68,10 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private volatile boolean isSearched;
 
   private boolean isClosed;
-  private boolean hasApplyFailed;
+
+  /** Set if a record left the decoder and the tail half updated. */
+  private @Nullable RuntimeException applyFailure;
+
   private volatile long appliedEnd;
   private volatile boolean shouldFlush;
 
@@ -134,7 +137,13 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public LogLineage getLineage() throws IOException {
-    return readShard(shard -> shard.getDecoder().getLineage());
+    // During an update the decoder is ahead of the applied end.
+    updateLock.lock();
+    try {
+      return readShard(shard -> shard.getDecoder().getLineage());
+    } finally {
+      updateLock.unlock();
+    }
   }
 
   @Override
@@ -257,13 +266,15 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   /** Unloads the shard if it is flushed and was not used since the previous call. Never blocks. */
-  boolean tryUnload() {
+  public boolean tryUnload() {
     if (!stateLock.tryLock()) {
       return false;
     }
     try {
       boolean isIdle =
-          !isRecentlyUsed && !hasApplyFailed && (loadedShard == null || loadedShard.isFlushed());
+          !isRecentlyUsed
+              && applyFailure == null
+              && (loadedShard == null || loadedShard.isFlushed());
       isRecentlyUsed = false;
       if (isIdle && loadedShard != null) {
         idleSummary =
@@ -320,10 +331,14 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private void appendBatch(RecordBatch batch) throws IOException {
     updateShard(
         shard -> {
-          // Stays set if a malformed record leaves the decoder and the tail half updated.
-          hasApplyFailed = true;
-          shard.applyBatch(batch);
-          hasApplyFailed = false;
+          // Restoring the decoder reads a file, whose failure is not the record's.
+          RecordDecoder pinnedDecoder = decoder.pinDecoder(shard.getSegments());
+          try {
+            shard.applyBatch(batch, pinnedDecoder);
+          } catch (RuntimeException failure) {
+            applyFailure = failure;
+          }
+          checkNoApplyFailure();
           appliedCost += estimateIndexingCost(batch);
         });
   }
@@ -366,10 +381,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     if (isClosed) {
       throw ConvoyException.shardUnavailable("this copy of shard " + shardId + " is closed");
     }
-    if (hasApplyFailed) {
-      throw new CorruptDataException(
-          "shard " + shardId + " failed to apply the batch at " + appliedEnd);
-    }
+    checkNoApplyFailure();
     isRecentlyUsed = true;
     if (loadedShard == null) {
       loadedShard = LoadedShard.load(directory, shardId, decoder);
@@ -377,6 +389,13 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       limiter.registerEngine(this, loadedShard.getSegments().size());
     }
     return loadedShard;
+  }
+
+  private void checkNoApplyFailure() {
+    if (applyFailure != null) {
+      throw new MalformedRecordException(
+          "shard " + shardId + " failed to apply the batch at " + appliedEnd, applyFailure);
+    }
   }
 
   private ShardSnapshot acquireScopedSnapshot(ViewCache cache) throws IOException {
@@ -443,7 +462,6 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
           List<SegmentContent> contents = merge.sources.stream().map(Segment::readContent).toList();
           commitSegment(contents, merge.purge, LoadedShard::addMergedSegment);
         } finally {
-
           merge.sources.forEach(Segment::release);
         }
         directory.deleteObsoleteFiles();

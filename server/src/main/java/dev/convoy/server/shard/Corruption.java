@@ -1,5 +1,6 @@
 package dev.convoy.server.shard;
 
+import dev.convoy.index.MalformedRecordException;
 import dev.convoy.model.CorruptDataException;
 import java.nio.file.NoSuchFileException;
 import org.apache.lucene.index.CorruptIndexException;
@@ -10,6 +11,10 @@ final class Corruption {
 
   static boolean isCauseOf(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      // Every copy holds such a record. Discarding this one could therefore discard them all.
+      if (cause instanceof MalformedRecordException) {
+        return false;
+      }
       if (cause instanceof CorruptDataException
           || cause instanceof CorruptIndexException
           || cause instanceof NoSuchFileException) {

@@ -60,13 +60,7 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
     this.copyId = copyId;
     this.index = index;
     this.maintenance = new CopyMaintenance(context, this);
-    // Every copy applies the same records. Discarding this one could therefore discard them all.
-    this.applier =
-        new RecordApplier(
-            context,
-            index,
-            this::shouldIndexOnApply,
-            failure -> LOGGER.error("shard {} is unavailable: apply failed", shardId, failure));
+    this.applier = new RecordApplier(context, index, this::shouldIndexOnApply, this::reportFailure);
   }
 
   @Nullable PrimaryWrites getWrites() {
@@ -290,8 +284,9 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   private void discardIfReplaceable() {
     ShardPlacement placement = context.metadata.getState().shards().get(shardId);
-    // After a failed apply, the index reports corruption on every copy.
-    if (!deleted && !applier.isStopped() && placement != null && placement.getVotersCount() > 1) {
+    if (!deleted
+        && placement != null
+        && !placement.getVotersList().equals(List.of(context.nodeName))) {
       LOGGER.error("discarding the corrupt copy of shard {}", shardId);
       context.getReplication().onCopyLost(shardId);
     }

@@ -3,6 +3,7 @@ package dev.convoy.server.shard;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RecordBatch;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.Set;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Applies one copy's committed records in order, and wakes those who wait for them. */
 final class RecordApplier {
   private static final int MAX_SHARED_TASK_BYTES = 16 << 10;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_RETRY_COUNT = 60;
 
   /** Serializes applying with the primary's validation, as {@link ShardIndex} requires. */
   final ReentrantLock lock = new ReentrantLock();
@@ -33,6 +36,10 @@ final class RecordApplier {
   private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean delegated = new AtomicBoolean();
   private volatile boolean stopped;
+
+  // Guarded by the lock.
+  private int retryCount;
+  private long retryAtNanos;
 
   private record Waiter(long end, CompletableFuture<@Nullable Void> future) {}
 
@@ -101,9 +108,10 @@ final class RecordApplier {
 
   private void applyAndUnlock() {
     try {
-      for (RecordBatch batch;
-          (stopped || !context.areTailsFull()) && (batch = batches.poll()) != null; ) {
-        applyBatch(batch);
+      RecordBatch batch;
+      while ((batch = batches.peek()) != null && (stopped || tryApply(batch))) {
+        batches.remove();
+        countQueuedBytes(-batch.bytes().length);
       }
     } finally {
       lock.unlock();
@@ -111,22 +119,36 @@ final class RecordApplier {
     completeWaiters();
   }
 
-  private void applyBatch(RecordBatch batch) {
-    try {
-      if (!stopped) {
-        long bytesBefore = index.getUnflushedBytes();
-        if (shouldIndex.test(batch)) {
-          index.applyAndIndex(batch);
-        } else {
-          index.apply(batch);
-        }
-        context.tailBytes.addAndGet(Math.max(0, index.getUnflushedBytes() - bytesBefore));
-      }
-    } catch (RuntimeException failure) {
-      stopped = true;
-      failureHandler.accept(failure);
+  /** Returns whether {@code batch} was applied. Otherwise the node's next tick tries again. */
+  private boolean tryApply(RecordBatch batch) {
+    if (context.areTailsFull() || (retryCount > 0 && System.nanoTime() - retryAtNanos < 0)) {
+      return false;
     }
-    countQueuedBytes(-batch.bytes().length);
+    try {
+      long bytesBefore = index.getUnflushedBytes();
+      if (shouldIndex.test(batch)) {
+        index.applyAndIndex(batch);
+      } else {
+        index.apply(batch);
+      }
+      context.tailBytes.addAndGet(Math.max(0, index.getUnflushedBytes() - bytesBefore));
+      retryCount = 0;
+      return true;
+    } catch (RuntimeException failure) {
+      handleFailure(failure);
+      return false;
+    }
+  }
+
+  private void handleFailure(RuntimeException failure) {
+    if (!(failure instanceof UncheckedIOException) || Corruption.isCauseOf(failure)) {
+      stopped = true;
+    } else if (++retryCount > MAX_RETRY_COUNT) {
+      // The queue would congest every shard of this node, and the files may still be intact.
+      FailStop.haltNode("reading a shard's files", failure);
+    }
+    retryAtNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+    failureHandler.accept(failure);
   }
 
   private void completeWaiters() {

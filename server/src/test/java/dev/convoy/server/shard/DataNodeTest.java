@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
@@ -25,7 +27,10 @@ import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -67,6 +72,50 @@ class DataNodeTest {
     assertThat(nodes).map(node -> node.findCopy(SHARD_ID)).isEqualTo(copies);
   }
 
+  @Test
+  void backupWithACorruptFileIsRebuiltWhenItAppliesARecord(@TempDir Path directory)
+      throws IOException {
+    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
+    addShard(SHARD_ID, nodes);
+    LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
+    LocalCopy backup = nodes.getLast().findCopy(SHARD_ID);
+    commitWrite(primary, WriteItem.Type.INDEX, "{}");
+    Files.writeString(flushAndUnmap(backup), "damage", StandardOpenOption.APPEND);
+
+    commitWrite(primary, WriteItem.Type.INDEX, "{}");
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> nodes.getLast().findCopy(SHARD_ID),
+            copy ->
+                copy.getState() == ShardService.State.STARTED
+                    && copy.getIndex().getAppliedEnd() >= 2);
+    assertThat(nodes.getLast().findCopy(SHARD_ID)).isNotSameAs(backup);
+  }
+
+  @Test
+  void backupAppliesARecordOnceItsFileIsReadableAgain(@TempDir Path directory) throws IOException {
+    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
+    addShard(SHARD_ID, nodes);
+    LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
+    var backup = (HostedCopy) nodes.getLast().findCopy(SHARD_ID);
+    commitWrite(primary, WriteItem.Type.INDEX, "{}");
+    Path segment = flushAndUnmap(backup);
+    Path movedSegment = Files.move(segment, directory.resolve("moved"));
+    // Opening a link to itself fails with ELOOP.
+    Files.createSymbolicLink(segment, segment);
+
+    commitWrite(primary, WriteItem.Type.INDEX, "{}");
+    await().atMost(TIMEOUT).until(backup.applier::hasQueuedRecords);
+    assertThatThrownBy(() -> backup.waitUntilApplied(2, Duration.ofMillis(300)).join())
+        .hasMessageContaining("did not reach");
+    Files.move(movedSegment, segment, StandardCopyOption.ATOMIC_MOVE);
+
+    backup.waitUntilApplied(2, TIMEOUT).join();
+    assertThat(nodes.getLast().findCopy(SHARD_ID)).isSameAs(backup);
+  }
+
   /** A later primary may have changed or deleted the document. */
   @Test
   void isolatedPrimaryReportsNothingAboutItsDocuments(@TempDir Path directory) throws IOException {
@@ -91,6 +140,16 @@ class DataNodeTest {
         .isEqualTo(new ShardWriteResponse.Retry(false));
     assertThatThrownBy(() -> primary.confirmCommittedEnd().join())
         .hasMessageContaining("no majority");
+  }
+
+  /** Leaves a copy of one operation as the limit on mappings does, and returns its only file. */
+  private static Path flushAndUnmap(LocalCopy copy) throws IOException {
+    copy.waitUntilApplied(1, TIMEOUT).join();
+    copy.getIndex().flush();
+    try (CommitFiles commit = copy.getIndex().acquireCommit()) {
+      await().atMost(TIMEOUT).until(((ShardEngine) copy.getIndex())::tryUnload);
+      return commit.listFiles().getFirst();
+    }
   }
 
   private static WriteResult.Success commitWrite(

@@ -1,5 +1,6 @@
 package dev.convoy.index.engine.tail;
 
+import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.FieldVisitor;
 import dev.convoy.index.document.Operation;
@@ -9,7 +10,6 @@ import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.mapping.MappedField;
-import dev.convoy.model.CorruptDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,8 +38,8 @@ public final class TailIndexer {
   private int documentCount;
   private volatile long heapBytes;
 
-  /** Stays set if an exception leaves a document half indexed. */
-  private boolean isIncomplete;
+  /** Set if an operation left its document half indexed. */
+  private @Nullable RuntimeException failure;
 
   /** The columns that an indexer builds besides the sequence numbers. */
   public enum Scope {
@@ -54,12 +54,25 @@ public final class TailIndexer {
 
   /** Returns the columns of a {@link TailHistory} view that is no shorter than the previous one. */
   public synchronized ColumnSet indexHistory(History history, RecordDecoder decoder) {
-    byte[] bytes = ((TailHistory.HeapBytes) history.bytes()).array();
-    if (isIncomplete) {
-      throw new CorruptDataException(
-          "failed to index operation " + (history.firstSeqNo() + operationCount));
+    if (failure == null) {
+      try {
+        indexOperations(history, decoder);
+        return buildColumns();
+      } catch (RuntimeException thrown) {
+        failure = thrown;
+      }
     }
-    isIncomplete = true;
+    throw new MalformedRecordException(
+        "failed to index operation " + (history.firstSeqNo() + operationCount), failure);
+  }
+
+  /** May be called by any thread. */
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  private void indexOperations(History history, RecordDecoder decoder) {
+    byte[] bytes = ((TailHistory.HeapBytes) history.bytes()).array();
     var operation = new Operation();
     var visitor = new Visitor();
     visitor.batch.start();
@@ -71,13 +84,6 @@ public final class TailIndexer {
       }
     }
     visitor.batch.finish();
-    isIncomplete = false;
-    return buildColumns();
-  }
-
-  /** May be called by any thread. */
-  public long getHeapBytes() {
-    return heapBytes;
   }
 
   private void indexDocument(Operation operation, RecordDecoder decoder, Visitor visitor) {
