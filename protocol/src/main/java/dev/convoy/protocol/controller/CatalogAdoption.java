@@ -102,8 +102,7 @@ public final class CatalogAdoption {
       IndexInfo local = transaction.getState().indices().get(remote.getUuid());
       if (local != null) {
         mergeMapping(transaction, local, remote);
-      } else if (!remote.getOrigin().getClusterUuid().equals(cluster.getUuid())
-          && !CatalogExport.hasSeen(cluster.getCatalog(), remote)) {
+      } else if (!CatalogExport.hasSeen(cluster.getCatalog(), remote)) {
         unseen.put(remote.getUuid(), remote);
       }
     }

@@ -56,9 +56,7 @@ public final class CatalogExport {
       }
     }
     if (delta.hasCluster() || !update.build().equals(MetadataDelta.getDefaultInstance())) {
-      ClusterInfo.Builder cluster = state.cluster().toBuilder().clearSettings();
-      cluster.getCatalogBuilder().putSeenVersions(cluster.getUuid(), state.version());
-      update.setCluster(cluster);
+      update.setCluster(state.cluster().toBuilder().clearSettings());
     }
     return update.setBaseVersion(base.version()).setVersion(state.version()).build();
   }

@@ -126,11 +126,13 @@ public final class CatalogMirror {
     return deleted;
   }
 
-  /** An index that the leader never had may hold the only copy of acknowledged writes. */
+  /**
+   * An index that the leader never had may hold the only copy of acknowledged writes. One that it
+   * listed in this epoch was deleted, or lost when the leader was restored.
+   */
   private boolean wasKnownToLeader(IndexInfo index) {
-    return CatalogExport.hasSeen(leader.getCatalog(), index)
-        && (index.getFollow().getListedEpoch() == leader.getEpoch()
-            || !leader.getCatalog().getPartial());
+    return index.getFollow().getListedEpoch() == leader.getEpoch()
+        || (CatalogExport.hasSeen(leader.getCatalog(), index) && !leader.getCatalog().getPartial());
   }
 
   private void updateExistingIndex(IndexInfo remote) {

@@ -111,11 +111,18 @@ public final class Transaction {
     return uuid;
   }
 
-  /** Returns the origin of an index that enters the catalog in the pending delta. */
+  /**
+   * Returns the origin of an index that enters the catalog now. Its version also advances with the
+   * wall clock, so that a cluster restored from an old disk reuses none that a follower has seen.
+   */
   IndexOrigin createOrigin() {
+    String uuid = getCluster().getUuid();
+    long version =
+        Math.max(nowMillis, getCluster().getCatalog().getSeenVersionsOrDefault(uuid, 0) + 1);
+    updateCluster(cluster -> cluster.getCatalogBuilder().putSeenVersions(uuid, version));
     return IndexOrigin.newBuilder()
-        .setClusterUuid(getCluster().getUuid())
-        .setVersion(getPendingVersion())
+        .setClusterUuid(uuid)
+        .setVersion(version)
         .setEpoch(getCluster().getEpoch())
         .build();
   }

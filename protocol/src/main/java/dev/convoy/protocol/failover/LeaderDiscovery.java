@@ -36,6 +36,9 @@ final class LeaderDiscovery {
     }
     if (message.getEpoch() > current.getEpoch() && !message.getLeader().equals(current.getName())) {
       Leadership.followLeader(transaction, message.getEpoch(), message.getLeader());
+    } else if (message.getEpoch() > current.getEpoch() && !Leadership.hasGroup(current)) {
+      // This cluster's disks predate its own promotion. A group would elect a successor instead.
+      Leadership.promote(transaction, message.getEpoch() + 1, false);
     } else if (winsTie(current, message)) {
       Leadership.promote(transaction, current.getEpoch() + 1, true);
     }

@@ -137,6 +137,11 @@ final class CommitLoop {
     commitCallbacks.add(callback);
   }
 
+  /** Completes once an entry has been committed after this call, which proves leadership. */
+  CompletableFuture<Boolean> confirmLeadership() {
+    return submit(_ -> commitRequired = true);
+  }
+
   /** Runs a client's command at most once. Loop thread only. */
   CommandResult executeCommand(Controller controller, String commandId, Command command) {
     // Even an error must not come from a deposed leader's outdated state.

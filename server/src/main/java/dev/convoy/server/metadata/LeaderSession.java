@@ -100,6 +100,10 @@ final class LeaderSession implements Closeable {
         < context.controllers().size() / 2;
   }
 
+  CompletableFuture<Boolean> confirmLeadership() {
+    return loop.confirmLeadership();
+  }
+
   void wakeUp() {
     loop.wakeUp();
   }

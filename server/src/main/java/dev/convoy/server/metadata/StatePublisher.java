@@ -52,25 +52,27 @@ final class StatePublisher implements Closeable {
         history.isRetained(request.getKnownVersion(), request.getKnownVersionTag())
             ? request.getKnownVersion()
             : 0;
-    return history
-        .getWaiters()
-        .waitUntil(baseVersion + 1, CATALOG_POLL_TIMEOUT)
-        .thenApplyAsync(
-            _ -> {
-              // Read before the state, which then holds everything acknowledged by this time.
-              OptionalLong freshAtNanos = session.getCatalogFreshAtNanos();
-              StateHistory.Step change = history.getChangeSince(baseVersion);
-              checkReadable(change.result(), reader, request);
-              CatalogResponse.Builder response =
-                  CatalogResponse.newBuilder()
-                      .setVersionTag(change.resultTag())
-                      .setUpdate(
-                          CatalogExport.export(
-                              change.base(), change.result(), change.delta(), reader));
-              freshAtNanos.ifPresent(nanos -> response.setFreshOffsetNanos(nanos - arrivalNanos));
-              return MetadataCodec.compress(response.build());
-            },
-            selectThread(baseVersion));
+    // A reader that is ahead has seen either a newer Raft leader, whose catalog this one must not
+    // replace, or a state that this cluster lost when it was restored.
+    CompletableFuture<Boolean> readiness =
+        history.getState().version() < request.getKnownVersion()
+            ? session.confirmLeadership()
+            : history.getWaiters().waitUntil(baseVersion + 1, CATALOG_POLL_TIMEOUT);
+    return readiness.thenApplyAsync(
+        _ -> {
+          // Read before the state, which then holds everything acknowledged by this time.
+          OptionalLong freshAtNanos = session.getCatalogFreshAtNanos();
+          StateHistory.Step change = history.getChangeSince(baseVersion);
+          checkReadable(change.result(), reader, request);
+          CatalogResponse.Builder response =
+              CatalogResponse.newBuilder()
+                  .setVersionTag(change.resultTag())
+                  .setUpdate(
+                      CatalogExport.export(change.base(), change.result(), change.delta(), reader));
+          freshAtNanos.ifPresent(nanos -> response.setFreshOffsetNanos(nanos - arrivalNanos));
+          return MetadataCodec.compress(response.build());
+        },
+        selectThread(baseVersion));
   }
 
   @Override
@@ -80,10 +82,8 @@ final class StatePublisher implements Closeable {
   }
 
   private static void checkReadable(ClusterState state, String reader, CatalogRequest request) {
-    // A deposed Raft leader that is behind the reader would move the reader's catalog backwards.
-    if (state.version() < request.getKnownVersion()
-        || !CatalogExport.isReadable(
-            state.cluster(), reader, request.getLineage(), request.getEpoch())) {
+    if (!CatalogExport.isReadable(
+        state.cluster(), reader, request.getLineage(), request.getEpoch())) {
       throw new ConvoyException(
           503,
           "catalog_not_ready_exception",
