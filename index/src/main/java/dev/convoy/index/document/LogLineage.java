@@ -49,6 +49,11 @@ public final class LogLineage {
     return fork;
   }
 
+  /** Returns the end of the last record that the leader of {@code epoch} wrote, or 0. */
+  public long getRecordEnd(long epoch) {
+    return getMarks(epoch).recordEnd;
+  }
+
   /** Returns whether the log holds the operation, as first logged or re-applied. */
   public boolean contains(Origin origin) {
     return origin.seqNo() < getMarks(origin.epoch()).originEnd;

@@ -2,6 +2,7 @@ package dev.convoy.server.reconcile;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.HistorySlice;
+import dev.convoy.model.proto.ForkResponse;
 import java.io.IOException;
 
 /** Reads a history in pages. */
@@ -22,7 +23,9 @@ final class HistoryReads {
     return slice;
   }
 
-  static long readDigest(ShardIndex index, long end) throws IOException {
-    return readPage(index, end, 0).digestBefore();
+  /** Returns whether {@code index} shares the prefix that another log reported as {@code fork}. */
+  static boolean hasPrefix(ShardIndex index, ForkResponse fork) throws IOException {
+    HistorySlice slice = index.readHistory(fork.getEnd(), 0);
+    return slice != null && slice.digestBefore() == fork.getDigest();
   }
 }

@@ -37,8 +37,7 @@ public record PrefixRollback(Transport transport, CommitStore store, Path scratc
     return Blocking.callAsync(
         () -> {
           ForkResponse fork = fetchFork(shardId, index, request.sourceAddress());
-          HistorySlice own = index.readHistory(fork.getEnd(), 0);
-          if (fork.getEnd() == 0 || own == null || own.digestBefore() != fork.getDigest()) {
+          if (fork.getEnd() == 0 || !HistoryReads.hasPrefix(index, fork)) {
             return false;
           }
           Path directory = Files.createTempDirectory(scratchDirectory, "rollback");

@@ -10,6 +10,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
 import dev.convoy.server.shard.WriterTask;
@@ -50,20 +51,18 @@ final class TailImport {
   void importTail() throws IOException {
     // The applied lineage must include whatever an interrupted attempt prepared.
     effects.runAndApply((_, _) -> PrimaryAccess.NOTHING_PREPARED);
-    long scannedEnd = 0;
+    TailRequest.Builder request = TailRequest.newBuilder();
     boolean hasMore = true;
     while (hasMore) {
       LogLineage lineage = shardIndex.getLineage();
       long end = lineage.getEnd();
       TailResponse page =
-          effects.fetchTail(
-              TailRequest.newBuilder()
-                  .setLineage(ByteString.copyFrom(lineage.toBytes()))
-                  .setDigest(HistoryReads.readDigest(shardIndex, end))
-                  .setScannedEnd(scannedEnd));
-      if (page.getRecords().isEmpty()) {
+          effects.fetchTail(request.setLineage(ByteString.copyFrom(lineage.toBytes())));
+      if (!HistoryReads.hasPrefix(shardIndex, page.getFork())) {
+        request.setMaxForkEnd(searchFork(request.clone(), page.getFork().getEnd()));
+      } else if (page.getRecords().isEmpty()) {
         reapplyOperations(end, page.getOperations());
-        scannedEnd = page.getScannedEnd();
+        request.setScannedEnd(page.getScannedEnd());
         hasMore = page.getHasMore();
       } else {
         // A client's write may take the position first; the next request then finds the fork.
@@ -73,6 +72,24 @@ final class TailImport {
         effects.runAndApply((writer, _) -> writer.prepareFastForward(records));
       }
     }
+  }
+
+  /** Bisects by digest for the end of the shared prefix, which is below {@code divergedEnd}. */
+  private long searchFork(TailRequest.Builder request, long divergedEnd) throws IOException {
+    long low = 0;
+    long high = divergedEnd;
+    while (high - low > 1) {
+      long middle = (low + high) >>> 1;
+      // The source answers for its last record boundary at or before the given end.
+      ForkResponse fork =
+          effects.fetchTail(request.setForkOnly(true).setMaxForkEnd(middle)).getFork();
+      if (HistoryReads.hasPrefix(shardIndex, fork)) {
+        low = middle;
+      } else {
+        high = fork.getEnd();
+      }
+    }
+    return low;
   }
 
   private void reapplyOperations(long logEnd, ByteString encoded) {

@@ -61,7 +61,7 @@ final class Region implements Closeable {
   }
 
   long readDigest() throws IOException {
-    return HistoryReads.readDigest(index, index.getAppliedEnd());
+    return index.readHistory(index.getAppliedEnd(), 0).digestBefore();
   }
 
   /** Rolls back to the fork, then takes up to {@code recordCount} of the leader's records. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TailImportTest {
   private static final int ALL_RECORDS = Integer.MAX_VALUE;
@@ -98,6 +100,29 @@ class TailImportTest {
     east.importTail(home, () -> {});
 
     assertContents(east);
+  }
+
+  /** Home and west hold one history of epoch 1 and east another, as after a restore of home. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7, 12})
+  void twoHistoriesOfOneEpochAreMergedOnce(int replacementCount) throws IOException {
+    IntStream.range(0, 5).forEach(_ -> appendDocument(home));
+    east.follow(home, ALL_RECORDS);
+    east.startTerm(1, 1);
+    IntStream.range(0, 7).forEach(_ -> appendDocument(east));
+    home.startTerm(1, 2);
+    home.write(CREATE, "deleted", "{\"v\":1}");
+    IntStream.range(1, replacementCount).forEach(_ -> appendDocument(home));
+    west.follow(home, ALL_RECORDS);
+
+    east.startTerm(2, 1);
+    east.importTail(home, () -> {});
+    assertThat(east.findValue("deleted")).isEqualTo("1");
+    east.write(DELETE, "deleted", "");
+    east.importTail(west, () -> {});
+
+    assertContents(east);
+    assertThat(east.conflicts).isEmpty();
   }
 
   static LongStream listSeeds() {

@@ -66,6 +66,8 @@ class CatalogFollowingTest extends FaultScenario {
     Path snapshot = snapshotDisk("home-0");
     advanceCatalogVersion(20);
     waitUntilAsserted(() -> east.get("/_index_template/filler-19"));
+    // The follower must not see the leader before it has reused the versions.
+    control.partition("home", "east");
 
     restoreDisk("home-0", snapshot);
     cluster.waitUntilGreen("home");
@@ -73,6 +75,7 @@ class CatalogFollowingTest extends FaultScenario {
     home.post("/events/_doc", Map.of("@timestamp", 2));
     long acknowledgedNanos = System.nanoTime();
     advanceCatalogVersion(40);
+    control.heal();
 
     List<Integer> freshCounts = new ArrayList<>();
     waitUntilAsserted(
@@ -82,6 +85,49 @@ class CatalogFollowingTest extends FaultScenario {
           freshCounts.add(east.get(path).required("count").asInt());
         });
     assertThat(freshCounts).containsExactly(2);
+  }
+
+  @Test
+  void followerBecomesFreshWhileARestoredLeadersCatalogVersionIsLower() throws Exception {
+    RestClient home = cluster.getClient("home");
+    createStream();
+    Path snapshot = snapshotDisk("home-0");
+    advanceCatalogVersion(100);
+    home.post("/events/_rollover", null);
+    home.post("/events/_doc", Map.of("@timestamp", 2));
+    waitForFreshCount("east", "events", 2);
+
+    restoreDisk("home-0", snapshot);
+
+    waitForFreshCount("east", "events", 1);
+  }
+
+  @Test
+  void failoverAfterARestoreKeepsTheWritesOfBothHistories() throws Exception {
+    RestClient home = cluster.getClient("home");
+    createStream();
+    writeDocuments("shared", 100);
+    Path snapshot = snapshotDisk("home-0");
+    advanceCatalogVersion(50);
+    writeDocuments("abandoned", 100);
+    home.post("/events/_doc", Map.of("@timestamp", 2));
+    home.post("/events/_doc", Map.of("@timestamp", 3));
+    waitUntilAsserted(() -> cluster.getClient("east").get("/_index_template/filler-49"));
+    cluster.waitUntilConverged("parcels,events");
+
+    control.partition("home", "east");
+    restoreDisk("home-0", snapshot);
+    cluster.waitUntilGreen("home");
+    // One log becomes longer than the follower's, one stays shorter, and one is new.
+    writeDocuments("replacement", 200);
+    home.post("/events/_doc", Map.of("@timestamp", 4));
+    home.post("/invoices/_doc", Map.of("amount", 1));
+    cluster.getClient("east").post("/_failover/promote", null);
+    control.heal();
+
+    for (String region : List.of("east", "home")) {
+      waitForFreshCount(region, "parcels,events,invoices", 400 + 4 + 1);
+    }
   }
 
   @Test
@@ -121,6 +167,13 @@ class CatalogFollowingTest extends FaultScenario {
     }
     cluster.waitUntilConverged(prefix + "-*");
     return control.getTraffic().crossRegionBytes() - bytesBefore;
+  }
+
+  private void waitForFreshCount(String region, String target, int expectedCount) {
+    RestClient client = cluster.getClient(region);
+    String path = "/" + target + "/_count?max_staleness=2s";
+    waitUntilAsserted(
+        () -> assertThat(client.get(path).required("count").asInt()).isEqualTo(expectedCount));
   }
 
   private void createStream() {
