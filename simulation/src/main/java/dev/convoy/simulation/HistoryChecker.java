@@ -10,6 +10,7 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,9 @@ final class HistoryChecker {
   /** By shard, epoch and time: the longest history that had been acknowledged. */
   private final Map<ShardId, TreeMap<Long, TreeMap<Long, History>>> acknowledgements =
       new TreeMap<>();
+
+  /** The records that were first committed after a later epoch had acknowledged a write. */
+  private final Set<Position> recordsCommittedLate = new HashSet<>();
 
   private long writableEpoch;
 
@@ -71,13 +75,17 @@ final class HistoryChecker {
     return result;
   }
 
+  /**
+   * An acknowledgement counts from its record's commit. A paused primary may send it after a
+   * switchover has drained that record, which a client cannot tell from a delayed response.
+   */
   void recordAcknowledged(SimulatedCopy copy, History history) {
     recordCommitted(copy, history);
     Invariant.SINGLE_WRITABLE_REGION.check(
-        history.epoch >= writableEpoch,
+        !recordsCommittedLate.contains(getPosition(copy.shardId, history)),
         () ->
             "%s acknowledges %s after a write of epoch %d".formatted(copy, history, writableEpoch));
-    writableEpoch = history.epoch;
+    writableEpoch = Math.max(writableEpoch, history.epoch);
     acknowledgements
         .computeIfAbsent(copy.shardId, _ -> new TreeMap<>())
         .computeIfAbsent(history.epoch, _ -> new TreeMap<>())
@@ -141,6 +149,9 @@ final class HistoryChecker {
   }
 
   private void recordCommitted(SimulatedCopy copy, History history) {
+    if (history.epoch < writableEpoch && !isCommitted(copy.shardId, history)) {
+      recordsCommittedLate.add(getPosition(copy.shardId, history));
+    }
     History committed =
         requireNonNull(
             committedRecords.computeIfAbsent(getPosition(copy.shardId, history), _ -> history));
