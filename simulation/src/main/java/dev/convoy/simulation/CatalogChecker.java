@@ -6,6 +6,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.RoleChanges;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,10 +50,14 @@ final class CatalogChecker {
     return leadersByEpoch.size();
   }
 
+  /** Only an old generation may get its role late, and a former leader is fenced until then. */
   private static boolean isUsable(ClusterState state, long uuid) {
     IndexInfo index = state.indices().get(uuid);
     return index != null
-        && index.hasFollow() != Leadership.isLeader(state.cluster())
+        && (index.hasFollow() != Leadership.isLeader(state.cluster())
+            || (RoleChanges.isPending(state.cluster())
+                && index.getRolledOverMillis() != 0
+                && (index.hasFollow() || Leadership.isFenced(state.cluster()))))
         && state.shards().containsKey(new ShardId(uuid, index.getShardCount() - 1));
   }
 }

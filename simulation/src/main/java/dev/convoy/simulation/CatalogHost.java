@@ -10,6 +10,7 @@ import dev.convoy.protocol.controller.CatalogAdoption;
 import dev.convoy.protocol.controller.CatalogExport;
 import dev.convoy.protocol.controller.CatalogMirror;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.RoleChanges;
 import dev.convoy.protocol.failover.WriteLease;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,6 +53,9 @@ final class CatalogHost {
 
   void tick() {
     ClusterInfo cluster = process.controller.getState().cluster();
+    if (RoleChanges.isPending(cluster)) {
+      return;
+    }
     if (Leadership.isLeader(cluster)) {
       World.REGION_NAMES.stream()
           .filter(process.controller::isTailPending)

@@ -56,7 +56,9 @@ final class SimulatedWriter {
 
   void requestTails() {
     for (RemoteShard source : copy.getPlacement().getTailSourcesList()) {
-      if (!source.getTransportAddress().isEmpty()) {
+      if (source.getCluster().equals(node.machine.region.name)) {
+        importTail(source.getCluster(), copy.getApplied());
+      } else if (!source.getTransportAddress().isEmpty()) {
         Machine machine = world.getMachine(source.getTransportAddress());
         world.network.send(
             node.machine.host, machine.host, () -> machine.execute(this::answerTailRequest));

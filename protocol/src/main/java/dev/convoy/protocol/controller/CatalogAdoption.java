@@ -77,7 +77,8 @@ public final class CatalogAdoption {
     for (ShardPlacement shard : transaction.getState().shards().values()) {
       int position = TailSources.findSource(shard, source);
       if (position >= 0) {
-        transaction.putShard(shard.toBuilder().removeTailSources(position));
+        transaction.putShard(
+            TailSources.scheduleDuplicateRemoval(transaction, shard).removeTailSources(position));
       }
     }
     markAdopted(transaction, source);
@@ -178,7 +179,7 @@ public final class CatalogAdoption {
     IndexInfo index = TailSources.setIncomplete(builder.clearFollow(), sources).build();
     Indices.add(transaction, index, neighbor);
     for (ShardPlacement shard : transaction.listShards(index)) {
-      transaction.putShard(shard.toBuilder().addAllTailSources(TailSources.create(sources, false)));
+      transaction.putShard(shard.toBuilder().addAllTailSources(TailSources.create(sources)));
     }
   }
 

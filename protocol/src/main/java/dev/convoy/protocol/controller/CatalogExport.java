@@ -67,6 +67,7 @@ public final class CatalogExport {
    */
   public static boolean isReadable(ClusterInfo source, String reader, String lineage, long epoch) {
     return source.getEpoch() == epoch
+        && !RoleChanges.isPending(source)
         && source.getCatalog().getLineage().equals(lineage)
         && (Leadership.isLeader(source)
             ? !source.getFailover().getUnadoptedClustersList().contains(reader)

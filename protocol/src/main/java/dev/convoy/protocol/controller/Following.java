@@ -19,6 +19,11 @@ import java.util.Set;
 public final class Following {
   private Following() {}
 
+  /** Returns whether only another cluster may change {@code index}. See {@link RoleChanges}. */
+  public static boolean isReadOnly(ClusterInfo cluster, IndexInfo index) {
+    return index.hasFollow() && !(Leadership.isLeader(cluster) && RoleChanges.isPending(cluster));
+  }
+
   /** Returns the 403 for a change of {@code name}, which only the leader may make. */
   public static ConvoyException createWriteError(ClusterInfo cluster, String name) {
     return new ConvoyException(
@@ -135,7 +140,7 @@ public final class Following {
 
   private static IndexInfo getFollowedIndex(Transaction transaction, long uuid) {
     IndexInfo index = transaction.getIndex(uuid);
-    if (!index.hasFollow()) {
+    if (!isReadOnly(transaction.getCluster(), index)) {
       throw ConvoyException.illegalArgument(
           "index [%s] is not a follower index".formatted(index.getName()));
     }

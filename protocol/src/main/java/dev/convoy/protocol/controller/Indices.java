@@ -190,7 +190,7 @@ final class Indices {
 
   static IndexInfo getWritableIndex(Transaction transaction, long uuid) {
     IndexInfo index = transaction.getIndex(uuid);
-    if (index.hasFollow()) {
+    if (Following.isReadOnly(transaction.getCluster(), index)) {
       throw Following.createWriteError(transaction.getCluster(), index.getName());
     }
     Leadership.checkCatalogWritable(transaction);

@@ -3,7 +3,7 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverInfo;
-import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RoleChange;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
 import java.util.Set;
@@ -30,12 +30,15 @@ public final class Leadership {
     return cluster.getCatalog().getLineage().isEmpty();
   }
 
-  /** Returns whether this cluster leads but has stopped writes for a successor. */
+  /**
+   * Returns whether this cluster has stopped writes for a successor, while it still leads or still
+   * has writable indices.
+   */
   public static boolean isFenced(ClusterInfo cluster) {
     FailoverInfo failover = cluster.getFailover();
-    return (!failover.getSwitchoverTarget().isEmpty()
-            || failover.getVotedEpoch() > cluster.getEpoch())
-        && isLeader(cluster);
+    return isLeader(cluster)
+        ? !failover.getSwitchoverTarget().isEmpty() || failover.getVotedEpoch() > cluster.getEpoch()
+        : failover.getRoleChange().getWasLeader();
   }
 
   /**
@@ -49,6 +52,7 @@ public final class Leadership {
     if (epoch <= before.getEpoch()) {
       return;
     }
+    RoleChanges.finishChange(transaction);
     List<String> formerLeaders = listFormerLeaders(before, drained);
     List<String> peers =
         Lists.computeUnion(ClusterSettings.getRemoteSeeds(before).keySet(), formerLeaders);
@@ -61,22 +65,15 @@ public final class Leadership {
             cluster.getCatalogBuilder().setLineage(cluster.getUuid());
           }
         });
-    for (IndexInfo index : transaction.getState().indices().values()) {
-      IndexInfo.Builder promoted = index.toBuilder().clearFollow();
-      if (index.hasFollow()) {
-        // An incomplete index may hold duplicates, so it stays incomplete even after a drain.
-        List<String> sources =
-            index.getIncomplete() ? listFormerLeaders(before, false) : formerLeaders;
-        TailSources.setIncomplete(
-            promoted,
-            Lists.copyWithout(
-                Lists.computeUnion(index.getIncompleteClustersList(), sources), before.getName()));
-      } else if (!isLeader(before)) {
-        // A local index enters the shared catalog only now.
-        promoted.setOrigin(transaction.createOrigin());
-      }
-      Following.changeRole(
-          transaction, promoted.build(), TailSources.create(peers, index.getIncomplete()));
+    RoleChanges.startChange(
+        transaction,
+        RoleChange.newBuilder()
+            .setWasLeader(isLeader(before))
+            .addAllIncompleteClusters(formerLeaders)
+            .build());
+    if (isLeader(before)) {
+      // A writable shard must not log records of the previous epoch under this epoch's lease.
+      RoleChanges.finishChange(transaction);
     }
     Following.markResources(transaction, false);
     for (StreamInfo stream : transaction.getState().streams().values()) {
@@ -89,6 +86,7 @@ public final class Leadership {
    * leader has recovered their tails.
    */
   public static void followLeader(Transaction transaction, long epoch, String leader) {
+    RoleChanges.finishChange(transaction);
     ClusterInfo before = transaction.getCluster();
     // Any cluster may have led an epoch that this one never heard of.
     List<String> formerLeaders =
@@ -99,13 +97,8 @@ public final class Leadership {
                 : List.of());
     transaction.updateCluster(
         cluster -> enterEpoch(cluster, epoch, leader).addAllFormerLeaders(formerLeaders));
-    for (IndexInfo index : transaction.getState().indices().values()) {
-      if (index.hasFollow() || isLeader(before)) {
-        IndexInfo.Builder followed = index.toBuilder();
-        followed.getFollowBuilder().setRemoteCluster(leader);
-        Following.changeRole(transaction, followed.build(), List.of());
-      }
-    }
+    RoleChanges.startChange(
+        transaction, RoleChange.newBuilder().setWasLeader(isLeader(before)).build());
     if (isLeader(before)) {
       Following.markResources(transaction, true);
       transaction.putResource(AutoFollowPattern.createFailbackPattern(leader));

@@ -13,19 +13,26 @@ public final class TailSources {
    * Returns whether this cluster still needs the catalog or some shard's tail from {@code cluster}.
    */
   public static boolean isPending(Transaction transaction, String cluster) {
-    return transaction.getCounts().getTailSourceCount(cluster) > 0
+    return (transaction.getCounts().getTailSourceCount(cluster) > 0
+            && !cluster.equals(transaction.getCluster().getName()))
         || transaction.getCluster().getFailover().getUnadoptedClustersList().contains(cluster);
   }
 
-  static List<RemoteShard> create(List<String> clusters, boolean recoveryInterrupted) {
+  static List<RemoteShard> create(List<String> clusters) {
     return clusters.stream()
-        .map(
-            cluster ->
-                RemoteShard.newBuilder()
-                    .setCluster(cluster)
-                    .setRecoveryInterrupted(recoveryInterrupted)
-                    .build())
+        .map(cluster -> RemoteShard.newBuilder().setCluster(cluster).build())
         .toList();
+  }
+
+  /** Makes the removal of duplicates independent of a source whose import may never finish. */
+  static ShardPlacement.Builder scheduleDuplicateRemoval(
+      Transaction transaction, ShardPlacement shard) {
+    String localCluster = transaction.getCluster().getName();
+    boolean isNeeded =
+        shard.getTailSourcesList().stream().anyMatch(RemoteShard::hasRecoveryStart)
+            && findSource(shard, localCluster) < 0;
+    return shard.toBuilder()
+        .addAllTailSources(create(isNeeded ? List.of(localCluster) : List.of()));
   }
 
   /** Returns the index of {@code cluster} in the shard's tail sources, or -1. */
@@ -49,6 +56,13 @@ public final class TailSources {
                   position,
                   shard.getTailSources(position).toBuilder()
                       .setRecoveryStart(report.getRecoveryStart())));
+      IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+      if (index.getLossAccepted()) {
+        // Reads can see both copies of a retried create until the recovery ends.
+        List<String> clusters =
+            Lists.computeUnion(index.getIncompleteClustersList(), List.of(report.getCluster()));
+        transaction.putIndex(setIncomplete(index.toBuilder(), clusters).build());
+      }
     }
   }
 
@@ -59,14 +73,15 @@ public final class TailSources {
     }
     transaction.putShard(shard.toBuilder().removeTailSources(position));
     IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
-    if (index.getIncompleteClustersList().contains(cluster)
-        && transaction.listShards(index).stream()
-            .allMatch(other -> findSource(other, cluster) < 0)) {
-      transaction.putIndex(
-          setIncomplete(
-                  index.toBuilder(), Lists.copyWithout(index.getIncompleteClustersList(), cluster))
-              .build());
+    IndexInfo.Builder updated = index.toBuilder();
+    List<ShardPlacement> shards = transaction.listShards(index);
+    if (shards.stream().allMatch(other -> findSource(other, cluster) < 0)) {
+      setIncomplete(updated, Lists.copyWithout(index.getIncompleteClustersList(), cluster));
     }
+    if (shards.stream().allMatch(other -> other.getTailSourcesCount() == 0)) {
+      updated.clearLossAccepted();
+    }
+    transaction.putIndex(updated.build());
   }
 
   static IndexInfo.Builder setIncomplete(IndexInfo.Builder index, List<String> clusters) {
@@ -83,9 +98,14 @@ public final class TailSources {
     if (!Leadership.isLeader(transaction.getCluster())) {
       throw Following.createWriteError(transaction.getCluster(), "_failover/accept_loss");
     }
+    RoleChanges.finishChange(transaction);
     for (IndexInfo index : transaction.getState().indices().values()) {
       if (index.getIncomplete()) {
-        transaction.putIndex(setIncomplete(index.toBuilder(), List.of()).build());
+        transaction.putIndex(
+            setIncomplete(index.toBuilder(), List.of()).setLossAccepted(true).build());
+        for (ShardPlacement shard : transaction.listShards(index)) {
+          transaction.putShard(scheduleDuplicateRemoval(transaction, shard));
+        }
       }
     }
   }

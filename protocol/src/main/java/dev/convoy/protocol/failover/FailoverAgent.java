@@ -5,6 +5,7 @@ import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.RoleChanges;
 import dev.convoy.protocol.controller.Transaction;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -127,6 +128,7 @@ public final class FailoverAgent {
    * @param isBehind whether following is paused or stale here, which ranks this cluster last
    */
   public List<PeerRequest> tick(Transaction transaction, long nowNanos, BooleanSupplier isBehind) {
+    RoleChanges.applyBatch(transaction);
     fence.tick(transaction, nowNanos);
     if (promotion != null) {
       advancePromotion(transaction, promotion, nowNanos);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.SetFollowPaused;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
@@ -189,14 +190,93 @@ class CatalogFollowingTest {
     east.adopt(west);
     west.mirror(east);
     west.promote(3);
-    assertThat(west.getIndex("orders").getIncompleteClustersList()).containsExactly("home", "east");
+    assertThat(west.getIndex("orders").getIncompleteClustersList())
+        .containsExactly("home", "east", "west");
     assertThat(west.getIndex(".ds-events-0-000002-e2").getIncompleteClustersList())
         .containsExactly("east");
 
     west.execute(Command.newBuilder().setAcceptLoss(true));
 
     assertThat(west.getState().indices().values()).noneMatch(IndexInfo::getIncomplete);
-    assertThat(west.getShard("orders").getTailSourcesList()).hasSize(2);
+    assertThat(west.getShard("orders").getTailSourcesList()).hasSize(3);
+  }
+
+  @Test
+  void acceptingTheLossOfAPartlyImportedTailSchedulesDuplicateRemoval() {
+    String index = ".ds-events-0-000001";
+    east.promote(2);
+    east.report(
+        east.getShard(index),
+        ShardReport.newBuilder()
+            .setTailRecoveryStarted(RemoteShard.newBuilder().setCluster("home")));
+
+    east.execute(Command.newBuilder().setAcceptLoss(true));
+
+    assertThat(east.getShard(index).getTailSourcesList())
+        .map(RemoteShard::getCluster)
+        .containsExactly("home", "west", "east");
+    for (String source : List.of("east", "home", "west")) {
+      assertThat(east.getIndex(index).getLossAccepted()).isTrue();
+      east.report(east.getShard(index), ShardReport.newBuilder().setTailRecovered(source));
+    }
+    assertThat(east.getIndex(index).getLossAccepted()).isFalse();
+  }
+
+  @Test
+  void indexIsIncompleteAgainWhileATailArrivesAfterItsLossWasAccepted() {
+    String index = ".ds-events-0-000001";
+    east.promote(2);
+    east.execute(Command.newBuilder().setAcceptLoss(true));
+
+    east.report(
+        east.getShard(index),
+        ShardReport.newBuilder()
+            .setTailRecoveryStarted(RemoteShard.newBuilder().setCluster("home")));
+    assertThat(east.getIndex(index).getIncomplete()).isTrue();
+
+    east.report(east.getShard(index), ShardReport.newBuilder().setTailRecovered("home"));
+    assertThat(east.getIndex(index).getIncomplete()).isFalse();
+  }
+
+  @Test
+  void oldGenerationsChangeTheirRoleAfterThePromotion() {
+    IntStream.range(0, 1_200).forEach(_ -> home.rollOver("events-0"));
+    east.mirror(home);
+    long version = east.getState().version();
+
+    east.promote(2);
+
+    assertThat(east.getState().version()).isEqualTo(version + 1);
+    assertThat(east.getState().indices().values())
+        .filteredOn(index -> !index.hasFollow())
+        .hasSize(14);
+    assertThat(east.getState().indices().values())
+        .noneMatch(index -> Following.isReadOnly(east.getState().cluster(), index));
+    String lineage = east.getState().cluster().getCatalog().getLineage();
+    int batchCount = 0;
+    for (; RoleChanges.isPending(east.getState().cluster()); batchCount++) {
+      assertThat(CatalogExport.isReadable(east.getState().cluster(), "north", lineage, 2))
+          .isFalse();
+      east.update(RoleChanges::applyBatch);
+      east.getState();
+      east.restartController();
+    }
+    assertThat(batchCount).isEqualTo(3);
+    assertThat(east.getState().indices().values())
+        .noneMatch(IndexInfo::hasFollow)
+        .allMatch(index -> index.getIncomplete() == (index.getOrigin().getEpoch() == 1));
+  }
+
+  @Test
+  void formerLeaderIsFencedUntilEveryIndexFollows() {
+    IntStream.range(0, 20).forEach(_ -> home.rollOver("events-0"));
+
+    home.update(transaction -> Leadership.followLeader(transaction, 2, "east"));
+    assertThat(Leadership.isFenced(home.getState().cluster())).isTrue();
+    home.update(transaction -> Leadership.followLeader(transaction, 3, "west"));
+
+    assertThat(Leadership.isFenced(home.getState().cluster())).isFalse();
+    assertThat(home.getState().indices().values()).allMatch(IndexInfo::hasFollow);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.convoy.protocol.controller.CatalogMirror;
 import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.RoleChanges;
 import dev.convoy.protocol.controller.Transaction;
 import dev.convoy.protocol.failover.WriteLease;
 import dev.convoy.transport.Action;
@@ -52,6 +53,9 @@ final class CatalogFetcher implements Closeable {
 
   void tick(Controller controller) {
     ClusterInfo cluster = controller.getState().cluster();
+    if (RoleChanges.isPending(cluster)) {
+      return;
+    }
     if (Leadership.isLeader(cluster)) {
       ClusterSettings.getRemoteSeeds(cluster).keySet().stream()
           .filter(controller::isTailPending)

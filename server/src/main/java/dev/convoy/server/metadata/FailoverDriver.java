@@ -7,6 +7,7 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.RoleChanges;
 import dev.convoy.protocol.failover.FailoverAgent;
 import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.PeerRequest;
@@ -101,7 +102,7 @@ final class FailoverDriver {
   private void surveyForSwitchover(ClusterState state) {
     long fenceVersion = agent.getFence().getUnconfirmedVersion();
     ManualPromotion promotion = agent.getPromotion();
-    if (fenceVersion != 0 || promotion != null) {
+    if (fenceVersion != 0 || promotion != null || RoleChanges.isPending(state.cluster())) {
       loop.shortenNextTick();
     }
     if (fenceVersion != 0) {

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.PrimaryLookupRequest;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
+import dev.convoy.protocol.controller.RoleChanges;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.reconcile.TailRecovery.Task;
 import dev.convoy.server.shard.ShardService;
@@ -126,7 +127,10 @@ public final class Reconciler implements Closeable {
       return List.of();
     }
     return placement.getTailSourcesList().stream()
-        .filter(source -> !source.getTransportAddress().isEmpty())
+        .filter(
+            source ->
+                !source.getTransportAddress().isEmpty()
+                    || source.getCluster().equals(state.cluster().getName()))
         .map(
             source ->
                 new Task(
@@ -140,10 +144,10 @@ public final class Reconciler implements Closeable {
 
   private TailResponse answerTailRequest(TailRequest request) throws IOException {
     ClusterState state = node.metadata().getState();
-    if (state.cluster().getEpoch() != request.getEpoch()) {
+    if (state.cluster().getEpoch() != request.getEpoch()
+        || RoleChanges.isPending(state.cluster())) {
       throw ConvoyException.shardUnavailable(
-          "the source is in epoch %d, not %d"
-              .formatted(state.cluster().getEpoch(), request.getEpoch()));
+          "the source has not finished entering epoch " + request.getEpoch());
     }
     PrimaryAccess primary = openPrimary(state, ShardId.fromKey(request.getKey()));
     try {

@@ -37,7 +37,9 @@ final class TailRecovery implements TailImport.Effects {
   void recoverTail() throws IOException {
     PrimaryAccess primary = openPrimary();
     if (!isImported) {
-      new TailImport(task.shardId, primary.getIndex(), this).importTail();
+      if (!isSourceLocal()) {
+        new TailImport(task.shardId, primary.getIndex(), this).importTail();
+      }
       duplicateRemoval = planDuplicateRemoval();
       isImported = true;
     }
@@ -86,11 +88,16 @@ final class TailRecovery implements TailImport.Effects {
             .filter(RemoteShard::hasRecoveryStart)
             .mapToLong(RemoteShard::getRecoveryStart)
             .min();
-    OptionalLong start = getSource().getRecoveryInterrupted() ? OptionalLong.of(0) : importStart;
+    OptionalLong start = isSourceLocal() ? OptionalLong.of(0) : importStart;
     return start.isEmpty()
         ? null
         : new DuplicateRemoval(
             node, task.shardId.indexUuid(), start.getAsLong(), importStart.isPresent());
+  }
+
+  /** Returns whether the task only removes the duplicates that an interrupted recovery left. */
+  private boolean isSourceLocal() {
+    return task.cluster.equals(node.metadata().getState().cluster().getName());
   }
 
   private ShardPlacement getPlacement() {

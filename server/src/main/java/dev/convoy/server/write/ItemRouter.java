@@ -120,7 +120,7 @@ final class ItemRouter {
     if (index == null) {
       throw ConvoyException.indexNotFound(item.getTarget());
     }
-    if (index.hasFollow()) {
+    if (Following.isReadOnly(state.cluster(), index)) {
       throw Following.createWriteError(state.cluster(), item.getTarget());
     }
     WriteItem write = item.getWrite();

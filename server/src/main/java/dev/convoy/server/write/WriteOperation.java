@@ -166,7 +166,7 @@ final class WriteOperation {
     IndexInfo index = state.indices().get(batch.shardId.indexUuid());
     if (index == null) {
       failBatch(batch, ConvoyException.indexNotFound(batch.indexName));
-    } else if (index.hasFollow()) {
+    } else if (Following.isReadOnly(state.cluster(), index)) {
       abandonBatch(batch, Following.createWriteError(state.cluster(), batch.indexName));
     } else if (state.cluster().getEpoch() != context.epoch) {
       // A request id is unique only within an epoch, so a retry could not be recognized.

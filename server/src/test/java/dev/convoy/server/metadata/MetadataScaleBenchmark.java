@@ -7,6 +7,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Rollover;
+import dev.convoy.protocol.controller.RoleChanges;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -72,6 +73,8 @@ class MetadataScaleBenchmark {
       startNanos = System.nanoTime();
       east.getNode(0).promote(false).join();
       report("promotion in %d ms", getElapsedMillis(startNanos));
+      waitUntil(() -> !RoleChanges.isPending(east.getNode(0).getState().cluster()));
+      report("oldest generations writable after %d ms", getElapsedMillis(startNanos));
       assertThat(east.getNode(0).getState().indices().values()).noneMatch(IndexInfo::hasFollow);
     }
   }

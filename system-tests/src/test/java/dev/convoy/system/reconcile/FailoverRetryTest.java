@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class FailoverRetryTest {
@@ -30,11 +32,15 @@ class FailoverRetryTest {
     east = new Documents(cluster.getClient("east"), "events");
   }
 
-  @Test
-  void retriedCreateIsStoredOnceWhenFailbackPrecedesTailRecovery() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriedCreateIsStoredOnceWhenFailbackPrecedesTailRecovery(boolean acceptsLoss) {
     home.createStream();
     promoteEastWithout("retried=retried", "unretried=unretried");
     east.writeAll("create", "retried=retried");
+    if (acceptsLoss) {
+      east.client().post("/_failover/accept_loss", null);
+    }
 
     // The switchover stops east's writes in fewer round trips than tail recovery takes.
     control.setLink("home", "east", LinkConditions.DEFAULT.withRoundTrip(Duration.ofMillis(300)));
