@@ -18,20 +18,30 @@ class FailoverBenchmark extends FaultScenario {
   }
 
   @Test
-  void killHomeAndSwitchBack() {
+  void killHome() {
     load.start();
     control.kill("home");
     waitForWritesAfter("killed home", "east");
     control.start("home");
     waitUntilReconciled("east");
-    for (String region : List.of("west", "east", "home")) {
+    load.stopAndCheckPromises("east");
+  }
+
+  @Test
+  void switchOver() {
+    load.start();
+    load.startContinuousWriters();
+    load.waitForWrites("home");
+    for (String region : List.of("east", "west", "home")) {
       long startNanos = System.nanoTime();
       JsonNode status = cluster.getClient(region).post("/_failover/promote", null);
       load.reportDuration(
-          "switchover with " + status.path("incomplete_indices") + " incomplete indices writable",
+          region + " writable with " + status.path("incomplete_indices") + " incomplete indices",
           Duration.ofNanos(System.nanoTime() - startNanos));
-      waitForWritesAfter("writable", region);
+      load.waitForWrites(region);
       waitUntilReconciled(region);
+      load.waitForWrites(region);
+      load.reportDuration("longest write pause ended", load.findLongestWritePause(startNanos));
     }
     load.stopAndCheckPromises("home");
   }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +126,34 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   public boolean tryWriteToFixedStream(String region, String node) {
     return writer.sendSingleEvent(
         region, cluster.getClient(node).withTimeout(WRITE_TIMEOUT), FIXED_STREAM);
+  }
+
+  /** Adds one client per region that writes to every stream with almost no interval. */
+  public void startContinuousWriters() {
+    for (String region : cluster.listRegions()) {
+      RestClient client = cluster.getClient(region).withTimeout(WRITE_TIMEOUT);
+      clients.startClient(Duration.ofMillis(50), _ -> writer.sendBulk(region, client));
+    }
+  }
+
+  /**
+   * Returns the longest interval that ends after {@code startNanos} and in which some stream had no
+   * acknowledgement from any region.
+   */
+  public Duration findLongestWritePause(long startNanos) {
+    Map<String, Long> lastAnswerByStream = new HashMap<>();
+    long longestNanos = 0;
+    for (Write write :
+        history.writes().stream()
+            .filter(candidate -> candidate.position() != null)
+            .sorted(Comparator.comparingLong(Write::answeredNanos))
+            .toList()) {
+      Long previousNanos = lastAnswerByStream.put(write.event().stream(), write.answeredNanos());
+      if (previousNanos != null && write.answeredNanos() > startNanos) {
+        longestNanos = Math.max(longestNanos, write.answeredNanos() - previousNanos);
+      }
+    }
+    return Duration.ofNanos(longestNanos);
   }
 
   public void stopWritingTo(String region) {
