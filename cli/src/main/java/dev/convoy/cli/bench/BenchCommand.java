@@ -132,7 +132,8 @@ public final class BenchCommand implements Callable<Integer> {
   private ObjectNode measureSystem(String system) throws IOException {
     var launch =
         new LaunchOptions(parentDirectory, nodesPerRegion, nodeJvmOptions, retainsFiles, isSecured);
-    int readThreadCount = Math.clamp(load.getSearchesPerSecond() / 8000, 1, 8);
+    // One thread handles about 14,000 searches/s, and its queueing delay would count as latency.
+    int readThreadCount = Math.clamp(load.getSearchesPerSecond() / 2000, 1, 12);
     try (Deployment deployment = startDeployment(system, launch);
         var writeClient = createClient(2, deployment);
         var readClient = createClient(readThreadCount, deployment)) {

@@ -172,6 +172,7 @@ final class BenchmarkRun {
     probes.stop();
     reportLatency("ack", writes.getLatency());
     reportLatency("search", searches.getLatency());
+    reportLatency("send_delay", searches.getSendDelay());
     reportLatency("visibility", probes.getLatency());
     reportLatency("staleness", searches.getStaleness());
     putFigure(
@@ -268,6 +269,7 @@ final class BenchmarkRun {
       // An overloaded server is slow to report its bytes, and progress lines do not need them.
       latest = deadlineNanos == endNanos ? readUsage() : readUsage(NetworkBytes.UNKNOWN);
       Usage interval = latest.subtract(previous);
+      searches.getSendDelay().finishInterval(isMeasured);
       System.err.printf(
           Locale.ROOT,
           "%s %3.0f s: %,8.0f events/s %,7.0f searches/s %5.1f cores; p99 ms: ack %.0f, search %.1f, staleness %.0f%n",

@@ -24,6 +24,7 @@ public final class SearchLoad {
   private final LongAdder answerCount = new LongAdder();
   private final LongAdder hitCount = new LongAdder();
   private final LatencyRecorder latency = new LatencyRecorder();
+  private final LatencyRecorder sendDelay = new LatencyRecorder();
   private final LatencyRecorder staleness = new LatencyRecorder();
   private final FailureCounter failures = new FailureCounter("failed search");
   private volatile long convergedNanos = Long.MIN_VALUE;
@@ -46,6 +47,7 @@ public final class SearchLoad {
     String body = client.workload().formatSearchBody(search);
     return intendedNanos -> {
       long sentNanos = System.nanoTime();
+      sendDelay.recordNanos(sentNanos - intendedNanos);
       return client
           .searchStream(region, number / regions.size(), search.streamIndex(), body)
           .whenComplete(
@@ -96,6 +98,11 @@ public final class SearchLoad {
 
   public LatencyRecorder getLatency() {
     return latency;
+  }
+
+  /** Returns the part of the latency that searches spent waiting in the driver's scheduler. */
+  public LatencyRecorder getSendDelay() {
+    return sendDelay;
   }
 
   public LatencyRecorder getStaleness() {
