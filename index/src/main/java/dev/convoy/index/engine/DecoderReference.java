@@ -46,6 +46,11 @@ final class DecoderReference {
     return pinnedDecoder;
   }
 
+  void clearDecoder() {
+    pinnedDecoder = null;
+    reference = new SoftReference<@Nullable RecordDecoder>(null);
+  }
+
   void unpinDecoder() {
     pinnedDecoder = null;
   }
