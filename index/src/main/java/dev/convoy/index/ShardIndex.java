@@ -69,9 +69,6 @@ public interface ShardIndex extends Closeable {
   /** Flushes, then merges down to {@code maxSegmentCount} segments. Blocks. */
   void forceMerge(int maxSegmentCount) throws IOException;
 
-  /** Replaces the segments by those in {@code source}, if they end in the unflushed operations. */
-  default void adoptCommit(java.nio.file.Path source) throws IOException {}
-
   /** Pins the files of the last durable commit, or returns null before the first flush. */
   @Nullable CommitFiles acquireCommit() throws IOException;
 

@@ -46,11 +46,6 @@ final class DecoderReference {
     return pinnedDecoder;
   }
 
-  void clearDecoder() {
-    pinnedDecoder = null;
-    reference = new SoftReference<@Nullable RecordDecoder>(null);
-  }
-
   void unpinDecoder() {
     pinnedDecoder = null;
   }

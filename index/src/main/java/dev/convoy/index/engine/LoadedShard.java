@@ -32,7 +32,7 @@ final class LoadedShard {
   /** A tail that takes no more records, with the shard's state at its end. */
   record FrozenTail(Tail tail, History history, SeqNoSet deletions, DecoderState decoderState) {}
 
-  LoadedShard(List<Segment> segments, DecoderReference decoder) {
+  private LoadedShard(List<Segment> segments, DecoderReference decoder) {
     this.segments = List.copyOf(segments);
     flushedDeletions = SeqNoSet.EMPTY;
     for (Segment segment : segments) {
@@ -117,10 +117,6 @@ final class LoadedShard {
     }
     result.sort(Comparator.comparingLong(segment -> segment.getName().end()));
     segments = List.copyOf(result);
-  }
-
-  void setSegments(List<Segment> replacement) {
-    segments = List.copyOf(replacement);
   }
 
   List<Segment> getSegments() {

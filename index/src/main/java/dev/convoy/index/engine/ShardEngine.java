@@ -12,7 +12,6 @@ import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentContent;
-import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.index.engine.segment.SegmentWriter;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.index.write.DocumentLookup;
@@ -21,14 +20,10 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
-import dev.convoy.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -236,70 +231,6 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   public void forceMerge(int maxSegmentCount) throws IOException {
     flush();
     runMerges(segments -> MergeSelector.selectForcedMerge(segments, maxSegmentCount));
-  }
-
-  @Override
-  public void adoptCommit(Path source) throws IOException {
-    synchronized (mergeLock) {
-      synchronized (flushLock) {
-        ShardDirectory stored = ShardDirectory.open(source);
-        if (stored.getEnd() < getFlushedEnd() || stored.getEnd() > appliedEnd) {
-          return;
-        }
-        directory.prepareFirstSegment();
-        var segments = new ArrayList<Segment>();
-        for (SegmentName name : stored.listSegments()) {
-          segments.add(retainOrLinkSegment(source, name));
-        }
-        DurableFiles.syncDirectory(directory.getPath());
-        replaceState(segments, stored.getEnd());
-        directory.deleteObsoleteFiles();
-      }
-    }
-  }
-
-  private Segment retainOrLinkSegment(Path source, SegmentName name) throws IOException {
-    for (Segment segment : readShard(LoadedShard::getSegments)) {
-      if (segment.getName().equals(name)) {
-        segment.retain();
-        return segment;
-      }
-    }
-    Files.createLink(name.resolvePath(directory.getPath()), name.resolvePath(source));
-    Segment segment = Segment.open(directory.getPath(), name, shardId);
-    if (searchViews.getIndexedCost() > 0) {
-      segment.preloadColumns();
-    }
-    return segment;
-  }
-
-  private void replaceState(List<Segment> segments, long storedEnd) throws IOException {
-    updateLock.lock();
-    stateLock.lock();
-    try {
-      if (storedEnd == getFlushedEnd()) {
-        List<Segment> previous = loadShard().getSegments();
-        loadShard().setSegments(segments);
-        previous.forEach(Segment::release);
-        invalidateViews();
-      } else {
-        var remainder = new ArrayList<RecordBatch>();
-        for (long seqNo = storedEnd; seqNo < appliedEnd; seqNo = remainder.getLast().end()) {
-          remainder.add(Objects.requireNonNull(readHistory(seqNo, 1 << 20)).batch());
-        }
-        unloadShard();
-        decoder.clearDecoder();
-        loadedShard = new LoadedShard(segments, decoder);
-        shouldFlush = false;
-        for (RecordBatch batch : remainder) {
-          appendBatch(batch);
-        }
-      }
-      directory.replaceSegments(segments.stream().map(Segment::getName).toList());
-    } finally {
-      stateLock.unlock();
-      updateLock.unlock();
-    }
   }
 
   @Override

@@ -30,11 +30,6 @@ final class CopyMaintenance {
   private static final long MIN_UPLOAD_OPERATIONS = 100_000;
   private static final long MAX_UPLOAD_OPERATIONS = 1_000_000;
 
-  /** Experiment: only a primary writes segments, and its backups download them. */
-  private static final boolean ADOPTS_SEGMENTS = Boolean.getBoolean("convoy.adoptSegments");
-
-  private volatile String adoptedManifestKey = "";
-  private volatile boolean hasUnstoredFiles;
   private final ShardContext context;
   private final ShardService.LocalCopy copy;
   // Randomized, because a rollover makes hundreds of shards idle at once.
@@ -78,10 +73,6 @@ final class CopyMaintenance {
       lastWriteNanos = nowNanos;
     }
     boolean idle = nowNanos - lastWriteNanos > idleNanos;
-    if (ADOPTS_SEGMENTS && !copy.isActivePrimary()) {
-      startAdoption();
-      return;
-    }
     if (idle || index.shouldFlush()) {
       startFlush();
     }
@@ -92,25 +83,10 @@ final class CopyMaintenance {
           merging,
           () -> {
             mergeAtNanos = null;
-            return runAsync(
-                () -> {
-                  int segmentCount = index.getStatistics().segmentCount();
-                  index.merge();
-                  if (ADOPTS_SEGMENTS && index.getStatistics().segmentCount() < segmentCount) {
-                    hasUnstoredFiles = true;
-                  }
-                },
-                context.mergers);
+            return runAsync(index::merge, context.mergers);
           });
     }
-    if (hasUnstoredFiles) {
-      startExclusively(
-          uploading,
-          () -> {
-            hasUnstoredFiles = false;
-            return upload();
-          });
-    } else if (!ADOPTS_SEGMENTS && checkUpload && copy.isActivePrimary() && isUploadDue(idle)) {
+    if (checkUpload && copy.isActivePrimary() && isUploadDue(idle)) {
       startExclusively(uploading, this::upload);
     }
   }
@@ -143,38 +119,10 @@ final class CopyMaintenance {
    * All copies of a shard fill up together. A majority hides a busy disk only if they take turns.
    */
   private void scheduleMerge() {
-    hasUnstoredFiles = ADOPTS_SEGMENTS;
     if (mergeAtNanos == null) {
       mergeAtNanos =
           System.nanoTime() + ThreadLocalRandom.current().nextLong(MAX_MERGE_DELAY_NANOS);
     }
-  }
-
-  private void startAdoption() {
-    ShardPlacement placement = findPlacement();
-    var store = context.commitStore;
-    if (placement == null
-        || store == null
-        || placement.getCommit().getManifestKey().equals(adoptedManifestKey)
-        || placement.getCommit().getEnd() > copy.getIndex().getAppliedEnd()) {
-      return;
-    }
-    var source = context.directory.getScratchDirectory().resolve("adopt-" + copy.getShardId());
-    startExclusively(
-        flushing,
-        () ->
-            store
-                .download(copy.getShardId(), source)
-                .thenCompose(
-                    commit ->
-                        runAsync(
-                            () -> {
-                              copy.getIndex().adoptCommit(source);
-                              if (copy.getIndex().getFlushedEnd() >= commit.getEnd()) {
-                                adoptedManifestKey = commit.getManifestKey();
-                              }
-                            },
-                            context.flushers)));
   }
 
   private boolean isReadReplica() {

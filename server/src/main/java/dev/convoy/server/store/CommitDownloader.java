@@ -34,8 +34,7 @@ record CommitDownloader(CommitRepository repository, TransferPool pool) {
           ObjectKey key = chunk.getKey(manifestKey);
           Path path = directory.resolve(chunk.file().getName());
           if (createdFiles.contains(chunk.file().getName())
-              || (!isAdopted(path)
-                  && !Sha256.computeHex(chunk.readFromFile(path)).equals(key.contentHash()))) {
+              || !Sha256.computeHex(chunk.readFromFile(path)).equals(key.contentHash())) {
             writeChunk(path, chunk, repository.readObject(key));
           }
           recovery.recordChunk(chunk);
@@ -44,10 +43,6 @@ record CommitDownloader(CommitRepository repository, TransferPool pool) {
       IOUtils.fsync(directory.resolve(file.getName()), false);
     }
     DurableFiles.syncDirectory(directory);
-  }
-
-  private static boolean isAdopted(Path path) throws IOException {
-    return (int) Files.getAttribute(path, "unix:nlink") > 1;
   }
 
   /** Leaves exactly the manifest's files, at their final sizes. Returns the names of new ones. */
