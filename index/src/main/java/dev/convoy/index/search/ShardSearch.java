@@ -1,6 +1,7 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.search.aggregation.Aggregations;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
@@ -111,30 +112,78 @@ final class ShardSearch {
     return prepared;
   }
 
-  private @Nullable SegmentMatches openMatches(LeafReaderContext leaf, SegmentTimestamps timestamps)
-      throws IOException {
+  private void searchSegment(
+      LeafReaderContext leaf, SegmentTimestamps timestamps, boolean needsHits) throws IOException {
+    int maxDoc = leaf.reader().maxDoc();
     int startDoc = 0;
-    int endDoc = leaf.reader().maxDoc();
-    boolean checksTime = query.isBounded() && !timestamps.isWithin(query.min(), query.max());
+    int endDoc = maxDoc;
     if (timestamps.isSorted()) {
       long pageMax =
           canSkipHits() && !needsAllMatches() ? plan.hits().getMaxTimestamp() : Long.MAX_VALUE;
       startDoc = timestamps.countAbove(Math.min(query.max(), pageMax));
       endDoc = timestamps.countAtOrAbove(query.min());
-      checksTime = false;
     }
-    var range = new SegmentRange(leaf, startDoc, endDoc, budget);
-    return startDoc < endDoc
-        ? plan.matches().openSegment(prepare().searcher, range, checksTime)
-        : null;
+    int prefixEnd = endDoc == maxDoc ? endDoc : endDoc - endDoc % CountCache.PREFIX_ALIGNMENT;
+    CountCache.Key key =
+        startDoc == 0 && prefixEnd > 0 ? createCountKey(leaf, timestamps, prefixEnd) : null;
+    if (key != null) {
+      searchPrefix(new SegmentRange(leaf, 0, prefixEnd, budget), timestamps, needsHits, key);
+      startDoc = prefixEnd;
+    }
+    if (startDoc < endDoc && (needsHits || needsAllMatches())) {
+      searchRange(new SegmentRange(leaf, startDoc, endDoc, budget), timestamps, needsHits);
+    }
   }
 
-  private void searchSegment(
-      LeafReaderContext leaf, SegmentTimestamps timestamps, boolean needsHits) throws IOException {
-    SegmentMatches matches = openMatches(leaf, timestamps);
-    if (matches == null) {
-      return;
+  /** Returns null unless a cached count would save reading the segment's matches. */
+  private CountCache.@Nullable Key createCountKey(
+      LeafReaderContext leaf, SegmentTimestamps timestamps, int endDoc) {
+    Object filter = plan.matches().getFilterKey();
+    Object segment = ((ColumnLeafReader) leaf.reader()).getColumns().getCacheKey();
+    return filter == null
+            || segment == null
+            || matchCount > countLimit
+            || !request.aggregations().isEmpty()
+            || leaf.reader().hasDeletions()
+            || checksTime(timestamps)
+        ? null
+        : new CountCache.Key(segment, endDoc, filter);
+  }
+
+  private boolean checksTime(SegmentTimestamps timestamps) {
+    return query.isBounded()
+        && !timestamps.isSorted()
+        && !timestamps.isWithin(query.min(), query.max());
+  }
+
+  private void searchPrefix(
+      SegmentRange range, SegmentTimestamps timestamps, boolean needsHits, CountCache.Key key)
+      throws IOException {
+    long countBefore = matchCount;
+    CountCache.Count cached = CountCache.findCount(key);
+    if (cached != null && (cached.isExact() || countBefore + cached.value() > countLimit)) {
+      if (needsHits) {
+        long limit = countLimit;
+        countLimit = -1;
+        searchRange(range, timestamps, true);
+        countLimit = limit;
+      }
+      matchCount = countBefore + cached.value();
+    } else if (searchRange(range, timestamps, needsHits) >= CountCache.MIN_CANDIDATE_COUNT) {
+      CountCache.putCount(
+          key, new CountCache.Count(matchCount - countBefore, matchCount <= countLimit));
     }
+  }
+
+  /** Returns the number of candidates that it read. */
+  private int searchRange(SegmentRange range, SegmentTimestamps timestamps, boolean needsHits)
+      throws IOException {
+    SegmentMatches matches =
+        plan.matches().openSegment(prepare().searcher, range, checksTime(timestamps));
+    if (matches == null) {
+      return 0;
+    }
+    LeafReaderContext leaf = range.leaf();
     Prepared shard = prepare();
     HitPlan.SegmentCollector hits =
         needsHits
@@ -151,7 +200,7 @@ final class ShardSearch {
       docs = ArrayUtil.growNoCopy(docs, batchSize);
       int count = matches.readBatch(docs, batchSize);
       if (count < 0) {
-        return;
+        break;
       }
       matchCount += count;
       if (hits != null && !collectHits(hits, count, timestamps.isSorted())) {
@@ -161,6 +210,7 @@ final class ShardSearch {
         aggregator.collect(docs, count);
       }
     }
+    return matches.getCandidateCount();
   }
 
   /** Returns whether the segment's remaining matches were counted at once, or need no counting. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,18 @@ final class LayoutIndependenceTest {
           "{'bool':{'should':[{'bool':{'must':{'match':{'note':'w1 w2'}},'must_not':{'range':{'count':{'gt':97}}}}},{'prefix':{'tag':'t1'}},{'exists':{'field':'note'}}]}}",
           "{'geo_bounding_box':{'location':{'top':30,'bottom':10,'left':0,'right':20}}}",
           "{'geo_distance':{'location':[20,20],'distance':'1500km'}}");
+  private static final List<String> INDEXED_FILTERS =
+      List.of(
+          "{'term':{'count':-300000}}",
+          "{'term':{'count':299000}}",
+          "{'term':{'count':1}}",
+          "{'terms':{'count':[-7000,0,5,120000]}}",
+          "{'terms':{'count':[-9000,-8000,-7000,0,1000,5000,6000,7000,120000,299000]}}",
+          "{'range':{'count':{'gte':-2000,'lt':9000}}}",
+          "{'range':{'count':{'gt':-100000}}}",
+          "{'terms':{'tag':['t0','t1']}}",
+          "{'geo_bounding_box':{'location':{'top':90,'bottom':70,'left':170,'right':-175}}}",
+          "{'geo_bounding_box':{'location':{'top':0,'bottom':-90,'left':-180,'right':0}}}");
   private static final List<String> OUTPUTS =
       List.of(
           "'size':30",
@@ -73,6 +86,42 @@ final class LayoutIndependenceTest {
         }
       }
     }
+  }
+
+  /** Only segments have value indexes and cached counts, so the tail's scan is the reference. */
+  @Test
+  void valueIndexesAndCachedCountsAgreeWithAScan(@TempDir Path directory) throws IOException {
+    var random = new Random(1);
+    try (var tail = SearchableShard.open(directory.resolve("tail"));
+        var flushed = SearchableShard.open(directory.resolve("flushed"))) {
+      List<WriteItem> items =
+          Stream.generate(() -> generateSmallItem(random))
+              .limit(2L * CountCache.PREFIX_ALIGNMENT + 999)
+              .toList();
+      flushed.engine().apply(tail.writeItems(items));
+      flushed.engine().flush();
+      for (int round = 0; round < 300; round++) {
+        String body =
+            "{'query':{'bool':{'filter':[%s,%s,{'range':{'@timestamp':{'gte':'now-%ds'}}}]}},'sort':{'@timestamp':'desc'},'size':%d,'track_total_hits':%d}"
+                .formatted(
+                    INDEXED_FILTERS.get(random.nextInt(INDEXED_FILTERS.size())),
+                    random.nextBoolean() ? "{'term':{'tag':'t1'}}" : "{'match_all':{}}",
+                    random.nextInt(30, 130),
+                    5 * random.nextInt(2),
+                    (int) Math.pow(10, random.nextInt(1, 6)));
+        assertThat(flushed.search(body)).as(body).hasToString(tail.search(body).toString());
+      }
+    }
+  }
+
+  private static WriteItem generateSmallItem(Random random) {
+    ObjectNode document = Json.MAPPER.createObjectNode().put("tag", "t" + random.nextInt(3));
+    document.put("@timestamp", SearchableShard.NOW_MILLIS - random.nextInt(100_000));
+    document.put("location", random.nextInt(-90, 91) + "," + random.nextInt(-180, 181));
+    random
+        .longs(random.nextInt(3), -300, 300)
+        .forEach(value -> document.withArrayProperty("count").add(value * 1_000));
+    return InMemoryShard.createItem(WriteItem.Type.INDEX, null, document.toString());
   }
 
   private static void assertEqualResults(SearchableShard reference, List<SearchableShard> copies)

@@ -12,11 +12,11 @@ import dev.convoy.index.search.SearchExecution;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.Json;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.Json;
-import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -103,8 +103,7 @@ public final class SearchBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  private Generation loadGeneration(Workload workload, int generation)
-      throws IOException {
+  private Generation loadGeneration(Workload workload, int generation) throws IOException {
     IndexInfo index =
         IndexInfo.newBuilder()
             .setName("events-%06d".formatted(generation))
@@ -120,7 +119,9 @@ public final class SearchBenchmark implements Callable<Integer> {
       List<WriteItem> items = new ArrayList<>();
       for (long number = first; number < Math.min(end, first + BULK_SIZE); number++) {
         byte[] source = workload.encodeSource(number);
-        items.add(new WriteItem(WriteItem.Type.CREATE, null, WriteItem.UNCONDITIONAL, 0, source, 0, source.length));
+        items.add(
+            new WriteItem(
+                WriteItem.Type.CREATE, null, WriteItem.UNCONDITIONAL, 0, source, 0, source.length));
       }
       var prepared = (ShardWriter.Prepared) writer.prepare(new RequestId(1, first), items, index);
       if (copy.applyRecord(prepared.record())) {
@@ -143,7 +144,8 @@ public final class SearchBenchmark implements Callable<Integer> {
         nanosByType.computeIfAbsent(name, _ -> new LongSummaryStatistics()).accept(nanos);
       }
     }
-    nanosByType.forEach((name, nanos) -> System.out.printf("%s %.0f, ", name, nanos.getAverage() / 1e3));
+    nanosByType.forEach(
+        (name, nanos) -> System.out.printf("%s %.0f, ", name, nanos.getAverage() / 1e3));
     System.out.printf("us per search; checksum %08x%n", checksum.getValue());
   }
 

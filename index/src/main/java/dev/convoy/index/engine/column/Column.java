@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param bounds present for numeric and sequence number columns
  * @param terms present for keyword and text columns
  * @param points present for the geo point columns of segments
+ * @param valueIndex present with {@code points}, and for a segment's widely spread integers
  */
 public record Column(
     String name,
@@ -17,4 +18,5 @@ public record Column(
     LongArray values,
     @Nullable ValueBounds bounds,
     @Nullable InvertedIndex terms,
-    @Nullable PointValues points) {}
+    @Nullable PointValues points,
+    @Nullable ValueIndex valueIndex) {}

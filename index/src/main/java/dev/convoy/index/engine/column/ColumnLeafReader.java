@@ -224,7 +224,7 @@ public final class ColumnLeafReader extends LeafReader {
         switch (column.type()) {
           case KEYWORD -> IndexOptions.DOCS;
           case TEXT -> IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
-          case NUMERIC, SEQ_NO, GEO_POINT -> IndexOptions.NONE;
+          case NUMERIC, INTEGRAL, SEQ_NO, GEO_POINT -> IndexOptions.NONE;
         };
     return new FieldInfo(
         field,
@@ -249,7 +249,7 @@ public final class ColumnLeafReader extends LeafReader {
 
   private static DocValuesType getDocValuesType(Column column) {
     return switch (column.type()) {
-      case NUMERIC, GEO_POINT -> DocValuesType.SORTED_NUMERIC;
+      case NUMERIC, INTEGRAL, GEO_POINT -> DocValuesType.SORTED_NUMERIC;
       case SEQ_NO -> DocValuesType.NUMERIC;
       case KEYWORD -> DocValuesType.SORTED_SET;
       case TEXT -> DocValuesType.NONE;

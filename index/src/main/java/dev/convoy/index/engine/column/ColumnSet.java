@@ -23,6 +23,11 @@ public interface ColumnSet {
 
   @Nullable Column findColumn(String field);
 
+  /** Returns a small object that identifies these columns, or null if they are short-lived. */
+  default @Nullable Object getCacheKey() {
+    return null;
+  }
+
   /** Returns each document's sequence number. Requires at least one document. */
   default LongArray getSeqNos() {
     return Objects.requireNonNull(findColumn(ShardSnapshot.SEQ_NO_FIELD)).values();

@@ -4,6 +4,8 @@ package dev.convoy.index.engine.column;
 public enum ColumnType {
   /** Signed integers, ascending within a document. */
   NUMERIC,
+  /** Like {@link #NUMERIC}, for a long or integer field, which is often searched by exact value. */
+  INTEGRAL,
   /** The sequence number: exactly one per document. */
   SEQ_NO,
   /** The encoded latitude in the high half and longitude in the low half, ascending. */

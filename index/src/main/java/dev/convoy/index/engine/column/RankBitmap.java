@@ -10,11 +10,25 @@ public record RankBitmap(ByteBuffer buffer, int offset, int wordCount) {
     return bit >>> 6 < wordCount && (getWord(bit >>> 6) & (1L << bit)) != 0;
   }
 
-  /** Returns the number of set bits before {@code bit}, which must be set. */
+  /** Returns the number of set bits before {@code bit}. */
   int getRank(int bit) {
     int word = bit >>> 6;
     return buffer.getInt(offset + word * ENTRY_BYTES + Long.BYTES)
         + Long.bitCount(getWord(word) & ((1L << bit) - 1));
+  }
+
+  /**
+   * Writes the index in {@code bits} and the rank of each bit that is set, and returns their
+   * number. No branch depends on a load, so the cache misses overlap.
+   */
+  public int locateBits(int[] bits, int count, int[] indexes, int[] ranks) {
+    int setCount = 0;
+    for (int i = 0; i < count; i++) {
+      indexes[setCount] = i;
+      ranks[setCount] = getRank(bits[i]);
+      setCount += (int) (getWord(bits[i] >>> 6) >>> bits[i]) & 1;
+    }
+    return setCount;
   }
 
   /** Returns the first set bit at or after {@code bit}, or -1. */

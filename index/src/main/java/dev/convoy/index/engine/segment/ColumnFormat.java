@@ -7,17 +7,17 @@ import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RankBitmap;
 import dev.convoy.index.engine.column.ValueBounds;
+import dev.convoy.index.engine.column.ValueIndex;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
-import org.apache.lucene.index.PointValues;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and reads one field of a segment. The parts, in order: for text, the terms, the postings,
  * the document index and the norms; otherwise the terms and postings (keyword), the document index,
- * the values, and the bounds (numeric) or the spatial index (geo point).
+ * the values, and the bounds (numeric) and value index (geo point, some integers).
  */
 final class ColumnFormat {
   private static final int DENSE = 0;
@@ -52,12 +52,14 @@ final class ColumnFormat {
     DocumentIndex documents = readDocumentIndex(input, metadata);
     LongArray values = PackedArray.read(input, metadata);
     ValueBounds bounds =
-        type == ColumnType.NUMERIC || type == ColumnType.SEQ_NO
-            ? readBounds(input, metadata)
-            : null;
-    PointValues points =
+        terms == null && type != ColumnType.GEO_POINT ? readBounds(input, metadata) : null;
+    GeoPoints points =
         type == ColumnType.GEO_POINT ? new GeoPoints(documents, values, input, metadata) : null;
-    return new Column(name, type, documents, values, bounds, terms, points);
+    ValueIndex valueIndex =
+        type == ColumnType.INTEGRAL && metadata.readBoolean()
+            ? SortedValues.read(input, metadata)
+            : points;
+    return new Column(name, type, documents, values, bounds, terms, points, valueIndex);
   }
 
   /** Returns the metadata for {@link #readColumn}, or null if no live document has a value. */
@@ -78,10 +80,18 @@ final class ColumnFormat {
     if (type == ColumnType.KEYWORD) {
       writeTerms(sources, false);
     }
-    writeDocumentIndex(type != ColumnType.GEO_POINT);
+    boolean sortsValues = type == ColumnType.INTEGRAL && SortedValues.isWorthWriting(buffer);
+    writeDocumentIndex(type != ColumnType.GEO_POINT && !sortsValues);
     PackedArray.write(buffer.values, buffer.count, output, metadata);
     switch (type) {
       case NUMERIC, SEQ_NO -> writeBounds();
+      case INTEGRAL -> {
+        writeBounds();
+        metadata.writeBoolean(sortsValues);
+        if (sortsValues) {
+          SortedValues.write(buffer, output, metadata);
+        }
+      }
       case GEO_POINT -> GeoPoints.write(buffer, output, metadata);
       case KEYWORD, TEXT -> {}
     }

@@ -3,11 +3,14 @@ package dev.convoy.index.engine.segment;
 import dev.convoy.index.engine.column.DocumentIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RadixSort;
+import dev.convoy.index.engine.column.ValueIndex;
+import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.lucene.index.PointValues;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The tree halves each range of leaves. Nodes are stored in pre-order, as four integers each.
  */
-final class GeoPoints extends PointValues {
-  private static final int LEAF_SIZE = 64;
-  private static final int BOX_INTS = 4;
+final class GeoPoints extends PointValues implements ValueIndex {
+  private static final int BOX_BYTES = 4 * Integer.BYTES;
   private static final int KEY_BITS_PER_DIMENSION = 16;
   private static final long EVEN_BITS = 0x5555555555555555L;
 
@@ -56,8 +58,18 @@ final class GeoPoints extends PointValues {
   }
 
   @Override
+  public LongArray getOrder() {
+    return order;
+  }
+
+  @Override
+  public void findLeaves(ValuePredicate predicate, int maxLeafCount, IntArrayList leaves) {
+    findLeaves(createRoot(), predicate, maxLeafCount, leaves);
+  }
+
+  @Override
   public Cursor getPointTree() {
-    return new Cursor(new Node(null, 0, 0, Math.ceilDiv(documents.valueCount(), LEAF_SIZE)));
+    return new Cursor(createRoot());
   }
 
   @Override
@@ -93,6 +105,32 @@ final class GeoPoints extends PointValues {
   @Override
   public int getDocCount() {
     return documents.documentCount();
+  }
+
+  private Node createRoot() {
+    return new Node(null, 0, 0, Math.ceilDiv(documents.valueCount(), LEAF_SIZE));
+  }
+
+  private void findLeaves(
+      Node node, ValuePredicate predicate, int maxLeafCount, IntArrayList leaves) {
+    if (leaves.size() > maxLeafCount
+        || !predicate.mayMatchBetween(readMinimum(node), readMaximum(node))) {
+      return;
+    }
+    if (node.isLeaf()) {
+      leaves.add(node.fromLeaf);
+    } else {
+      findLeaves(node.getLeftChild(), predicate, maxLeafCount, leaves);
+      findLeaves(node.getRightChild(), predicate, maxLeafCount, leaves);
+    }
+  }
+
+  private long readMinimum(Node node) {
+    return buffer.getLong(boxesOffset + node.index * BOX_BYTES);
+  }
+
+  private long readMaximum(Node node) {
+    return buffer.getLong(boxesOffset + node.index * BOX_BYTES + Long.BYTES);
   }
 
   private static int[] sortInZOrder(ValueBuffer points) {
@@ -200,12 +238,12 @@ final class GeoPoints extends PointValues {
 
     @Override
     public byte[] getMinPackedValue() {
-      return packPoint(buffer.getLong(getBoxOffset()), minimum);
+      return packPoint(readMinimum(node), minimum);
     }
 
     @Override
     public byte[] getMaxPackedValue() {
-      return packPoint(buffer.getLong(getBoxOffset() + Long.BYTES), maximum);
+      return packPoint(readMaximum(node), maximum);
     }
 
     @Override
@@ -236,10 +274,6 @@ final class GeoPoints extends PointValues {
           visitor.visit(document, packPoint(values.get(valueIndex), point));
         }
       }
-    }
-
-    private int getBoxOffset() {
-      return boxesOffset + node.index * BOX_INTS * Integer.BYTES;
     }
 
     private boolean moveTo(@Nullable Node target) {

@@ -31,6 +31,7 @@ public final class Segment implements ColumnSet {
   private final SegmentName name;
   private final SegmentInput input;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final Object cacheKey = new Object();
   private final long requiredEnd;
   private final History history;
   private final ShardSnapshot.LoggedMapping mapping;
@@ -153,6 +154,11 @@ public final class Segment implements ColumnSet {
   @Override
   public boolean isSortedByTimestamp() {
     return isSorted;
+  }
+
+  @Override
+  public Object getCacheKey() {
+    return cacheKey;
   }
 
   @Override

@@ -53,6 +53,12 @@ record TermDictionary(
     if (low == high || blockKeys.get(low + 1) > key) {
       return low;
     }
+    // Few blocks share a key, so a search over all later ones would waste its first steps.
+    int step = 2;
+    while (low + step < high && blockKeys.get(low + step) <= key) {
+      step *= 2;
+    }
+    high = Math.min(high, low + step);
     var reader = new Reader(this);
     while (low < high) {
       int middle = (low + high + 1) >>> 1;

@@ -129,6 +129,7 @@ public final class TailIndexer {
           case KEYWORD -> new KeywordColumnBuilder(field.name());
           case TEXT -> new TextColumnBuilder(field);
           case GEO_POINT -> new NumberColumnBuilder(field.name(), ColumnType.GEO_POINT);
+          case LONG, INTEGER -> new NumberColumnBuilder(field.name(), ColumnType.INTEGRAL);
           default -> new NumberColumnBuilder(field.name(), ColumnType.NUMERIC);
         };
     if (field.ordinal() >= buildersByOrdinal.length) {

@@ -101,7 +101,8 @@ final class TextColumnBuilder extends TermColumnBuilder {
             ids.createView(),
             tokenDocuments.createView(),
             positions.createView());
-    return new Column(name, ColumnType.TEXT, documentIndex, norms.createView(), null, index, null);
+    return new Column(
+        name, ColumnType.TEXT, documentIndex, norms.createView(), null, index, null, null);
   }
 
   private void analyzeText(String text, TermBatch batch) {

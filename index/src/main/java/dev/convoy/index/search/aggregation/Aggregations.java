@@ -161,12 +161,7 @@ public final class Aggregations {
 
     public DocumentCollector openSegment(LeafReaderContext leaf, Scores scores) throws IOException {
       BucketBatch batch = Aggregations.this.openSegment(shard, leaf, scores);
-      return (docs, count) -> {
-        for (int i = 0; i < count; i++) {
-          batch.add(docs[i], root);
-        }
-        batch.flush();
-      };
+      return (docs, count) -> batch.addAll(docs, count, root);
     }
 
     public byte[] finish() {

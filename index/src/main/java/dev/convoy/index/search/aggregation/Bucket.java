@@ -24,8 +24,8 @@ final class Bucket {
     return children[index];
   }
 
-  void countDocument() {
-    documentCount++;
+  void countDocuments(int count) {
+    documentCount += count;
   }
 
   void writeTo(ByteWriter output, ShardContext shard) {

@@ -1,6 +1,7 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
@@ -15,8 +16,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.internal.hppc.LongObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** An aggregation that assigns documents to keyed buckets, each with its own sub-aggregations. */
@@ -31,8 +35,7 @@ abstract class BucketAggregation implements Aggregation {
 
   /** Returns a collector that passes each distinct key of a document to {@code target}. */
   abstract SegmentCollector openKeys(
-      ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
-      throws IOException;
+      ShardContext shard, LeafReaderContext leaf, SegmentBuckets target) throws IOException;
 
   abstract void renderBuckets(String name, Buckets buckets, RenderContext context);
 
@@ -59,12 +62,7 @@ abstract class BucketAggregation implements Aggregation {
   public final SegmentCollector openSegment(
       ShardContext shard, LeafReaderContext leaf, Scores scores) throws IOException {
     BucketBatch batch = children.openSegment(shard, leaf, scores);
-    SegmentCollector keys =
-        openKeys(
-            shard,
-            leaf,
-            (doc, key, state) ->
-                batch.add(doc, ((Buckets) state).getOrCreateBucket(key, shard.budget)));
+    SegmentCollector keys = openKeys(shard, leaf, new SegmentBuckets(batch, shard.budget));
     return (docs, states, count) -> {
       keys.collect(docs, states, count);
       batch.flush();
@@ -97,6 +95,36 @@ abstract class BucketAggregation implements Aggregation {
     return Comparator.comparingDouble(entry -> sign * metric.applyAsDouble(entry.getValue()));
   }
 
+  /** Assigns the documents of one segment to buckets. */
+  record SegmentBuckets(BucketBatch batch, SearchBudget budget) {
+    void add(int doc, Object key, State parent) throws IOException {
+      batch.add(doc, ((Buckets) parent).getOrCreateBucket(key, budget));
+    }
+
+    /**
+     * Adds each document to the bucket of each of its values, once. Values with equal keys must be
+     * adjacent. {@code toKey} runs once per parent bucket and distinct value.
+     */
+    void addValues(
+        int[] docs,
+        State[] parents,
+        ColumnValues column,
+        int valueCount,
+        LongFunction<Object> toKey)
+        throws IOException {
+      long[] values = column.getValues();
+      int[] rows = column.getRows();
+      Bucket previous = null;
+      for (int i = 0; i < valueCount; i++) {
+        Bucket bucket = ((Buckets) parents[rows[i]]).getBucketOfValue(values[i], toKey, budget);
+        if (i == 0 || rows[i] != rows[i - 1] || !bucket.equals(previous)) {
+          batch.add(docs[rows[i]], bucket);
+        }
+        previous = bucket;
+      }
+    }
+  }
+
   /** The buckets below one parent bucket. */
   final class Buckets implements State {
     final Map<Object, Bucket> bucketsByKey = new HashMap<>();
@@ -108,6 +136,23 @@ abstract class BucketAggregation implements Aggregation {
     long countErrorBound;
 
     int shardCount;
+
+    // Term ids differ between segments, so the map is valid for one decoder.
+    private @Nullable LongFunction<Object> valueDecoder;
+    private @Nullable LongObjectHashMap<Bucket> bucketsByValue;
+
+    private Bucket getBucketOfValue(long value, LongFunction<Object> toKey, SearchBudget budget) {
+      if (bucketsByValue == null || !toKey.equals(valueDecoder)) {
+        bucketsByValue = new LongObjectHashMap<>();
+        valueDecoder = toKey;
+      }
+      Bucket bucket = bucketsByValue.get(value);
+      if (bucket == null) {
+        bucket = getOrCreateBucket(toKey.apply(value), budget);
+        bucketsByValue.put(value, bucket);
+      }
+      return bucket;
+    }
 
     Bucket getOrCreateBucket(Object key, SearchBudget budget) {
       Bucket bucket = bucketsByKey.get(key);

@@ -9,6 +9,7 @@ import java.util.Arrays;
 final class BucketBatch {
   private final Aggregation.SegmentCollector[] children;
   private final SearchBudget budget;
+  private final Aggregation.State[][] repeatedStates;
   private int[] docs = new int[0];
   private Bucket[] buckets = new Bucket[0];
   private Aggregation.State[] states = new Aggregation.State[0];
@@ -17,10 +18,11 @@ final class BucketBatch {
   BucketBatch(Aggregation.SegmentCollector[] children, SearchBudget budget) {
     this.children = children;
     this.budget = budget;
+    this.repeatedStates = new Aggregation.State[children.length][0];
   }
 
   void add(int doc, Bucket bucket) throws IOException {
-    bucket.countDocument();
+    bucket.countDocuments(1);
     if (children.length == 0) {
       return;
     }
@@ -36,6 +38,18 @@ final class BucketBatch {
     }
     docs[count] = doc;
     buckets[count++] = bucket;
+  }
+
+  /** Adds a whole batch to {@code bucket}, which must be the same in every call. */
+  void addAll(int[] batchDocs, int batchCount, Bucket bucket) throws IOException {
+    bucket.countDocuments(batchCount);
+    for (int child = 0; child < children.length; child++) {
+      if (repeatedStates[child].length < batchCount) {
+        repeatedStates[child] = new Aggregation.State[batchDocs.length];
+        Arrays.fill(repeatedStates[child], bucket.getChild(child));
+      }
+      children[child].collect(batchDocs, repeatedStates[child], batchCount);
+    }
   }
 
   void flush() throws IOException {

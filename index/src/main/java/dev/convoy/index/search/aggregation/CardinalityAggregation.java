@@ -2,6 +2,7 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
@@ -11,6 +12,7 @@ import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.util.StringHelper;
@@ -52,16 +54,49 @@ final class CardinalityAggregation implements Aggregation {
   @Override
   public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
-    var buffer = new ByteWriter(Long.BYTES);
-    return source.openValues(
-        shard,
-        leaf,
-        (_, value, state) -> {
-          buffer.truncate(0);
-          Values.write(buffer, value);
-          long hash = StringHelper.murmurhash3_x64_128(buffer.array(), 0, buffer.length(), 0)[0];
-          ((Sample) state).addHash(hash, shard.budget);
-        });
+    ColumnValues column = source.openColumn(shard, leaf);
+    var hasher = new ValueHasher(source.openDecoder(shard, leaf));
+    return (docs, states, count) -> {
+      int valueCount = column.readBatch(docs, count);
+      for (int i = 0; i < valueCount; i++) {
+        long hash = hasher.getHash(column.getValues()[i]);
+        ((Sample) states[column.getRows()[i]]).addHash(hash, shard.budget);
+      }
+    };
+  }
+
+  /** Hashes the keys of one segment's values, behind a direct-mapped cache that grows on misses. */
+  private static final class ValueHasher {
+    private static final int MAX_SLOT_COUNT = 1 << 16;
+
+    private final LongFunction<Object> toKey;
+
+    private final ByteWriter buffer = new ByteWriter(Long.BYTES);
+
+    /** A value and its hash per slot. A hash of 0 marks an empty one. */
+    private long[] slots = new long[2 * 64];
+
+    private int missCount;
+
+    ValueHasher(LongFunction<Object> toKey) {
+      this.toKey = toKey;
+    }
+
+    long getHash(long value) {
+      int index = 2 * (Long.hashCode(value) & (slots.length / 2 - 1));
+      if (slots[index] == value && slots[index + 1] != 0) {
+        return slots[index + 1];
+      }
+      buffer.truncate(0);
+      Values.write(buffer, toKey.apply(value));
+      long hash = StringHelper.murmurhash3_x64_128(buffer.array(), 0, buffer.length(), 0)[0];
+      slots[index] = value;
+      slots[index + 1] = hash;
+      if (++missCount > slots.length / 2 && slots.length < 2 * MAX_SLOT_COUNT) {
+        slots = new long[Math.min(8 * slots.length, 2 * MAX_SLOT_COUNT)];
+      }
+      return hash;
+    }
   }
 
   private final class Sample implements State {

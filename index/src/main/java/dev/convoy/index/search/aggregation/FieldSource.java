@@ -9,7 +9,6 @@ import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
-import java.io.IOException;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import org.apache.lucene.index.LeafReaderContext;
@@ -31,12 +30,6 @@ final class FieldSource {
   @FunctionalInterface
   interface NumberCollector {
     void collect(double value, Aggregation.State state);
-  }
-
-  /** Receives each distinct key of a document. */
-  @FunctionalInterface
-  interface KeyCollector {
-    void collect(int doc, Object key, Aggregation.State state) throws IOException;
   }
 
   /** Keywords are accepted only if {@code unmappedType}, an unmapped field's type, is keyword. */
@@ -87,11 +80,11 @@ final class FieldSource {
   ColumnValues openColumn(ShardContext shard, LeafReaderContext leaf) {
     var column = new ColumnValues(leaf.reader(), name, shard.budget);
     MappedField field = getField(shard);
-    if (missing != null) {
+    if (missing != null || name.equals(INDEX_FIELD.name())) {
       column.setMissingValue(
           field.type() == FieldType.KEYWORD
               ? MISSING_TERM_ID
-              : parser.parseStoredValue(field, missing));
+              : parser.parseStoredValue(field, Objects.requireNonNull(missing)));
     }
     return column;
   }
@@ -108,43 +101,20 @@ final class FieldSource {
     };
   }
 
-  /** Passes each distinct value of a document to {@code target}. */
-  Aggregation.SegmentCollector openValues(
-      ShardContext shard, LeafReaderContext leaf, KeyCollector target) {
-    ColumnValues column = openColumn(shard, leaf);
+  /** Returns the function from a value of {@link #openColumn} to its bucket key. */
+  LongFunction<Object> openDecoder(ShardContext shard, LeafReaderContext leaf) {
     FieldType type = getField(shard).type();
     if (type != FieldType.KEYWORD) {
-      return mapValues(column, stored -> Values.decodeKey(type, stored), target);
+      return stored -> Values.decodeKey(type, stored);
     }
     if (name.equals(INDEX_FIELD.name())) {
-      column.setMissingValue(MISSING_TERM_ID);
-      return mapValues(column, _ -> shard.searcher.getIndexName(), target);
+      return _ -> shard.searcher.getIndexName();
     }
     KeywordReader keywords = KeywordReader.open(leaf.reader(), name);
-    return mapValues(
-        column,
-        id ->
-            keywords == null || id == MISSING_TERM_ID
-                ? Objects.requireNonNull(missing)
-                : keywords.readTerm((int) id),
-        target);
-  }
-
-  /** Passes each distinct key of a document to {@code target}. Equal keys must be adjacent. */
-  static Aggregation.SegmentCollector mapValues(
-      ColumnValues column, LongFunction<Object> toKey, KeyCollector target) {
-    return (docs, states, count) -> {
-      int valueCount = column.readBatch(docs, count);
-      int[] rows = column.getRows();
-      Object previousKey = null;
-      for (int i = 0; i < valueCount; i++) {
-        Object key = toKey.apply(column.getValues()[i]);
-        if (i == 0 || rows[i] != rows[i - 1] || !key.equals(previousKey)) {
-          target.collect(docs[rows[i]], key, states[rows[i]]);
-        }
-        previousKey = key;
-      }
-    };
+    return id ->
+        keywords == null || id == MISSING_TERM_ID
+            ? Objects.requireNonNull(missing)
+            : keywords.readTerm((int) id);
   }
 
   /** Returns the text form of a date or boolean, or null for other types. */

@@ -34,8 +34,7 @@ final class FilterAggregation extends BucketAggregation {
   }
 
   @Override
-  SegmentCollector openKeys(
-      ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
+  SegmentCollector openKeys(ShardContext shard, LeafReaderContext leaf, SegmentBuckets target)
       throws IOException {
     // A lead cost of 0 selects the implementation that suits checking single documents.
     Scorer scorer =
@@ -46,7 +45,7 @@ final class FilterAggregation extends BucketAggregation {
     return (docs, states, count) -> {
       for (int i = 0; i < count; i++) {
         if (matches.contains(docs[i])) {
-          target.collect(docs[i], KEY, states[i]);
+          target.add(docs[i], KEY, states[i]);
         }
       }
     };

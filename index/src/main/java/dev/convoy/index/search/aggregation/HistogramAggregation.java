@@ -3,6 +3,7 @@ package dev.convoy.index.search.aggregation;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.Values;
@@ -65,14 +66,18 @@ final class HistogramAggregation extends BucketAggregation {
   }
 
   @Override
-  SegmentCollector openKeys(
-      ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
+  SegmentCollector openKeys(ShardContext shard, LeafReaderContext leaf, SegmentBuckets target)
       throws IOException {
     FieldType fieldType = source.getField(shard).type();
-    return FieldSource.mapValues(
-        source.openColumn(shard, leaf),
-        stored -> intervals.findInterval(fieldType.decodeDouble(stored)),
-        target);
+    ColumnValues column = source.openColumn(shard, leaf);
+    return (docs, states, count) -> {
+      int valueCount = column.readBatch(docs, count);
+      long[] values = column.getValues();
+      for (int i = 0; i < valueCount; i++) {
+        values[i] = intervals.findInterval(fieldType.decodeDouble(values[i]));
+      }
+      target.addValues(docs, states, column, valueCount, Long::valueOf);
+    };
   }
 
   @Override

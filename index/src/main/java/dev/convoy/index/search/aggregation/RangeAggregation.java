@@ -59,8 +59,7 @@ final class RangeAggregation extends BucketAggregation {
   }
 
   @Override
-  SegmentCollector openKeys(
-      ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
+  SegmentCollector openKeys(ShardContext shard, LeafReaderContext leaf, SegmentBuckets target)
       throws IOException {
     ColumnValues column = source.openColumn(shard, leaf);
     MappedField field = source.getField(shard);
@@ -75,7 +74,7 @@ final class RangeAggregation extends BucketAggregation {
           if (lastMatchedRows[(int) range.index] != row
               && range.contains(field.type(), column.getValues()[i])) {
             lastMatchedRows[(int) range.index] = row;
-            target.collect(docs[row], range.index, states[row]);
+            target.add(docs[row], range.index, states[row]);
           }
         }
       }

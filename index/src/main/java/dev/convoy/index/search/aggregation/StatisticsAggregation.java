@@ -2,6 +2,7 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
@@ -48,7 +49,12 @@ final class StatisticsAggregation implements Aggregation {
   public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
     if (source.getField(shard).type() == FieldType.KEYWORD) {
-      return source.openValues(shard, leaf, (_, _, state) -> ((Statistics) state).count++);
+      ColumnValues column = source.openColumn(shard, leaf);
+      return (docs, states, count) -> {
+        for (int i = column.readBatch(docs, count) - 1; i >= 0; i--) {
+          ((Statistics) states[column.getRows()[i]]).count++;
+        }
+      };
     }
     return source.openNumbers(shard, leaf, (value, state) -> ((Statistics) state).addValue(value));
   }

@@ -2,6 +2,7 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.Json;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import tools.jackson.databind.JsonNode;
 
@@ -62,10 +64,12 @@ final class TermsAggregation extends BucketAggregation {
   }
 
   @Override
-  SegmentCollector openKeys(
-      ShardContext shard, LeafReaderContext leaf, FieldSource.KeyCollector target)
+  SegmentCollector openKeys(ShardContext shard, LeafReaderContext leaf, SegmentBuckets target)
       throws IOException {
-    return source.openValues(shard, leaf, target);
+    ColumnValues column = source.openColumn(shard, leaf);
+    LongFunction<Object> toKey = source.openDecoder(shard, leaf);
+    return (docs, states, count) ->
+        target.addValues(docs, states, column, column.readBatch(docs, count), toKey);
   }
 
   @Override

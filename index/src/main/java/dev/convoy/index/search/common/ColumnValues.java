@@ -2,7 +2,9 @@ package dev.convoy.index.search.common;
 
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.column.RankBitmap;
 import dev.convoy.index.engine.column.ValueCursor;
+import dev.convoy.index.engine.column.ValuePredicate;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReader;
@@ -53,6 +55,24 @@ public final class ColumnValues {
         : insertMissingValues(missingValue, docCount, valueCount);
   }
 
+  /** Moves the documents with a matching value to the front of {@code docs}; returns how many. */
+  public int retainMatches(int[] docs, int docCount, ValuePredicate predicate) {
+    int valueCount = readBatch(docs, docCount);
+    ensureCapacity(valueCount);
+    int selectedCount = predicate.selectMatches(values, valueCount, valueIndexes);
+    int[] valueRows = getRows();
+    int matchCount = 0;
+    int previousRow = -1;
+    for (int i = 0; i < selectedCount; i++) {
+      int row = valueRows[valueIndexes[i]];
+      if (row != previousRow) {
+        docs[matchCount++] = docs[row];
+      }
+      previousRow = row;
+    }
+    return matchCount;
+  }
+
   /** Gives {@code value} to each document that has none. */
   public void setMissingValue(long value) {
     missingValue = value;
@@ -69,9 +89,13 @@ public final class ColumnValues {
   }
 
   private int locateValues(Column source, int[] docs, int docCount) {
+    ensureCapacity(docCount);
+    RankBitmap bitmap = source.documents().bitmap();
+    if (bitmap != null) {
+      return bitmap.locateBits(docs, docCount, rows, valueIndexes);
+    }
     ValueCursor cursor = source.documents().openCursor();
     int valueCount = 0;
-    ensureCapacity(docCount);
     for (int row = 0; row < docCount; row++) {
       int count = cursor.advanceExact(docs[row]) ? cursor.getValueCount() : 0;
       ensureCapacity(valueCount + count);

@@ -2,12 +2,13 @@ package dev.convoy.index.search.match;
 
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.io.IOException;
+import java.util.List;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScorerSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Any query, evaluated document by document with Lucene's iterators. */
-sealed class LuceneClause implements SegmentClause permits ValueClause {
+final class LuceneClause implements SegmentClause {
   private final SnapshotSearcher searcher;
   private final Query query;
   private final SegmentRange range;
@@ -20,12 +21,12 @@ sealed class LuceneClause implements SegmentClause permits ValueClause {
   }
 
   @Override
-  public long estimateCost() throws IOException {
+  public long estimateCost(long maxCost) throws IOException {
     return getSupplier().cost();
   }
 
   @Override
-  public DocumentSource openSource() throws IOException {
+  public DocumentSource openSource(List<DocumentFilter> filters) throws IOException {
     return new ScorerCursor(getSupplier().get(Long.MAX_VALUE), range, false);
   }
 

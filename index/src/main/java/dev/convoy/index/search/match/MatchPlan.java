@@ -1,5 +1,6 @@
 package dev.convoy.index.search.match;
 
+import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.query.SnapshotSearcher;
@@ -8,6 +9,7 @@ import dev.convoy.index.search.query.ValueQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
@@ -29,9 +31,14 @@ public final class MatchPlan {
   /** With this few candidates, filtering them is cheaper than estimating another clause's cost. */
   private static final int NEGLIGIBLE_COST = 256;
 
+  private static final int CLAUSE_KEY_BYTES = 128;
+  private static final int MAX_KEY_BYTES = 2_048;
+
   private final TimeBoundedQuery query;
   private final boolean needsScores;
   private final List<Clause> clauses = new ArrayList<>();
+  private final List<Object> clauseKeys = new ArrayList<>();
+  private long keyBytes;
   private boolean testsColumnValues;
 
   @FunctionalInterface
@@ -44,6 +51,15 @@ public final class MatchPlan {
     this.query = query;
     this.needsScores = needsScores;
     addRequiredQuery(query.remainder());
+  }
+
+  /**
+   * Returns an object that is equal for plans with the same matches in any segment, time bounds
+   * aside. Returns null if there is no small one, or if one term's postings give the count at once.
+   */
+  public @Nullable Object getFilterKey() {
+    boolean isTrivial = clauses.size() <= 1 && !testsColumnValues;
+    return needsScores || isTrivial || keyBytes >= MAX_KEY_BYTES ? null : clauseKeys;
   }
 
   /**
@@ -75,7 +91,9 @@ public final class MatchPlan {
       }
     }
     if (checksTime) {
-      filters.add(range.openValueFilter(Mapping.TIMESTAMP_FIELD, query::containsTimestamp));
+      filters.add(
+          range.openValueFilter(
+              Mapping.TIMESTAMP_FIELD, new ValuePredicate.Range(query.min(), query.max())));
     }
     return new SegmentMatches(
         Objects.requireNonNull(source), filters, range.leaf().reader().getLiveDocs(), scores);
@@ -95,7 +113,7 @@ public final class MatchPlan {
       if (segmentClause == null) {
         return null;
       }
-      long cost = leadCost <= NEGLIGIBLE_COST ? leadCost : segmentClause.estimateCost();
+      long cost = leadCost <= NEGLIGIBLE_COST ? leadCost : segmentClause.estimateCost(leadCost);
       if (cost < leadCost) {
         leadCost = cost;
         leadIndex = opened.size();
@@ -103,7 +121,7 @@ public final class MatchPlan {
       opened.add(segmentClause);
     }
     DocumentSource source =
-        leadIndex < 0 ? range.openSource() : opened.remove(leadIndex).openSource();
+        leadIndex < 0 ? range.openSource() : opened.remove(leadIndex).openSource(filters);
     for (SegmentClause clause : opened) {
       filters.add(clause.openFilter(leadCost));
     }
@@ -117,7 +135,12 @@ public final class MatchPlan {
       case BoostQuery boosted -> addRequiredQuery(boosted.getQuery());
       case ValueQuery values -> {
         testsColumnValues = true;
-        clauses.add((searcher, range) -> ValueClause.open(searcher, values, range));
+        clauses.add((_, range) -> ValueClause.open(values, range));
+        clauseKeys.add(Map.entry(values.getField(), values.getPredicate()));
+        keyBytes +=
+            values.getPredicate() instanceof ValuePredicate.AnyOf set
+                ? CLAUSE_KEY_BYTES + (long) Long.BYTES * set.ascending().length
+                : CLAUSE_KEY_BYTES;
       }
       // A single term is the likeliest lead, so its cost is estimated first.
       case TermQuery term -> clauses.addFirst(createClause(term, List.of(term.getTerm())));
@@ -138,7 +161,13 @@ public final class MatchPlan {
   }
 
   /** Unless {@code terms} is empty, {@code required} matches the documents with any of them. */
-  private static Clause createClause(Query required, List<Term> terms) {
+  private Clause createClause(Query required, List<Term> terms) {
+    clauseKeys.add(terms);
+    // Other queries may depend on the index's name or on other segments.
+    keyBytes += terms.isEmpty() ? MAX_KEY_BYTES : 0;
+    for (Term term : terms) {
+      keyBytes += CLAUSE_KEY_BYTES + term.bytes().bytes.length + term.field().length();
+    }
     return (searcher, range) -> {
       var general = new LuceneClause(searcher, required, range);
       return terms.isEmpty() ? general : TermsClause.open(terms, range, general);

@@ -12,6 +12,7 @@ public final class SegmentMatches {
   private final List<DocumentFilter> filters;
   private final @Nullable Bits liveDocs;
   private final Scores scores;
+  private int candidateCount;
 
   SegmentMatches(
       DocumentSource source, List<DocumentFilter> filters, @Nullable Bits liveDocs, Scores scores) {
@@ -25,12 +26,18 @@ public final class SegmentMatches {
     return scores;
   }
 
+  /** Returns the number of candidates that were read so far. */
+  public int getCandidateCount() {
+    return candidateCount;
+  }
+
   /** Writes the matches among the next candidates. Returns their number, or -1 at the end. */
   public int readBatch(int[] docs, int maxCandidateCount) throws IOException {
     int count = source.readBatch(docs, maxCandidateCount);
     if (count == 0) {
       return -1;
     }
+    candidateCount += count;
     for (int i = 0; i < filters.size() && count > 0; i++) {
       count = filters.get(i).retainMatches(docs, count);
     }

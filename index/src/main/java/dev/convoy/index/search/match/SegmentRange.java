@@ -1,8 +1,8 @@
 package dev.convoy.index.search.match;
 
+import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
-import java.util.function.LongPredicate;
 import org.apache.lucene.index.LeafReaderContext;
 
 /** The documents from {@code startDoc} up to {@code endDoc}, exclusive, of one segment. */
@@ -32,21 +32,8 @@ public record SegmentRange(LeafReaderContext leaf, int startDoc, int endDoc, Sea
   /**
    * Returns a filter for the documents with a value of {@code field} that satisfies the predicate.
    */
-  DocumentFilter openValueFilter(String field, LongPredicate predicate) {
+  DocumentFilter openValueFilter(String field, ValuePredicate predicate) {
     var column = new ColumnValues(leaf.reader(), field, budget);
-    return (docs, count) -> {
-      int valueCount = column.readBatch(docs, count);
-      long[] values = column.getValues();
-      int[] rows = column.getRows();
-      int matchCount = 0;
-      int lastMatchedRow = -1;
-      for (int i = 0; i < valueCount; i++) {
-        if (predicate.test(values[i]) && rows[i] != lastMatchedRow) {
-          lastMatchedRow = rows[i];
-          docs[matchCount++] = docs[lastMatchedRow];
-        }
-      }
-      return matchCount;
-    };
+    return (docs, count) -> column.retainMatches(docs, count, predicate);
   }
 }

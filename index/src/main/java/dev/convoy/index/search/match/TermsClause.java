@@ -3,6 +3,7 @@ package dev.convoy.index.search.match;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.search.common.ColumnValues;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ final class TermsClause implements SegmentClause {
   private final int[] termIds;
   private final SegmentRange range;
   private final SegmentClause disjunction;
-  private final List<PostingsCursor> cursors = new ArrayList<>(1);
+  private final List<InvertedIndex.Postings> postings = new ArrayList<>(1);
 
   private TermsClause(Column column, int[] termIds, SegmentRange range, SegmentClause disjunction) {
     this.column = column;
@@ -48,39 +49,36 @@ final class TermsClause implements SegmentClause {
   }
 
   @Override
-  public long estimateCost() {
+  public long estimateCost(long maxCost) {
+    long postingCount = 0;
+    int rangeSize = range.endDoc() - range.startDoc();
     long cost = 0;
-    for (PostingsCursor cursor : openCursors()) {
-      cost += cursor.countPostings();
+    while (cost < maxCost && postings.size() < termIds.length) {
+      postings.add(index.getPostings(termIds[postings.size()]));
+      postingCount += postings.getLast().docFreq();
+      // Assuming an even spread saves two searches through the postings of a clause that filters.
+      cost = postingCount * rangeSize / range.leaf().reader().maxDoc();
     }
     return cost;
   }
 
   @Override
-  public DocumentSource openSource() throws IOException {
-    return termIds.length == 1 ? openCursors().getFirst() : disjunction.openSource();
+  public DocumentSource openSource(List<DocumentFilter> filters) throws IOException {
+    return termIds.length == 1 ? openCursor() : disjunction.openSource(filters);
   }
 
   @Override
   public DocumentFilter openFilter(long candidateCount) throws IOException {
     if (column.type() == ColumnType.KEYWORD) {
-      return range.openValueFilter(column.name(), this::containsId);
+      long[] ids = new long[termIds.length];
+      Arrays.setAll(ids, i -> termIds[i]);
+      return range.openValueFilter(column.name(), ValuePredicate.AnyOf.create(ids));
     }
-    return termIds.length == 1 ? openCursors().getFirst() : disjunction.openFilter(candidateCount);
+    return termIds.length == 1 ? openCursor() : disjunction.openFilter(candidateCount);
   }
 
-  private boolean containsId(long id) {
-    boolean contains = false;
-    for (int termId : termIds) {
-      contains |= termId == id;
-    }
-    return contains;
-  }
-
-  private List<PostingsCursor> openCursors() {
-    for (int i = cursors.size(); i < termIds.length; i++) {
-      cursors.add(new PostingsCursor(index.getPostings(termIds[i]), range));
-    }
-    return cursors;
+  private PostingsCursor openCursor() {
+    return new PostingsCursor(
+        postings.isEmpty() ? index.getPostings(termIds[0]) : postings.getFirst(), range);
   }
 }

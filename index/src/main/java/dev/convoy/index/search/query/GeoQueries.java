@@ -1,6 +1,7 @@
 package dev.convoy.index.search.query;
 
 import dev.convoy.index.document.GeoPoint;
+import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
@@ -9,7 +10,7 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ConvoyException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.document.LatLonDocValuesField;
@@ -81,20 +82,24 @@ public final class GeoQueries {
     return reader -> reader.getPointValues(name) == null ? docValuesQuery : indexed;
   }
 
-  /** Tests an encoded point. Decoding rounds down, exactly as Lucene's box queries assume. */
-  private static LongPredicate createBoxPredicate(Rectangle box) {
-    boolean crossesDateline = box.crossesDateline();
-    return point -> {
-      double latitude = GeoEncodingUtils.decodeLatitude((int) (point >> Integer.SIZE));
-      // One product replaces two comparisons, the first of which would be unpredictable.
-      if ((latitude - box.minLat) * (box.maxLat - latitude) < 0) {
-        return false;
-      }
-      double longitude = GeoEncodingUtils.decodeLongitude((int) point);
-      return crossesDateline
-          ? (longitude >= box.minLon || longitude <= box.maxLon)
-          : (longitude >= box.minLon && longitude <= box.maxLon);
-    };
+  /** Matches by decoded coordinates. Decoding rounds down, as Lucene's box queries assume. */
+  private static ValuePredicate createBoxPredicate(Rectangle box) {
+    long bottom = findFirstCode(GeoEncodingUtils::decodeLatitude, box.minLat);
+    long top = findFirstCode(GeoEncodingUtils::decodeLatitude, Math.nextUp(box.maxLat));
+    long left = findFirstCode(GeoEncodingUtils::decodeLongitude, box.minLon);
+    long right = findFirstCode(GeoEncodingUtils::decodeLongitude, Math.nextUp(box.maxLon));
+    long wrapCount = box.crossesDateline() ? 1L << Integer.SIZE : 0;
+    return new ValuePredicate.Box((int) bottom, top - bottom, (int) left, right - left + wrapCount);
+  }
+
+  /** Returns the least int that decodes to at least {@code degrees}, or 2^31 if there is none. */
+  private static long findFirstCode(IntToDoubleFunction decoder, double degrees) {
+    long code = (long) Math.ceil(degrees / decoder.applyAsDouble(1)) - 1;
+    code = Math.max(Integer.MIN_VALUE, code);
+    while (code <= Integer.MAX_VALUE && decoder.applyAsDouble((int) code) < degrees) {
+      code++;
+    }
+    return code;
   }
 
   private static FieldClause parseClause(String type, JsonNode body, String... specificKeys) {

@@ -1,6 +1,6 @@
 package dev.convoy.index.search.query;
 
-import java.util.Arrays;
+import dev.convoy.index.engine.column.ValuePredicate;
 import java.util.stream.LongStream;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.search.BooleanClause;
@@ -18,7 +18,7 @@ final class LongRangeQuery extends ValueQuery {
   LongRangeQuery(String field, long min, long max) {
     super(
         field,
-        value -> isWithin(value, min, max),
+        new ValuePredicate.Range(min, max),
         _ -> SortedNumericDocValuesField.newSlowRangeQuery(field, min, max));
     this.min = min;
     this.max = max;
@@ -50,18 +50,8 @@ final class LongRangeQuery extends ValueQuery {
   }
 
   static Query createSet(String field, LongStream values) {
-    long[] sorted = values.sorted().toArray();
-    Query set = SortedNumericDocValuesField.newSlowSetQuery(field, sorted);
-    return new ValueQuery(field, value -> Arrays.binarySearch(sorted, value) >= 0, _ -> set);
-  }
-
-  /** Needs one comparison, and so no unpredictable branch. */
-  static boolean isWithin(long value, long min, long max) {
-    return Long.compareUnsigned(value - min, max - min) <= 0;
-  }
-
-  @Override
-  public boolean mayMatchBetween(long minimum, long maximum) {
-    return minimum <= max && maximum >= min;
+    long[] members = values.toArray();
+    Query set = SortedNumericDocValuesField.newSlowSetQuery(field, members);
+    return new ValueQuery(field, ValuePredicate.AnyOf.create(members), _ -> set);
   }
 }

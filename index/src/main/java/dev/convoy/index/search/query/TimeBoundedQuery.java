@@ -30,10 +30,6 @@ public record TimeBoundedQuery(Query remainder, boolean isBounded, long min, lon
     };
   }
 
-  public boolean containsTimestamp(long timestamp) {
-    return LongRangeQuery.isWithin(timestamp, min, max);
-  }
-
   private static TimeBoundedQuery splitClauses(BooleanQuery query) {
     var builder = new BooleanQuery.Builder();
     builder.setMinimumNumberShouldMatch(query.getMinimumNumberShouldMatch());

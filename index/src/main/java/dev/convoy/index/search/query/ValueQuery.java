@@ -1,14 +1,14 @@
 package dev.convoy.index.search.query;
 
-import java.util.function.LongPredicate;
+import dev.convoy.index.engine.column.ValuePredicate;
 
 /** A query that matches the documents with a doc value that satisfies a predicate. */
 public sealed class ValueQuery extends DeferredQuery permits LongRangeQuery {
   private final String field;
-  private final LongPredicate predicate;
+  private final ValuePredicate predicate;
 
   /** {@code resolver} returns an equivalent Lucene query. */
-  ValueQuery(String field, LongPredicate predicate, SegmentResolver resolver) {
+  ValueQuery(String field, ValuePredicate predicate, SegmentResolver resolver) {
     super(field, _ -> resolver);
     this.field = field;
     this.predicate = predicate;
@@ -18,12 +18,7 @@ public sealed class ValueQuery extends DeferredQuery permits LongRangeQuery {
     return field;
   }
 
-  public LongPredicate getPredicate() {
+  public ValuePredicate getPredicate() {
     return predicate;
-  }
-
-  /** Returns false if no value from {@code minimum} to {@code maximum} can match. */
-  public boolean mayMatchBetween(long minimum, long maximum) {
-    return true;
   }
 }
