@@ -34,3 +34,19 @@ per cluster would also work, but each added cluster would change the trust files
 Handlers check the index names that they touch. A handler of a cluster-wide endpoint has no name to check, so a key with
 `admin` on one index could have changed templates or created keys. The authorizer therefore demands the privilege on `*`
 for every admin or follow route without an index in its path. A new route gets the strict rule without further code.
+
+## Following by index pattern
+
+The `follow` privilege of an API key governs only pausing and resuming. What a follower can read was decided by its node
+certificate, which gave it everything, API key hashes and the right to announce a new epoch included.
+
+| Option | Problem |
+|---|---|
+| The follower presents an API key | A secret in the follower's cluster settings, and a catalog lookup on every connection |
+| A cluster setting on the leader, by cluster name | Settings are not mirrored, so a failover would lift the limit; a forgotten setting allows everything |
+| **Patterns in the certificate, as `OU=follow:PATTERN`** | Changing them takes new certificates and a rolling restart |
+
+The dispatcher refuses such a peer every action that is not listed as enforcing the scope, so a new action fails closed.
+The filtered catalog is marked partial: otherwise a follower that later got a full certificate and was promoted would
+present the indices it never saw as deleted. The bucket is outside Convoy's control; presigned URLs would close that, at
+the price of a round trip to the leader per chunk, and were not built.

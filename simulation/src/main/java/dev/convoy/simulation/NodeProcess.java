@@ -4,6 +4,7 @@ import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.FollowScope;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
@@ -167,7 +168,12 @@ final class NodeProcess implements ReplicationHost {
   @Override
   public void send(String address, boolean crossCluster, byte[] frame) {
     Machine destination = world.getMachine(address);
-    var sender = new Sender(machine.host.name, machine.info.getTransportAddress(), crossCluster);
+    var sender =
+        new Sender(
+            machine.host.name,
+            machine.info.getTransportAddress(),
+            crossCluster,
+            FollowScope.UNLIMITED);
     world.network.send(
         machine.host,
         destination.host,

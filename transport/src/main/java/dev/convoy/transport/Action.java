@@ -61,4 +61,12 @@ public enum Action {
   public boolean isCrossCluster() {
     return crossCluster;
   }
+
+  /** Returns whether this action's handler enforces a limited follow scope, and so accepts one. */
+  public boolean enforcesFollowScope() {
+    return switch (this) {
+      case CATALOG_FETCH, FAILOVER, STORE_COMMAND, FOLLOW, FORK_FETCH -> true;
+      default -> false;
+    };
+  }
 }

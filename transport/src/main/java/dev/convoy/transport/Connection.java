@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.security.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,8 +141,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       Handshake handshake = Handshake.decode(frame);
       SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
       if (tlsHandler != null) {
-        TransportTls.verifyCluster(
-            tlsHandler.engine().getSession().getPeerPrincipal(), handshake.sender().cluster());
+        Principal subject = tlsHandler.engine().getSession().getPeerPrincipal();
+        handshake =
+            new Handshake(
+                TransportTls.authenticatePeer(subject, handshake.sender()), handshake.purpose());
       }
       completeHandshake(handshake);
     } else if (frame.type() != Frame.Type.PING) {

@@ -97,7 +97,10 @@ final class Dispatcher {
   }
 
   private boolean isPermitted(Peer sender, Action action) {
-    return action.isCrossCluster() || sender.cluster().equals(localCluster);
+    return sender.cluster().equals(localCluster)
+        || (sender.followScope().isLimited()
+            ? action.enforcesFollowScope()
+            : action.isCrossCluster());
   }
 
   private static Frame encodeResponse(long requestId, byte[] payload) {

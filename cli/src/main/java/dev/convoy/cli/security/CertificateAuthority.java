@@ -1,5 +1,6 @@
 package dev.convoy.cli.security;
 
+import dev.convoy.transport.TransportTls;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -57,10 +58,22 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
   }
 
   X509CertificateHolder issueCertificate(
-      String cluster, String node, List<String> hosts, PublicKey publicKey, Duration validity)
+      String cluster,
+      String node,
+      List<String> hosts,
+      PublicKey publicKey,
+      Duration validity,
+      String... followPatterns)
       throws GeneralSecurityException, IOException {
-    X500Name subject =
-        new X500NameBuilder().addRDN(BCStyle.OU, cluster).addRDN(BCStyle.CN, node).build();
+    X500NameBuilder subjectBuilder = new X500NameBuilder().addRDN(BCStyle.OU, cluster);
+    for (String pattern : followPatterns) {
+      if (!pattern.matches("[a-z0-9.*][a-z0-9._*-]{0,56}")) {
+        throw new IllegalArgumentException(
+            "[" + pattern + "] is not an index name or * pattern of at most 57 characters");
+      }
+      subjectBuilder.addRDN(BCStyle.OU, TransportTls.FOLLOW_PREFIX + pattern);
+    }
+    X500Name subject = subjectBuilder.addRDN(BCStyle.CN, node).build();
     GeneralName[] names =
         hosts.stream().map(CertificateAuthority::encodeHost).toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};

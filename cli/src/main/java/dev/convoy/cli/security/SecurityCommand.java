@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -45,7 +46,13 @@ public final class SecurityCommand {
               defaultValue = "730",
               paramLabel = "N",
               description = "The validity of the node certificates (default: ${DEFAULT-VALUE}).")
-          int validityDays)
+          int validityDays,
+      @Option(
+              names = "--follow",
+              split = ",",
+              paramLabel = "PATTERN",
+              description = "Lets these nodes follow only matching indices, and never lead.")
+          String @Nullable [] followPatterns)
       throws GeneralSecurityException {
     if (validityDays < 1) {
       throw new IllegalArgumentException("--days must be positive but was " + validityDays);
@@ -55,7 +62,12 @@ public final class SecurityCommand {
       for (Map.Entry<String, String> node : hostsByNode.entrySet()) {
         List<String> hosts = List.of(node.getValue().split(",", -1));
         Path nodeDirectory =
-            files.writeNodeDirectory(cluster, node.getKey(), hosts, Duration.ofDays(validityDays));
+            files.writeNodeDirectory(
+                cluster,
+                node.getKey(),
+                hosts,
+                Duration.ofDays(validityDays),
+                followPatterns == null ? new String[0] : followPatterns);
         System.out.println(
             "Copy " + nodeDirectory + " to " + node.getKey() + " as its security.directory.");
       }

@@ -67,8 +67,9 @@ public final class SecurityFiles {
     return adminKey;
   }
 
-  /** Creates or renews a node's files, and returns their directory. */
-  public Path writeNodeDirectory(String cluster, String node, List<String> hosts, Duration validity)
+  /** Creates or renews a node's files, and returns their directory. No follow pattern means all. */
+  public Path writeNodeDirectory(
+      String cluster, String node, List<String> hosts, Duration validity, String... followPatterns)
       throws IOException, GeneralSecurityException {
     for (String name : List.of(cluster, node)) {
       if (!name.matches("[A-Za-z0-9][\\w.-]{0,63}")) {
@@ -77,7 +78,9 @@ public final class SecurityFiles {
       }
     }
     KeyPair keys = CertificateAuthority.generateKeyPair();
-    var certificate = authority.issueCertificate(cluster, node, hosts, keys.getPublic(), validity);
+    var certificate =
+        authority.issueCertificate(
+            cluster, node, hosts, keys.getPublic(), validity, followPatterns);
     Path directory = Files.createDirectories(root.resolve(cluster).resolve(node));
     writePrivateKey(directory.resolve(PRIVATE_KEY_FILE), keys.getPrivate());
     Files.writeString(directory.resolve(CERTIFICATE_FILE), formatPem(certificate));

@@ -49,6 +49,17 @@ class TransportSecurityTest {
   }
 
   @Test
+  void clusterWithAFollowScopeMaySendOnlyTheActionsThatEnforceIt() throws Exception {
+    assertThat(listDeliveredActions("east", generateTls("east", HOST, 1, "events-*"), home))
+        .containsOnly(
+            Action.CATALOG_FETCH,
+            Action.FAILOVER,
+            Action.STORE_COMMAND,
+            Action.FOLLOW,
+            Action.FORK_FETCH);
+  }
+
+  @Test
   void refusesAClientWithoutTlsOrWithoutACertificate() throws Exception {
     assertThat(listDeliveredActions("home", null, home)).isEmpty();
     var anonymous =
@@ -98,10 +109,12 @@ class TransportSecurityTest {
     }
   }
 
-  private TransportTls generateTls(String cluster, String host, int validityDays) throws Exception {
+  private TransportTls generateTls(
+      String cluster, String host, int validityDays, String... followPatterns) throws Exception {
     Path files =
         SecurityFiles.openOrCreate(directory)
-            .writeNodeDirectory(cluster, "node", List.of(host), Duration.ofDays(validityDays));
+            .writeNodeDirectory(
+                cluster, "node", List.of(host), Duration.ofDays(validityDays), followPatterns);
     return SecurityModule.loadTransportTls(files, cluster);
   }
 

@@ -10,7 +10,9 @@ final class FeedAdmission {
     boolean sameTerm = feed.term == copy.getPlacement().getTerm();
     return switch (feed.mode) {
       case VOTER -> sameTerm && copy.isElected();
-      case FOLLOWER -> copy.status.isActivePrimary();
+      case FOLLOWER ->
+          copy.status.isActivePrimary()
+              && feed.session.receiver.followScope().includesIndex(copy.getIndex());
       case SEARCH_REPLICA -> sameTerm && copy.status.isReadable(copy.log.getCommittedEnd());
     };
   }

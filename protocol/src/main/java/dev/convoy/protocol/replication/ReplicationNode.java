@@ -98,7 +98,7 @@ public final class ReplicationNode {
       return;
     }
     ReceiverSession session = node.receiverSessions.get(sender.address());
-    if (session != null) {
+    if (session != null && !sender.followScope().isLimited()) {
       session.onFrame(header, input);
     }
   }
@@ -218,7 +218,10 @@ public final class ReplicationNode {
 
   private void onReceiverFrame(Sender sender, Wire.Header header, ByteReader input) {
     SourceSession session = node.sourceSessions.get(sender.address());
-    if (session != null && header.receiverId() < session.receiverId) {
+    // A sender states its own address, which must not give it a session with a wider scope.
+    if (session != null
+        && (header.receiverId() < session.receiverId
+            || !sender.followScope().equals(session.receiver.followScope()))) {
       return;
     }
     if (session != null && header.receiverId() > session.receiverId) {

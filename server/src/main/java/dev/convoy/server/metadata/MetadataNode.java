@@ -20,6 +20,7 @@ import dev.convoy.protocol.failover.WriteLease;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.shard.ShardService;
 import dev.convoy.transport.Action;
+import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -211,20 +212,28 @@ public final class MetadataNode implements MetadataService, Closeable {
                         .getPublisher()
                         .fetchCatalog(
                             session,
-                            sender.cluster(),
+                            sender,
                             MetadataCodec.parse(CatalogRequest.parser(), payload))));
-    // The connection's handshake, not the message, says which cluster is speaking.
     transport.registerRequestHandler(
         Action.FAILOVER,
         (sender, payload) ->
             callLeader(
                 session ->
                     session
-                        .handleFailoverRequest(
-                            MetadataCodec.parse(FailoverMessage.parser(), payload).toBuilder()
-                                .setCluster(sender.cluster())
-                                .build())
+                        .handleFailoverRequest(parseFailoverRequest(sender, payload))
                         .thenApply(FailoverMessage::toByteArray)));
+  }
+
+  /**
+   * The connection's handshake, not the message, says which cluster is speaking. One with a limited
+   * follow scope can only ask for the status: its epoch, votes and leases are discarded.
+   */
+  private static FailoverMessage parseFailoverRequest(Peer sender, byte[] payload) {
+    FailoverMessage request =
+        sender.followScope().isLimited()
+            ? FailoverMessage.getDefaultInstance()
+            : MetadataCodec.parse(FailoverMessage.parser(), payload);
+    return request.toBuilder().setCluster(sender.cluster()).build();
   }
 
   /** Any node can be a seed: one that does not lead answers with the controllers' addresses. */

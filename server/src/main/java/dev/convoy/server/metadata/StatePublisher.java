@@ -1,5 +1,6 @@
 package dev.convoy.server.metadata;
 
+import dev.convoy.transport.Peer;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.CatalogRequest;
@@ -43,9 +44,10 @@ final class StatePublisher implements Closeable {
             selectThread(request.getKnownVersion()));
   }
 
-  /** Completes with a {@link CatalogResponse} for the cluster named {@code reader}. */
+  /** Completes with a {@link CatalogResponse} for the cluster of {@code sender}. */
   CompletableFuture<byte[]> fetchCatalog(
-      LeaderSession session, String reader, CatalogRequest request) {
+      LeaderSession session, Peer sender, CatalogRequest request) {
+    String reader = sender.cluster();
     long arrivalNanos = System.nanoTime();
     checkReadable(history.getState(), reader, request);
     long baseVersion =
@@ -64,11 +66,13 @@ final class StatePublisher implements Closeable {
           OptionalLong freshAtNanos = session.getCatalogFreshAtNanos();
           StateHistory.Step change = history.getChangeSince(baseVersion);
           checkReadable(change.result(), reader, request);
+          MetadataDelta update =
+              CatalogExport.export(change.base(), change.result(), change.delta(), reader);
           CatalogResponse.Builder response =
               CatalogResponse.newBuilder()
                   .setVersionTag(change.resultTag())
                   .setUpdate(
-                      CatalogExport.export(change.base(), change.result(), change.delta(), reader));
+                      CatalogFilter.limitToScope(update, change.result(), sender.followScope()));
           freshAtNanos.ifPresent(nanos -> response.setFreshOffsetNanos(nanos - arrivalNanos));
           return MetadataCodec.compress(response.build());
         },

@@ -16,6 +16,7 @@ import dev.convoy.server.reconcile.TailRecovery.Task;
 import dev.convoy.server.shard.ShardService;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.transport.Action;
+import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -62,12 +63,14 @@ public final class Reconciler implements Closeable {
     var node = new NodeServices(metadata, shards, transport, coordinator);
     var reconciler = new Reconciler(nodeName, node);
     reconciler.registerHandler(
-        Action.TAIL_FETCH, bytes -> reconciler.answerTailRequest(TailRequest.parseFrom(bytes)));
+        Action.TAIL_FETCH,
+        (_, bytes) -> reconciler.answerTailRequest(TailRequest.parseFrom(bytes)));
     reconciler.registerHandler(
-        Action.FORK_FETCH, bytes -> reconciler.answerForkRequest(ForkRequest.parseFrom(bytes)));
+        Action.FORK_FETCH,
+        (sender, bytes) -> reconciler.answerForkRequest(sender, ForkRequest.parseFrom(bytes)));
     reconciler.registerHandler(
         Action.PRIMARY_LOOKUP,
-        bytes -> PrimaryLookup.answerRequest(node, PrimaryLookupRequest.parseFrom(bytes)));
+        (_, bytes) -> PrimaryLookup.answerRequest(node, PrimaryLookupRequest.parseFrom(bytes)));
     metadata.addListener(reconciler::onStateChanged);
     ClusterState state = metadata.getState();
     reconciler.onStateChanged(state, state.toSnapshot());
@@ -158,7 +161,8 @@ public final class Reconciler implements Closeable {
     }
   }
 
-  private Message answerForkRequest(ForkRequest request) throws IOException {
+  private Message answerForkRequest(Peer sender, ForkRequest request) throws IOException {
+    sender.followScope().checkIndex(node.metadata().getState(), request.getKey().getIndexUuid());
     var primary = openPrimary(node.metadata().getState(), ShardId.fromKey(request.getKey()));
     return PrefixRollback.findFork(primary.getIndex(), request);
   }
@@ -172,11 +176,12 @@ public final class Reconciler implements Closeable {
     node.transport()
         .registerRequestHandler(
             action,
-            (_, payload) -> Blocking.callAsync(() -> handler.answerRequest(payload).toByteArray()));
+            (sender, payload) ->
+                Blocking.callAsync(() -> handler.answerRequest(sender, payload).toByteArray()));
   }
 
   @FunctionalInterface
   private interface BlockingHandler {
-    Message answerRequest(byte[] payload) throws IOException;
+    Message answerRequest(Peer sender, byte[] payload) throws IOException;
   }
 }

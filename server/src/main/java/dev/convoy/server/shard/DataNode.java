@@ -2,6 +2,7 @@ package dev.convoy.server.shard;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.FollowScope;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
@@ -78,7 +79,10 @@ public final class DataNode implements ShardService, Closeable {
       transport.registerMessageHandler(
           action,
           (peer, frame) -> {
-            var sender = new Sender(peer.node(), peer.address(), action.isCrossCluster());
+            var sender =
+                action.isCrossCluster()
+                    ? new Sender(peer.node(), peer.address(), true, peer.followScope())
+                    : new Sender(peer.node(), peer.address(), false, FollowScope.UNLIMITED);
             loop.execute(() -> node.onFrame(sender, frame));
           });
     }

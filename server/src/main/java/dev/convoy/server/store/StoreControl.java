@@ -12,6 +12,7 @@ import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.controller.StoreCommands;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.transport.Action;
+import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportException;
 import java.time.Duration;
@@ -31,8 +32,7 @@ final class StoreControl {
     this.localCluster = localCluster;
     this.transport = transport;
     this.metadata = metadata;
-    transport.registerRequestHandler(
-        Action.STORE_COMMAND, (_, payload) -> handleRemoteCommand(payload));
+    transport.registerRequestHandler(Action.STORE_COMMAND, this::handleRemoteCommand);
   }
 
   String getLocalCluster() {
@@ -87,13 +87,14 @@ final class StoreControl {
             });
   }
 
-  private CompletableFuture<byte[]> handleRemoteCommand(byte[] payload) {
+  private CompletableFuture<byte[]> handleRemoteCommand(Peer sender, byte[] payload) {
     try {
       StoreCommand command = StoreCommand.parseFrom(payload);
       if (command.hasRecordCommit() || payload.length > MAX_REMOTE_COMMAND_BYTES) {
         throw new ConvoyException(
             403, "security_exception", "another cluster may only pin commits and report damage");
       }
+      sender.followScope().checkIndex(getState(), command.getKey().getIndexUuid());
       return submit(localCluster, ShardId.fromKey(command.getKey()), command.toBuilder())
           .thenApply(StoredCommit::toByteArray);
     } catch (InvalidProtocolBufferException e) {

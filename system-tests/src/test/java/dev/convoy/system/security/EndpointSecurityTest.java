@@ -153,17 +153,7 @@ class EndpointSecurityTest {
         RestClient reader =
             follower.admin().withAuthorization(createKeyHeader(leader, "events", "read"));
         leader.admin().post("/events/_doc", Map.of("depot", "Bergen"));
-        String seed = leader.config().transport().advertisedAddress();
-        follower
-            .admin()
-            .put(
-                "/_cluster/settings",
-                Map.of("persistent", Map.of("cluster.remote.north.seeds", List.of(seed))));
-        follower
-            .admin()
-            .put(
-                "/_ccr/auto_follow/all",
-                Map.of("remote_cluster", "north", "leader_index_patterns", List.of("*")));
+        follower.followEverything(leader);
         waitUntilAsserted(
             () -> assertThat(reader.get("/events/_count").path("count").asInt()).isEqualTo(1));
 

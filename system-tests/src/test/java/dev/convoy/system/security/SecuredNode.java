@@ -16,13 +16,16 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** A single-node cluster with every protection on. It runs in this JVM to expose its routes. */
 record SecuredNode(Node node, NodeConfig config, RestClient admin) {
 
-  static SecuredNode start(SecurityFiles files, String cluster) throws Exception {
+  static SecuredNode start(SecurityFiles files, String cluster, String... followPatterns)
+      throws Exception {
     Path directory =
-        files.writeNodeDirectory(cluster, "node-0", List.of("127.0.0.1"), Duration.ofDays(1));
+        files.writeNodeDirectory(
+            cluster, "node-0", List.of("127.0.0.1"), Duration.ofDays(1), followPatterns);
     String yaml =
         """
       cluster_name: %s
@@ -31,7 +34,11 @@ record SecuredNode(Node node, NodeConfig config, RestClient admin) {
       security: {directory: .}
       """
             .formatted(cluster, findFreePort(), findFreePort());
-    NodeConfig config = ConfigParser.parse(yaml, directory);
+    return start(files, ConfigParser.parse(yaml, directory));
+  }
+
+  static SecuredNode start(SecurityFiles files, NodeConfig config) throws Exception {
+    Path directory = config.security().directory();
     Node node = Node.start(config);
     var tls =
         (JdkSslContext)
@@ -47,5 +54,16 @@ record SecuredNode(Node node, NodeConfig config, RestClient admin) {
             "Basic " + files.getAdminKey().encode());
     TestCluster.waitUntilAsserted(() -> admin.get("/_cluster/health"));
     return new SecuredNode(node, config, admin);
+  }
+
+  void followEverything(SecuredNode leader) {
+    String name = leader.config.clusterName();
+    List<String> seeds = List.of(leader.config.transport().advertisedAddress());
+    admin.put(
+        "/_cluster/settings",
+        Map.of("persistent", Map.of("cluster.remote." + name + ".seeds", seeds)));
+    admin.put(
+        "/_ccr/auto_follow/all",
+        Map.of("remote_cluster", name, "leader_index_patterns", List.of("*")));
   }
 }
