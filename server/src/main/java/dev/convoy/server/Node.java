@@ -11,6 +11,7 @@ import dev.convoy.server.console.ConsoleModule;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.HttpServer;
 import dev.convoy.server.http.MemoryBudget;
+import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataNode;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -142,7 +144,8 @@ public final class Node implements Closeable {
         .join()) {
       LOGGER.warn("still waiting for a majority of the controllers {}", config.controllers());
     }
-    startHttpServer(requireJoined(joined, security.createAuthorizer(metadata)), security, metrics);
+    Authorizer authorizer = requireJoined(joined, security.createAuthorizer(metadata));
+    startHttpServer(refuseWritesDuringBacklog(shards, authorizer), security, metrics);
   }
 
   private TransportSettings createTransportSettings(SecurityModule security) {
@@ -202,6 +205,18 @@ public final class Node implements Closeable {
             "node [" + config.nodeName() + "] has not reached a majority of the controllers");
       }
       return authorizer.authorize(authorizationHeader, route);
+    };
+  }
+
+  /** Refuses on the headers, so that the excess of an overload is neither buffered nor parsed. */
+  private Authorizer refuseWritesDuringBacklog(DataNode shards, Authorizer authorizer) {
+    return (authorizationHeader, route) -> {
+      Predicate<String> permittedNames = authorizer.authorize(authorizationHeader, route);
+      if (route.privilege() == Privilege.WRITE && shards.hasWriteBacklog()) {
+        throw ConvoyException.overloaded(
+            "node [" + config.nodeName() + "] receives writes faster than it stores them");
+      }
+      return permittedNames;
     };
   }
 

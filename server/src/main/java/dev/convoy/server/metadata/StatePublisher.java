@@ -1,6 +1,5 @@
 package dev.convoy.server.metadata;
 
-import dev.convoy.transport.Peer;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.CatalogRequest;
@@ -8,6 +7,7 @@ import dev.convoy.model.proto.CatalogResponse;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.protocol.controller.CatalogExport;
+import dev.convoy.transport.Peer;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.OptionalLong;

@@ -43,6 +43,7 @@ public final class DataNode implements ShardService, Closeable {
   private final ShardContext context;
   private final DiskRecovery recovery;
   private final FlushScheduler flushScheduler;
+  private final WriteQueue writeQueue;
 
   // Confined to the protocol loop, and read by close() once that has ended.
   private BootRecord bootRecord;
@@ -61,6 +62,7 @@ public final class DataNode implements ShardService, Closeable {
     this.transport = transport;
     this.context =
         new ShardContext(config.nodeName(), directory, transport, metadata, commitStore, loop);
+    this.writeQueue = new WriteQueue(context.workers);
     this.bootRecord = readBootRecord(directory);
     this.recovery = new DiskRecovery(directory, new LogListener());
     this.flushScheduler = new FlushScheduler(context, recovery.getLog());
@@ -103,7 +105,8 @@ public final class DataNode implements ShardService, Closeable {
     var future = new CompletableFuture<List<ShardWriteResponse>>();
     var responses = new ShardWriteResponse[writes.size()];
     var remainingCount = new AtomicInteger(responses.length);
-    context.workers.execute(
+    writeQueue.submit(
+        writes.stream().mapToInt(write -> write.items().size()).sum(),
         () -> {
           for (int index = 0; index < responses.length; index++) {
             int position = index;
@@ -119,6 +122,11 @@ public final class DataNode implements ShardService, Closeable {
           context.loop.wakeUp();
         });
     return future;
+  }
+
+  /** Returns whether writes wait so long for a worker that new ones should be refused. */
+  public boolean hasWriteBacklog() {
+    return writeQueue.isBacklogged();
   }
 
   @Override

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.GZIPOutputStream;
@@ -23,9 +25,11 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 
-/** Sends consecutive bulks, without retries, and records their outcomes. Thread-safe. */
+/** Sends consecutive bulks and records their outcomes. Thread-safe. */
 public final class WriteLoad {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Executor RETRY_DELAY =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
   private static final int PREFETCH_COUNT = 8;
   private static final String NDJSON = "application/x-ndjson";
 
@@ -122,8 +126,8 @@ public final class WriteLoad {
   private CompletableFuture<?> sendBulk(
       int regionIndex, int bulkNumber, Request request, long intendedNanos) {
     ledgers.get(regionIndex).recordSend(bulkNumber, System.nanoTime());
-    return client
-        .send(topology.regions().get(regionIndex).selectUrl(bulkNumber), request)
+    return sendUntilAdmitted(
+            topology.regions().get(regionIndex), bulkNumber, request, intendedNanos)
         .thenApply(this::findFailedItems)
         .whenComplete(
             (failedItems, failure) -> {
@@ -141,6 +145,22 @@ public final class WriteLoad {
                 probes.offerEvent((long) bulkNumber * bulkSize, nowNanos);
               }
             });
+  }
+
+  /** Like a shipper, retries a bulk that got 429 as a whole. The delay counts as its latency. */
+  private CompletableFuture<byte[]> sendUntilAdmitted(
+      Region region, int bulkNumber, Request request, long intendedNanos) {
+    return client
+        .send(region.selectUrl(bulkNumber), request)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof HttpStatusException refusal
+                        && refusal.getStatus() == 429
+                        && System.nanoTime() - intendedNanos < TIMEOUT.toNanos()
+                    ? CompletableFuture.runAsync(() -> {}, RETRY_DELAY)
+                        .thenCompose(
+                            _ -> sendUntilAdmitted(region, bulkNumber, request, intendedNanos))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private BitSet findFailedItems(byte[] response) {
