@@ -19,6 +19,19 @@ public record WriteItem(
     int sourceLength) {
   public static final long UNCONDITIONAL = -1;
 
+  private static final int OMITTED_SOURCE = -1;
+
+  /**
+   * Returns this item for a backing index that has rolled over, which only checks a create's id.
+   */
+  public WriteItem omitSource() {
+    return new WriteItem(type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0);
+  }
+
+  public boolean isSourceOmitted() {
+    return sourceOffset == OMITTED_SOURCE;
+  }
+
   /** The bulk action. */
   public enum Type {
     CREATE,

@@ -3,6 +3,7 @@ package dev.convoy.index.document;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.GeneratedId;
+import dev.convoy.model.PackedId;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
 import java.util.Objects;
@@ -22,7 +23,7 @@ public final class Operation {
   static final int IS_DELETE = 1;
   static final int IS_NOOP = 1 << 1;
 
-  /** The id as a string. */
+  /** A {@link PackedId}. */
   static final int HAS_ID = 1 << 2;
 
   /** The version, and the distance to the replaced sequence number or 0. */
@@ -107,7 +108,10 @@ public final class Operation {
     if (flags >= HAS_SOURCE_LENGTH << 1) {
       throw new CorruptDataException("unknown flags " + flags + " at seqNo " + seqNo);
     }
-    idOffset = skipSection(HAS_ID, input);
+    idOffset = hasFlag(HAS_ID) ? input.position() : ABSENT;
+    if (hasFlag(HAS_ID)) {
+      PackedId.skip(input);
+    }
     version = hasFlag(HAS_VERSION) ? input.readVarLong() : 1;
     long distance = hasFlag(HAS_VERSION) ? input.readVarLong() : 0;
     replacedSeqNo = distance == 0 ? NO_SEQ_NO : seqNo - distance;
@@ -143,7 +147,7 @@ public final class Operation {
   /** Returns the explicit id, or null if the id is the operation's {@code GeneratedId}. */
   public @Nullable String id() {
     ByteReader input = openSection(idOffset);
-    return input == null ? null : input.readString();
+    return input == null ? null : PackedId.readFrom(input);
   }
 
   /** Returns the explicit or generated id, given the record that holds this operation. */

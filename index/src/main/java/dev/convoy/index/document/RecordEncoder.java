@@ -3,6 +3,7 @@ package dev.convoy.index.document;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.PackedId;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.proto.IndexInfo;
@@ -165,7 +166,7 @@ public final class RecordEncoder {
         };
     if (header.id() != null) {
       flags |= Operation.HAS_ID;
-      sections.writeString(header.id());
+      PackedId.writeTo(sections, header.id());
     }
     boolean replaces = header.replacedSeqNo() != Operation.NO_SEQ_NO;
     if (replaces || header.version() != 1) {

@@ -4,6 +4,7 @@ import dev.convoy.index.ShardWriter;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
@@ -139,6 +140,11 @@ final class PrimaryWrites {
       responder.accept(new ShardWriteResponse.Retry(false));
       return;
     }
+    if (index.getRolledOverMillis() == 0 && hasOmittedSource(write)) {
+      // The coordinator knows of a rollover that this node has yet to see.
+      responder.accept(new ShardWriteResponse.Retry(false));
+      return;
+    }
     if (writer == null) {
       writer = copy.getIndex().openWriter(epoch, term);
     }
@@ -173,6 +179,15 @@ final class PrimaryWrites {
   private static boolean requiresConfirmation(ShardWriter.Prepared prepared) {
     return prepared.record() == null
         && prepared.results().stream().anyMatch(PrimaryWrites::dependsOnDocument);
+  }
+
+  private static boolean hasOmittedSource(ShardWrite write) {
+    for (WriteItem item : write.items()) {
+      if (item.isSourceOmitted()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean dependsOnDocument(WriteResult result) {

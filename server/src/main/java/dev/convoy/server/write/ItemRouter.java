@@ -87,7 +87,7 @@ final class ItemRouter {
         ShardBatch batch =
             batches.computeIfAbsent(
                 selectShard(target, index, item.getWrite().id()),
-                shardId -> new ShardBatch(shardId, index.getName()));
+                shardId -> new ShardBatch(shardId, index));
         batch.items.add(item);
         item.setBatch(batch);
       } catch (ConvoyException refusal) {

@@ -1,6 +1,8 @@
 package dev.convoy.server.write;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,6 +10,10 @@ import java.util.List;
 final class ShardBatch {
   final ShardId shardId;
   final String indexName;
+
+  /** A backing index that has rolled over checks the ids of creates, and needs no source for it. */
+  private final boolean isRolledOver;
+
   final List<BulkItem> items = new ArrayList<>();
 
   Phase phase = Phase.WAITING;
@@ -27,9 +33,21 @@ final class ShardBatch {
   /** The primary's committed end after this batch, or 0 if the batch did not commit. */
   long committedEnd;
 
-  ShardBatch(ShardId shardId, String indexName) {
+  ShardBatch(ShardId shardId, IndexInfo index) {
     this.shardId = shardId;
-    this.indexName = indexName;
+    this.indexName = index.getName();
+    this.isRolledOver = index.getRolledOverMillis() != 0;
+  }
+
+  List<WriteItem> listWrites() {
+    List<WriteItem> writes = new ArrayList<>(items.size());
+    for (BulkItem item : items) {
+      WriteItem write = item.getWrite();
+      boolean isIdCheck =
+          isRolledOver && write.type() == WriteItem.Type.CREATE && write.id() != null;
+      writes.add(isIdCheck ? write.omitSource() : write);
+    }
+    return writes;
   }
 
   /** A batch alternates between the first two phases until it is done. */

@@ -4,6 +4,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.PackedId;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
@@ -22,18 +23,20 @@ import java.util.List;
  * header   = count, (shard, term, request id, retry position, count, item*)*
  * item     = type and flags, [id], [if_seq_no, if_primary_term], source length
  * response = version, count, (COMMITTED end count result* | RETRY possiblyLogged | FAILED error)*
- * result   = SUCCESSOR | FAILURE error | outcome epoch term (end - seqNo) version
+ * result   = SUCCESSOR | FAILURE error | REPETITION | outcome epoch term (end - seqNo) version
  * </pre>
  *
  * Sources are contiguous so that binary fields do not interrupt the compressor's matches. A
- * successor equals the previous success with the next sequence number, which is the usual result.
+ * successor equals the previous success with the next sequence number, which is the usual result. A
+ * repetition equals the preceding failure.
  */
 final class ShardWriteCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private static final int TYPE_MASK = 0b11;
   private static final int HAS_ID = 0b100;
   private static final int HAS_CONDITION = 0b1000;
+  private static final int OMITS_SOURCE = 0b10000;
 
   private static final int COMMITTED = 0;
   private static final int RETRY = 1;
@@ -41,7 +44,8 @@ final class ShardWriteCodec {
 
   private static final int SUCCESSOR = 0;
   private static final int FAILURE = 1;
-  private static final int FIRST_OUTCOME = 2;
+  private static final int REPETITION = 2;
+  private static final int FIRST_OUTCOME = 3;
 
   private static final List<WriteItem.Type> TYPES = List.of(WriteItem.Type.values());
   private static final List<WriteResult.Outcome> OUTCOMES = List.of(WriteResult.Outcome.values());
@@ -73,7 +77,9 @@ final class ShardWriteCodec {
     output.writeBytes(header.array(), 0, header.length());
     for (ShardWrite write : writes) {
       for (WriteItem item : write.items()) {
-        output.writeBytes(item.buffer(), item.sourceOffset(), item.sourceLength());
+        if (!item.isSourceOmitted()) {
+          output.writeBytes(item.buffer(), item.sourceOffset(), item.sourceLength());
+        }
       }
     }
     return output.array();
@@ -154,9 +160,12 @@ final class ShardWriteCodec {
     String id = item.id();
     boolean conditional = item.ifSeqNo() != WriteItem.UNCONDITIONAL;
     header.writeByte(
-        TYPES.indexOf(item.type()) | (id == null ? 0 : HAS_ID) | (conditional ? HAS_CONDITION : 0));
+        TYPES.indexOf(item.type())
+            | (id == null ? 0 : HAS_ID)
+            | (conditional ? HAS_CONDITION : 0)
+            | (item.isSourceOmitted() ? OMITS_SOURCE : 0));
     if (id != null) {
-      header.writeString(id);
+      PackedId.writeTo(header, id);
     }
     if (conditional) {
       header.writeVarLong(item.ifSeqNo());
@@ -167,22 +176,27 @@ final class ShardWriteCodec {
 
   private static WriteItem readItem(ByteReader header, ByteReader sources) {
     int flags = header.readByte();
-    String id = (flags & HAS_ID) == 0 ? null : header.readString();
+    String id = (flags & HAS_ID) == 0 ? null : PackedId.readFrom(header);
     boolean conditional = (flags & HAS_CONDITION) != 0;
     long ifSeqNo = conditional ? header.readVarLong() : WriteItem.UNCONDITIONAL;
     long ifPrimaryTerm = conditional ? header.readVarLong() : WriteItem.UNCONDITIONAL;
     int length = header.readVarInt();
     WriteItem.Type type = TYPES.get(flags & TYPE_MASK);
-    return new WriteItem(
-        type, id, ifSeqNo, ifPrimaryTerm, sources.array(), sources.skip(length), length);
+    var item =
+        new WriteItem(
+            type, id, ifSeqNo, ifPrimaryTerm, sources.array(), sources.skip(length), length);
+    return (flags & OMITS_SOURCE) == 0 ? item : item.omitSource();
   }
 
   private static void writeCommitted(ByteWriter output, ShardWriteResponse.Committed committed) {
     output.writeVarLong(committed.committedEnd());
     output.writeVarLong(committed.results().size());
     Success previous = NO_SUCCESS;
+    WriteResult precedingResult = null;
     for (WriteResult result : committed.results()) {
+      boolean isRepeated = result.equals(precedingResult);
       switch (result) {
+        case WriteResult.Failure _ when isRepeated -> output.writeByte(REPETITION);
         case WriteResult.Failure failure -> {
           output.writeByte(FAILURE);
           writeError(output, failure.error());
@@ -200,6 +214,7 @@ final class ShardWriteCodec {
           previous = success;
         }
       }
+      precedingResult = result;
     }
   }
 
@@ -212,6 +227,8 @@ final class ShardWriteCodec {
       int kind = input.readByte();
       if (kind == FAILURE) {
         results.add(new WriteResult.Failure(readError(input)));
+      } else if (kind == REPETITION && i > 0) {
+        results.add(results.getLast());
       } else {
         previous =
             kind == SUCCESSOR ? createSuccessor(previous) : readSuccess(input, kind, committedEnd);
@@ -222,7 +239,7 @@ final class ShardWriteCodec {
   }
 
   private static Success readSuccess(ByteReader input, int kind, long committedEnd) {
-    if (kind - FIRST_OUTCOME >= OUTCOMES.size()) {
+    if (kind < FIRST_OUTCOME || kind - FIRST_OUTCOME >= OUTCOMES.size()) {
       throw new CorruptDataException("unknown write result kind " + kind);
     }
     return new Success(

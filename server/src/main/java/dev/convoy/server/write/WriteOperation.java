@@ -4,7 +4,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -178,12 +177,8 @@ final class WriteOperation {
   }
 
   private ShardWrite createShardWrite(ShardBatch batch) {
-    List<WriteItem> writes = new ArrayList<>(batch.items.size());
-    for (BulkItem item : batch.items) {
-      writes.add(item.getWrite());
-    }
     long retryFromSeqNo = batch.possiblyLogged ? batch.retryFromSeqNo : ShardWrite.FIRST_ATTEMPT;
-    return new ShardWrite(batch.shardId, batch.term, requestId, retryFromSeqNo, writes);
+    return new ShardWrite(batch.shardId, batch.term, requestId, retryFromSeqNo, batch.listWrites());
   }
 
   private void sendRequests(Collection<NodeRequest> requests) {

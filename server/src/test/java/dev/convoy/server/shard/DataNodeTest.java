@@ -152,6 +152,20 @@ class DataNodeTest {
     }
   }
 
+  @Test
+  void primaryThatMissedARolloverStoresNoCreateWithoutSource(@TempDir Path directory)
+      throws IOException {
+    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
+    addShard(SHARD_ID, nodes);
+    commitWrite(nodes.getFirst().findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
+    var item = new WriteItem(WriteItem.Type.CREATE, "2", -1, -1, new byte[0], 0, 0).omitSource();
+    var write =
+        new ShardWrite(SHARD_ID, 1, new RequestId(1, 1), ShardWrite.FIRST_ATTEMPT, List.of(item));
+
+    assertThat(nodes.getFirst().write(List.of(write)).join())
+        .containsExactly(new ShardWriteResponse.Retry(false));
+  }
+
   private static WriteResult.Success commitWrite(
       LocalCopy primary, WriteItem.Type type, String source) {
     var response =

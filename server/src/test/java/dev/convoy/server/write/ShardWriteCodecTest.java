@@ -30,6 +30,7 @@ class ShardWriteCodecTest {
               ShardWrite.FIRST_ATTEMPT,
               List.of(
                   new WriteItem(WriteItem.Type.CREATE, null, -1, -1, BODY, 2, 7),
+                  new WriteItem(WriteItem.Type.CREATE, "00ff", -1, -1, BODY, 2, 7).omitSource(),
                   new WriteItem(WriteItem.Type.DELETE, "é", 0, 1, BODY, 0, 0))),
           new ShardWrite(
               new ShardId(6, 0),
@@ -37,12 +38,15 @@ class ShardWriteCodecTest {
               new RequestId(4, 5),
               900,
               List.of(new WriteItem(WriteItem.Type.UPDATE, "k", -1, -1, BODY, 9, 2))));
+  private static final WriteResult FAILURE =
+      new WriteResult.Failure(ConvoyException.illegalArgument("bad"));
   private static final List<ShardWriteResponse> RESPONSES =
       List.of(
           new ShardWriteResponse.Committed(
               List.of(
                   new Success(Outcome.CREATED, 1, 2, 70, 1),
-                  new WriteResult.Failure(ConvoyException.illegalArgument("bad")),
+                  FAILURE,
+                  FAILURE,
                   new Success(Outcome.CREATED, 1, 2, 71, 1),
                   new Success(Outcome.NOOP, 1, 1, 3, 9),
                   new Success(Outcome.NOT_FOUND, 1, 2, -1, 1)),
@@ -59,6 +63,7 @@ class ShardWriteCodecTest {
         .isEqualTo(WRITES);
     assertThat(decoded)
         .flatMap(ShardWrite::items)
+        .filteredOn(item -> !item.isSourceOmitted())
         .map(item -> new String(item.buffer(), item.sourceOffset(), item.sourceLength(), UTF_8))
         .containsExactly("{\"a\":1}", "", "{}");
   }

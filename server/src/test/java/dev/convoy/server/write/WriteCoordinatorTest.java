@@ -211,6 +211,11 @@ class WriteCoordinatorTest {
             1);
     startBulk("{\"create\":{\"_index\":\"events\",\"_id\":\"1\"}}\n{}");
     Attempt first = attempts.take();
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addIndices(
+                metadata.getState().indices().get(1L).toBuilder()
+                    .setRolledOverMillis(System.currentTimeMillis())));
     metadata.addIndex(3, ".ds-events-2", "events", "b");
     first.answer(rolledOver);
     Attempt restart = attempts.take();
@@ -222,6 +227,9 @@ class WriteCoordinatorTest {
     List<ShardWrite> writes = Stream.of(first, restart, last).map(Attempt::getWrite).toList();
     assertThat(writes).map(write -> write.shardId().indexUuid()).containsExactly(1L, 1L, 3L);
     assertThat(writes).map(ShardWrite::requestId).doesNotHaveDuplicates();
+    assertThat(writes)
+        .map(write -> write.items().getFirst().isSourceOmitted())
+        .containsExactly(false, true, false);
   }
 
   private void startWrite(String... targets) {
