@@ -37,6 +37,8 @@ record JvmOptions(int coreCount, long memoryMib) {
         "-Xms64m",
         "-Xmx" + heapMib + "m",
         "-XX:ActiveProcessorCount=" + processorCount,
+        // All nodes recompile at the same moment after a rollover, which would occupy every core.
+        "-XX:CICompilerCount=2",
         // Concurrent collection pays off only for a large heap with cores to spare.
         heapMib > 1024 && processorCount > 2 ? "-XX:+UseG1GC" : "-XX:+UseSerialGC");
   }
