@@ -15,9 +15,19 @@ import java.util.concurrent.locks.LockSupport;
 final class ProtocolLoop implements Executor {
   private static final int MAX_TASKS_PER_FLUSH = 4096;
 
+  /**
+   * The mean interval between flushes under load. Each costs an fsync, a message per peer and
+   * several thread wake-ups, however little it holds. See journal/write-latency.md.
+   */
+  private static final long FLUSH_INTERVAL_NANOS = 1_000_000;
+
+  /** Flushes that may run ahead of that interval, so that occasional writes are not delayed. */
+  private static final int MAX_BURST_FLUSHES = 32;
+
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Thread thread;
   private volatile boolean stopped;
+  private volatile boolean idle;
 
   ProtocolLoop(Runnable tickAction, Runnable flushAction) {
     thread =
@@ -43,7 +53,9 @@ final class ProtocolLoop implements Executor {
   }
 
   void wakeUp() {
-    LockSupport.unpark(thread);
+    if (idle) {
+      LockSupport.unpark(thread);
+    }
   }
 
   /** Drops the tasks after the current one, flushes once more and ends the thread. */
@@ -57,10 +69,14 @@ final class ProtocolLoop implements Executor {
 
   private void runTasks(Runnable tickAction, Runnable flushAction) {
     long nextTickNanos = System.nanoTime();
+    long nextFlushNanos = nextTickNanos;
     while (!stopped) {
+      LockSupport.parkNanos(nextFlushNanos - System.nanoTime());
+      idle = true;
       if (tasks.isEmpty()) {
         LockSupport.parkNanos(nextTickNanos - System.nanoTime());
       }
+      idle = false;
       Runnable task;
       for (int count = 0;
           count < MAX_TASKS_PER_FLUSH && !stopped && (task = tasks.poll()) != null;
@@ -73,6 +89,9 @@ final class ProtocolLoop implements Executor {
         tickAction.run();
       }
       flushAction.run();
+      long creditNanos =
+          Math.clamp(nowNanos - nextFlushNanos, 0, MAX_BURST_FLUSHES * FLUSH_INTERVAL_NANOS);
+      nextFlushNanos = nowNanos - creditNanos + FLUSH_INTERVAL_NANOS;
     }
   }
 }
