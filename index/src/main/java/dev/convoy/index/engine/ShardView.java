@@ -13,7 +13,6 @@ import dev.convoy.model.GeneratedId;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -124,17 +123,19 @@ final class ShardView {
         && createGeneratedId(history, id.seqNo()).equals(id);
   }
 
-  private long findExplicitId(BytesRef id) {
+  private long findExplicitId(String id) {
+    BytesRef term = ColumnSet.computeIdTerm(id);
     for (int index = leaves.size() - 1; index >= 0; index--) {
       ColumnSet columns = leaves.get(index).columns;
       Column column = columns.findColumn(ColumnSet.ID_FIELD);
       InvertedIndex ids = column == null ? null : column.terms();
-      int termId = ids == null ? -1 : ids.findTerm(id);
+      int termId = ids == null ? -1 : ids.findTerm(term);
       if (ids != null && termId >= 0) {
         InvertedIndex.Postings postings = ids.getPostings(termId);
         for (int posting = postings.to() - 1; posting >= postings.from(); posting--) {
           long seqNo = columns.getSeqNos().get((int) postings.documents().get(posting));
-          if (!deletions.contains(seqNo)) {
+          if (!deletions.contains(seqNo)
+              && id.equals(readOperation(leaves.get(index).history, seqNo).id())) {
             return seqNo;
           }
         }
@@ -202,9 +203,7 @@ final class ShardView {
     public long findSeqNo(String id) {
       GeneratedId generatedId = GeneratedId.parse(id, shardId.indexUuid());
       // An update of a document with a generated id indexes that id explicitly.
-      return generatedId != null && isLive(generatedId)
-          ? generatedId.seqNo()
-          : findExplicitId(new BytesRef(id.getBytes(StandardCharsets.UTF_8)));
+      return generatedId != null && isLive(generatedId) ? generatedId.seqNo() : findExplicitId(id);
     }
 
     @Override

@@ -1,8 +1,11 @@
 package dev.convoy.index.engine.column;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.model.Sha256;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of one leaf: a segment, or a prefix of a memory tail. Immutable and thread-safe. */
@@ -10,8 +13,15 @@ public interface ColumnSet {
   /** The field by which segments are sorted. */
   String TIMESTAMP_FIELD = "@timestamp";
 
-  /** The keyword field that holds explicit ids. */
+  /** The keyword field that holds the {@link #computeIdTerm terms} of explicit ids. */
   String ID_FIELD = "_id";
+
+  int ID_TERM_BYTES = 5;
+
+  /** Returns a hash, since the history holds the id itself. Different ids may share a term. */
+  static BytesRef computeIdTerm(String id) {
+    return new BytesRef(Sha256.computeHash(id.getBytes(StandardCharsets.UTF_8)), 0, ID_TERM_BYTES);
+  }
 
   /** Returns the number of documents, deleted ones included. */
   int getDocumentCount();

@@ -10,12 +10,12 @@ import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.mapping.MappedField;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,8 +94,8 @@ public final class TailIndexer {
         ids = new KeywordColumnBuilder(ColumnSet.ID_FIELD);
         registerBuilder(ColumnSet.ID_FIELD, ids);
       }
-      byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
-      visitor.batch.addTerm(ids, documentCount, 0, idBytes, 0, idBytes.length);
+      BytesRef term = ColumnSet.computeIdTerm(id);
+      visitor.batch.addTerm(ids, documentCount, 0, term.bytes, term.offset, term.length);
     }
     if (scope == Scope.ALL_FIELDS) {
       decoder.visitValues(operation, visitor);

@@ -137,6 +137,18 @@ final class TermHash {
       return Math.max(-1, probeSlots(slots, keys, bytes, termCount, low, high, hash, term.bytes));
     }
 
+    /** Returns the term's byte order relative to that of another, if both are inline. */
+    int compareInline(int id, int otherId) {
+      int word = keys[2 * id] == keys[2 * otherId] ? 1 : 0;
+      // The length follows the padding, and so orders a term before itself plus zero bytes.
+      return Long.compareUnsigned(
+          Long.reverseBytes(keys[2 * id + word]), Long.reverseBytes(keys[2 * otherId + word]));
+    }
+
+    boolean isInline(int id) {
+      return TermKeys.isInline(keys[2 * id + 1]);
+    }
+
     InvertedIndex.TermReader openReader() {
       byte[] inlineBytes = new byte[2 * Long.BYTES];
       var inlineTerm = new BytesRef(inlineBytes);

@@ -33,6 +33,9 @@ final class TermOrder {
   }
 
   static void sortByComparison(TermHash.View terms, int[] ids, int from, int to) {
+    if (to - from < MIN_RADIX_SORT_COUNT && trySortInline(terms, ids, from, to)) {
+      return;
+    }
     new IntroSorter() {
       private final InvertedIndex.TermReader pivotReader = terms.openReader();
       private final InvertedIndex.TermReader reader = terms.openReader();
@@ -55,6 +58,22 @@ final class TermOrder {
         ids[right] = id;
       }
     }.sort(from, to);
+  }
+
+  /** An insertion sort that allocates nothing. Returns false at a term that is not inline. */
+  private static boolean trySortInline(TermHash.View terms, int[] ids, int from, int to) {
+    for (int end = from; end < to; end++) {
+      int id = ids[end];
+      if (!terms.isInline(id)) {
+        return false;
+      }
+      int index = end;
+      for (; index > from && terms.compareInline(id, ids[index - 1]) < 0; index--) {
+        ids[index] = ids[index - 1];
+      }
+      ids[index] = id;
+    }
+    return true;
   }
 
   private Permutation getPermutation() {
