@@ -100,6 +100,15 @@ final class RandomLog implements Closeable {
     }
   }
 
+  /** Indexes an empty document. */
+  void appendDocument(String id) throws IOException {
+    byte[] source = {'{', '}'};
+    var item =
+        new WriteItem(
+            WriteItem.Type.CREATE, id, WriteItem.UNCONDITIONAL, 0, source, 0, source.length);
+    appendItems(List.of(item), List.of(Map.of()));
+  }
+
   @Override
   public void close() {
     primary.close();
@@ -107,10 +116,14 @@ final class RandomLog implements Closeable {
 
   private void appendRecord(int itemCount) throws IOException {
     var documents = Stream.generate(this::createFields).limit(itemCount).toList();
-    List<WriteItem> items = documents.stream().map(this::createItem).toList();
+    appendItems(documents.stream().map(this::createItem).toList(), documents);
+  }
+
+  private void appendItems(List<WriteItem> items, List<Map<String, List<Object>>> documents)
+      throws IOException {
     var prepared =
         (ShardWriter.Prepared) writer.prepare(new RequestId(1, records.size()), items, INDEX);
-    for (int index = 0; index < itemCount; index++) {
+    for (int index = 0; index < items.size(); index++) {
       if (prepared.results().get(index) instanceof WriteResult.Failure failure) {
         throw failure.error();
       }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
@@ -91,6 +92,18 @@ class ShardEngineTest {
       assertMatchesModel(copy, log);
       assertThat(copy.pollSearched()).isTrue();
       assertThat(copy.pollSearched()).isFalse();
+    }
+  }
+
+  @Test
+  void idsWithTheSameTermAreDifferentDocuments() throws IOException {
+    assertThat(ColumnSet.computeIdTerm("id85616")).isEqualTo(ColumnSet.computeIdTerm("id1251081"));
+    try (var log = new RandomLog(directory, 0)) {
+      log.appendDocument("id85616");
+      log.appendDocument("id1251081");
+      assertMatchesModel(log.getPrimary(), log);
+      log.getPrimary().flush();
+      assertMatchesModel(log.getPrimary(), log);
     }
   }
 

@@ -22,10 +22,15 @@ public interface InvertedIndex {
   Postings getPostings(int id);
 
   /**
-   * Copies each token of a text field: its document, and {@code id << 32 | position}. The tokens of
-   * one term in one document are in position order.
+   * Visits a text field's tokens with their documents' new numbers, except where that is negative.
+   * As far as it is cheap, each term's tokens come in the order of those numbers, then of position.
    */
-  void copyTokens(long[] documents, long[] tokens, int tokenOffset);
+  void visitTokens(int[] documentMap, TokenVisitor visitor);
+
+  /** Receives one occurrence of the term {@code id}. */
+  interface TokenVisitor {
+    void visitToken(int id, int document, int position);
+  }
 
   /** {@code documentCount} counts the documents with at least one term. */
   record Statistics(int termCount, int documentCount, int sumDocFreq, int sumTotalTermFreq) {}

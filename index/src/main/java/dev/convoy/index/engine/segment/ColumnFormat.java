@@ -68,17 +68,17 @@ final class ColumnFormat {
     metadata.truncate(0);
     metadata.writeString(type.name());
     if (type == ColumnType.TEXT) {
-      sources.loadTokens(buffer);
-      sortBuffer();
-      writeTerms(sources, true);
+      int tokenCount = new PostingsWriter(sources, output, metadata).writeText(maxDoc);
+      maxValueCount = Math.max(maxValueCount, tokenCount);
     }
     sources.loadValues(buffer);
     if (buffer.count == 0) {
       return null;
     }
-    sortBuffer();
+    maxValueCount = Math.max(maxValueCount, buffer.count);
+    buffer.sortByDocument(maxDoc);
     if (type == ColumnType.KEYWORD) {
-      writeTerms(sources, false);
+      new PostingsWriter(sources, output, metadata).writeKeywords(buffer);
     }
     boolean sortsValues = type == ColumnType.INTEGRAL && SortedValues.isWorthWriting(buffer);
     writeDocumentIndex(type != ColumnType.GEO_POINT && !sortsValues);
@@ -101,18 +101,6 @@ final class ColumnFormat {
   /** Returns the largest number of values or tokens in one of the written columns. */
   int getMaxValueCount() {
     return maxValueCount;
-  }
-
-  private void sortBuffer() {
-    maxValueCount = Math.max(maxValueCount, buffer.count);
-    buffer.sortByDocument(maxDoc);
-  }
-
-  private void writeTerms(FieldSources sources, boolean hasPositions) throws IOException {
-    int termCount =
-        TermMerger.writeDictionary(
-            sources, buffer, hasPositions ? Integer.SIZE : 0, output, metadata);
-    SegmentInvertedIndex.write(buffer, termCount, hasPositions, output, metadata);
   }
 
   private static DocumentIndex readDocumentIndex(SegmentInput input, ByteReader metadata) {

@@ -43,14 +43,8 @@ record FieldSources(List<Column> columns, List<int[]> documentMaps) {
     }
   }
 
-  /** Loads the tokens of a text field, with global term ids. */
-  void loadTokens(ValueBuffer buffer) {
-    List<InvertedIndex> terms = listTerms();
-    buffer.reset(terms.stream().mapToInt(index -> index.getStatistics().sumTotalTermFreq()).sum());
-    long firstId = 0;
-    for (int source = 0; source < terms.size(); source++) {
-      buffer.appendTokens(terms.get(source), documentMaps.get(source), firstId << Integer.SIZE);
-      firstId += terms.get(source).getStatistics().termCount();
-    }
+  /** Returns the number of global term ids. */
+  int countTerms() {
+    return listTerms().stream().mapToInt(terms -> terms.getStatistics().termCount()).sum();
   }
 }

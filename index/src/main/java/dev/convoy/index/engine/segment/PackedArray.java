@@ -31,11 +31,29 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
 
   static void write(long[] values, int count, SegmentOutput output, ByteWriter metadata)
       throws IOException {
+    writeBits(values, count, 0, -1, output, metadata);
+  }
+
+  /** Writes two arrays: the high halves of {@code values}, then the low ones. */
+  static void writeHalves(long[] values, SegmentOutput output, ByteWriter metadata)
+      throws IOException {
+    writeBits(values, values.length, Integer.SIZE, -1, output, metadata);
+    writeBits(values, values.length, 0, -1L >>> Integer.SIZE, output, metadata);
+  }
+
+  private static void writeBits(
+      long[] values, int count, int shift, long mask, SegmentOutput output, ByteWriter metadata)
+      throws IOException {
     int dataOffset = output.getPosition();
     byte[] headers = new byte[Math.ceilDiv(count, BLOCK_SIZE) * HEADER_BYTES];
+    long[] block = new long[BLOCK_SIZE];
     for (int from = 0; from < count; from += BLOCK_SIZE) {
+      int length = Math.min(BLOCK_SIZE, count - from);
+      for (int index = 0; index < length; index++) {
+        block[index] = (values[from + index] >>> shift) & mask;
+      }
       int wordOffset = (output.getPosition() - dataOffset) / Long.BYTES;
-      writeBlock(values, from, Math.min(count, from + BLOCK_SIZE), wordOffset, headers, output);
+      writeBlock(block, length, wordOffset, headers, (from >>> BLOCK_SHIFT) * HEADER_BYTES, output);
     }
     metadata.writeVarLong(dataOffset);
     metadata.writeVarLong(output.getPosition());
@@ -111,30 +129,29 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
   }
 
   private static void writeBlock(
-      long[] values, int from, int to, int wordOffset, byte[] headers, SegmentOutput output)
+      long[] values, int count, int wordOffset, byte[] headers, int header, SegmentOutput output)
       throws IOException {
     Objects.checkIndex(wordOffset, 1 << (Integer.SIZE - WIDTH_BITS));
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
-    for (int index = from; index < to; index++) {
+    for (int index = 0; index < count; index++) {
       minimum = Math.min(minimum, values[index]);
       maximum = Math.max(maximum, values[index]);
     }
     int requiredWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
     int width = requiredWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : requiredWidth;
-    int header = (from >>> BLOCK_SHIFT) * HEADER_BYTES;
     BitUtil.VH_LE_LONG.set(headers, header, minimum);
     BitUtil.VH_LE_INT.set(headers, header + Long.BYTES, (wordOffset << WIDTH_BITS) | width);
-    int offset = output.reserveBytes(Math.ceilDiv((to - from) * width, Long.SIZE) * Long.BYTES);
-    packBits(values, from, to, minimum, width, output.getBuffer(), offset);
+    int offset = output.reserveBytes(Math.ceilDiv(count * width, Long.SIZE) * Long.BYTES);
+    packBits(values, count, minimum, width, output.getBuffer(), offset);
   }
 
   private static void packBits(
-      long[] values, int from, int to, long minimum, int width, byte[] target, int targetOffset) {
+      long[] values, int count, long minimum, int width, byte[] target, int targetOffset) {
     int offset = targetOffset;
     long word = 0;
     int usedBits = 0;
-    for (int index = from; index < to; index++) {
+    for (int index = 0; index < count; index++) {
       long difference = values[index] - minimum;
       word |= difference << usedBits;
       usedBits += width;

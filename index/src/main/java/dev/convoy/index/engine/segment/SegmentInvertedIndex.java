@@ -2,11 +2,7 @@ package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
-import dev.convoy.index.engine.column.RadixSort;
 import dev.convoy.model.ByteReader;
-import dev.convoy.model.ByteWriter;
-import java.io.IOException;
-import java.util.Arrays;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +22,7 @@ record SegmentInvertedIndex(
     @Nullable LongArray positions,
     @Nullable LongArray docFreqs)
     implements InvertedIndex {
+  private static final int TOKEN_BATCH_SIZE = 1024;
 
   static SegmentInvertedIndex read(
       TermDictionary dictionary, boolean hasPositions, SegmentInput input, ByteReader metadata) {
@@ -41,39 +38,6 @@ record SegmentInvertedIndex(
     LongArray docFreqs = hasPositions ? PackedArray.read(input, metadata) : null;
     return new SegmentInvertedIndex(
         dictionary, statistics, postingEnds, documents, positions, docFreqs);
-  }
-
-  /**
-   * Inverts by counting sort. The values are ordinals, or {@code ordinal << 32 | position}, which
-   * this method overwrites.
-   */
-  static void write(
-      ValueBuffer tokens,
-      int termCount,
-      boolean hasPositions,
-      SegmentOutput output,
-      ByteWriter metadata)
-      throws IOException {
-    int count = tokens.count;
-    int shift = hasPositions ? Integer.SIZE : 0;
-    int[] offsets = countTerms(tokens, termCount, shift);
-    RadixSort.convertCountsToOffsets(offsets);
-    long[] postings = scatterPostings(tokens, offsets, shift);
-    long[] ends = new long[termCount];
-    new LongArray.OfInts(offsets).copyTo(ends, 0, termCount);
-    long[] docFreqs = hasPositions ? countDocuments(postings, offsets) : null;
-    metadata.writeVarLong(tokens.documentCount);
-    metadata.writeVarLong(docFreqs == null ? count : Arrays.stream(docFreqs).sum());
-    metadata.writeVarLong(count);
-    PackedArray.write(ends, termCount, output, metadata);
-    if (docFreqs == null) {
-      PackedArray.write(postings, count, output, metadata);
-      return;
-    }
-    splitPostings(postings, tokens.values, count);
-    PackedArray.write(postings, count, output, metadata);
-    PackedArray.write(tokens.values, count, output, metadata);
-    PackedArray.write(docFreqs, termCount, output, metadata);
   }
 
   @Override
@@ -110,55 +74,24 @@ record SegmentInvertedIndex(
   }
 
   @Override
-  public void copyTokens(long[] tokenDocuments, long[] tokens, int tokenOffset) {
-    documents.copyTo(tokenDocuments, 0, statistics.sumTotalTermFreq());
-    Objects.requireNonNull(positions).copyTo(tokens, tokenOffset, statistics.sumTotalTermFreq());
-    int token = 0;
-    for (int id = 0; id < statistics.termCount(); id++) {
-      for (int end = (int) postingEnds.get(id); token < end; token++) {
-        tokens[tokenOffset + token] |= (long) id << Integer.SIZE;
+  public void visitTokens(int[] documentMap, TokenVisitor visitor) {
+    int[] batchDocuments = new int[TOKEN_BATCH_SIZE];
+    int[] batchPositions = new int[TOKEN_BATCH_SIZE];
+    int id = -1;
+    int termEnd = 0;
+    for (int from = 0; from < statistics.sumTotalTermFreq(); from += TOKEN_BATCH_SIZE) {
+      int count = Math.min(TOKEN_BATCH_SIZE, statistics.sumTotalTermFreq() - from);
+      documents.copyRange(from, count, batchDocuments);
+      Objects.requireNonNull(positions).copyRange(from, count, batchPositions);
+      for (int index = 0; index < count; index++) {
+        if (from + index == termEnd) {
+          termEnd = (int) postingEnds.get(++id);
+        }
+        int document = documentMap[batchDocuments[index]];
+        if (document >= 0) {
+          visitor.visitToken(id, document, batchPositions[index]);
+        }
       }
-    }
-  }
-
-  private static int[] countTerms(ValueBuffer tokens, int termCount, int shift) {
-    int[] counts = new int[termCount];
-    for (int index = 0; index < tokens.count; index++) {
-      counts[(int) (tokens.values[index] >>> shift)]++;
-    }
-    return counts;
-  }
-
-  /** Groups the tokens by term and replaces each ordinal by the token's document. */
-  private static long[] scatterPostings(ValueBuffer tokens, int[] offsets, int shift) {
-    long[] postings = tokens.scratchValues;
-    long positionMask = (1L << shift) - 1;
-    for (int index = 0; index < tokens.count; index++) {
-      long token = tokens.values[index];
-      postings[offsets[(int) (token >>> shift)]++] =
-          ((long) tokens.documents[index] << shift) | (token & positionMask);
-    }
-    return postings;
-  }
-
-  private static long[] countDocuments(long[] postings, int[] ends) {
-    long[] docFreqs = new long[ends.length];
-    int index = 0;
-    for (int ordinal = 0; ordinal < ends.length; ordinal++) {
-      long previous = -1;
-      for (; index < ends[ordinal]; index++) {
-        long document = postings[index] >>> Integer.SIZE;
-        docFreqs[ordinal] += document == previous ? 0 : 1;
-        previous = document;
-      }
-    }
-    return docFreqs;
-  }
-
-  private static void splitPostings(long[] postings, long[] positions, int count) {
-    for (int index = 0; index < count; index++) {
-      positions[index] = (int) postings[index];
-      postings[index] >>>= Integer.SIZE;
     }
   }
 }

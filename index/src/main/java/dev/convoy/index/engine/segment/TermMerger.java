@@ -10,17 +10,14 @@ import org.apache.lucene.util.PriorityQueue;
 
 /** Merges the sources' terms into one dictionary. */
 final class TermMerger {
-  private static final int UNUSED = 0;
-  private static final int USED = 1;
-
   private TermMerger() {}
 
   /**
-   * Writes the terms that occur in {@code buffer}, replaces the global id above the low {@code
-   * shift} bits of each value by its ordinal, and returns the number of terms.
+   * Writes the terms whose global ids have a nonzero element in {@code ordinals}, sets that to the
+   * term's ordinal, and returns the number of terms.
    */
   static int writeDictionary(
-      FieldSources field, ValueBuffer buffer, int shift, SegmentOutput output, ByteWriter metadata)
+      FieldSources field, int[] ordinals, SegmentOutput output, ByteWriter metadata)
       throws IOException {
     List<InvertedIndex> sources = field.listTerms();
     PriorityQueue<Source> queue =
@@ -40,20 +37,10 @@ final class TermMerger {
         queue.add(source);
       }
     }
-    int[] ordinals = markUsedIds(buffer, shift, idCount);
     boolean hasFilter = field.columns().getFirst().name().equals(ColumnSet.ID_FIELD);
     var writer = new TermDictionary.Writer(output, idCount, hasFilter);
     mergeTerms(queue, ordinals, writer);
-    replaceIds(buffer, shift, ordinals);
     return writer.finishDictionary(metadata);
-  }
-
-  private static int[] markUsedIds(ValueBuffer buffer, int shift, int idCount) {
-    int[] marks = new int[idCount];
-    for (int index = 0; index < buffer.count; index++) {
-      marks[(int) (buffer.values[index] >>> shift)] = USED;
-    }
-    return marks;
   }
 
   private static void mergeTerms(
@@ -61,7 +48,7 @@ final class TermMerger {
       throws IOException {
     while (queue.size() > 0) {
       Source source = queue.top();
-      if (ordinals[source.globalId] != UNUSED) {
+      if (ordinals[source.globalId] != 0) {
         ordinals[source.globalId] = writer.addTerm(source.term);
       }
       if (source.nextTerm()) {
@@ -69,15 +56,6 @@ final class TermMerger {
       } else {
         queue.pop();
       }
-    }
-  }
-
-  private static void replaceIds(ValueBuffer buffer, int shift, int[] ordinals) {
-    long lowMask = (1L << shift) - 1;
-    for (int index = 0; index < buffer.count; index++) {
-      long value = buffer.values[index];
-      buffer.values[index] =
-          ((long) ordinals[(int) (value >>> shift)] << shift) | (value & lowMask);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.engine.column.Column;
-import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.RadixSort;
 import java.util.Arrays;
 
@@ -36,12 +35,6 @@ final class ValueBuffer {
     column.documents().copyTo(scratchValues);
     column.values().copyTo(values, count, column.documents().valueCount());
     mapDocuments(column.documents().valueCount(), documentMap, base);
-  }
-
-  /** Like {@link #appendValues}, for the tokens of a text field. */
-  void appendTokens(InvertedIndex terms, int[] documentMap, long base) {
-    terms.copyTokens(scratchValues, values, count);
-    mapDocuments(terms.getStatistics().sumTotalTermFreq(), documentMap, base);
   }
 
   /** A stable counting sort. */

@@ -2,6 +2,7 @@ package dev.convoy.index.engine.tail;
 
 import java.util.Arrays;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
 
@@ -12,12 +13,12 @@ import org.apache.lucene.util.IntsRef;
 final class AsciiTokenizer {
   private static final byte LETTER = 1;
   private static final byte DIGIT = 2;
-  private static final byte UNDERSCORE = 4;
-  private static final int WORD = LETTER | DIGIT | UNDERSCORE;
 
   /** Shifts {@code LETTER} or {@code DIGIT} to the flag of punctuation that joins two of them. */
   private static final int JOINER_SHIFT = 3;
 
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = LOW_BITS << 7;
   private static final byte[] CLASSES = createClasses();
 
   /** Longer text takes the analyzer, which bounds the buffers. */
@@ -28,27 +29,24 @@ final class AsciiTokenizer {
 
   /** Returns the number of tokens, or -1 if the text needs the analyzer. */
   int tokenize(byte[] bytes, int offset, int length) {
-    if (length > MAX_TEXT_BYTES || !copyLowerCase(bytes, offset, length)) {
-      return -1;
-    }
-    byte[] text = lowerCase;
+    int boundaryCount = length > MAX_TEXT_BYTES ? -1 : findBoundaries(bytes, offset, length);
     int tokenCount = 0;
-    for (int end = 0; end < length; end++) {
-      int start = end;
-      int seenClasses = 0;
-      while ((CLASSES[text[end]] & WORD) != 0 || (end > start && isJoiner(text, end))) {
-        seenClasses |= CLASSES[text[end++]];
+    for (int index = 0; index < boundaryCount; index += 2) {
+      int start = boundaries[index];
+      while (isJoiner(boundaries[index + 1])) {
+        index += 2;
       }
+      int end = boundaries[index + 1];
       if (end - start > StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH) {
         return -1;
       }
-      if ((seenClasses & (LETTER | DIGIT)) != 0) {
+      if (!isOnlyUnderscores(start, end)) {
         boundaries[2 * tokenCount] = start;
         boundaries[2 * tokenCount + 1] = end;
         tokenCount++;
       }
     }
-    return tokenCount;
+    return boundaryCount < 0 ? -1 : tokenCount;
   }
 
   /** Returns the array that holds the tokens of the last text. */
@@ -64,34 +62,61 @@ final class AsciiTokenizer {
     return boundaries[2 * token + 1] - boundaries[2 * token];
   }
 
-  /** Appends a zero byte, which ends the last token. Returns whether the text is ASCII. */
-  private boolean copyLowerCase(byte[] bytes, int offset, int length) {
-    if (length >= lowerCase.length) {
-      lowerCase = new byte[2 * length + 1];
+  /**
+   * Stores the text in lower case with a zero byte after it, and the start and end of each run of
+   * letters, digits and underscores. Returns the number of boundaries, or -1 unless the text is
+   * ASCII. Works on bit masks, because word lengths defeat branch prediction.
+   */
+  private int findBoundaries(byte[] bytes, int offset, int length) {
+    if (length + Long.BYTES > lowerCase.length) {
+      lowerCase = new byte[2 * length + Long.BYTES];
       boundaries = new int[lowerCase.length];
     }
-    int allBits = 0;
-    for (int index = 0; index < length; index++) {
-      int character = bytes[offset + index];
-      allBits |= character;
-      int upperCaseMask = (('A' - 1 - character) & (character - 'Z' - 1)) >> Byte.SIZE;
-      lowerCase[index] = (byte) (character | (upperCaseMask & ('a' - 'A')));
+    int count = 0;
+    long allBits = 0;
+    for (int block = 0; block <= length; block += Long.SIZE) {
+      long mask = 0;
+      for (int index = block;
+          index <= Math.min(length, block + Long.SIZE - 1);
+          index += Long.BYTES) {
+        long word = TermKeys.readWord(bytes, offset + index, Math.min(length - index, Long.BYTES));
+        allBits |= word;
+        word |= matchRange(word, 'A', 'Z') >>> 2;
+        BitUtil.VH_LE_LONG.set(lowerCase, index, word);
+        long matches =
+            matchRange(word, 'a', 'z') | matchRange(word, '0', '9') | matchRange(word, '_', '_');
+        mask |= Long.compress(matches, HIGH_BITS) << (index - block);
+      }
+      for (long edges = mask ^ (mask << 1 | (count & 1)); edges != 0; edges &= edges - 1) {
+        boundaries[count++] = block + Long.numberOfTrailingZeros(edges);
+      }
     }
-    lowerCase[length] = 0;
-    return allBits >= 0;
+    return (allBits & HIGH_BITS) == 0 ? count : -1;
   }
 
-  private static boolean isJoiner(byte[] text, int index) {
-    int joinedClasses = CLASSES[text[index]] >> JOINER_SHIFT;
+  /** Returns the high bits of those ASCII bytes that lie between both characters, inclusive. */
+  private static long matchRange(long word, char first, char last) {
+    return (word + (0x80 - first) * LOW_BITS) & ~(word + (0x7F - last) * LOW_BITS) & HIGH_BITS;
+  }
+
+  private boolean isJoiner(int index) {
+    int joinedClasses = CLASSES[lowerCase[index]] >> JOINER_SHIFT;
     return joinedClasses != 0
-        && (joinedClasses & CLASSES[text[index - 1]] & CLASSES[text[index + 1]]) != 0;
+        && (joinedClasses & CLASSES[lowerCase[index - 1]] & CLASSES[lowerCase[index + 1]]) != 0;
+  }
+
+  private boolean isOnlyUnderscores(int start, int end) {
+    int index = start;
+    while (index < end && lowerCase[index] == '_') {
+      index++;
+    }
+    return index == end;
   }
 
   private static byte[] createClasses() {
     byte[] classes = new byte[128];
     Arrays.fill(classes, 'a', 'z' + 1, LETTER);
     Arrays.fill(classes, '0', '9' + 1, DIGIT);
-    classes['_'] = UNDERSCORE;
     classes[':'] = LETTER << JOINER_SHIFT;
     classes[','] = DIGIT << JOINER_SHIFT;
     classes[';'] = DIGIT << JOINER_SHIFT;

@@ -16,7 +16,7 @@ final class KeywordColumnBuilder extends TermColumnBuilder {
   }
 
   @Override
-  void addTermId(int document, int id, int position) {
+  void addTermId(int document, int id) {
     ids.set(allocateValue(document), id);
   }
 

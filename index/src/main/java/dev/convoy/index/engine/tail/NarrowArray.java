@@ -1,6 +1,8 @@
 package dev.convoy.index.engine.tail;
 
 import dev.convoy.index.engine.column.LongArray;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
@@ -27,12 +29,11 @@ final class NarrowArray {
     this.isSigned = isSigned;
   }
 
-  /** Returns an unsigned array with room for {@code capacity} elements of four bytes. */
-  static NarrowArray allocateInts(int capacity) {
-    var array = new NarrowArray(/* isSigned= */ false);
-    array.capacity = capacity;
-    array.reallocate(0, Integer.MAX_VALUE);
-    return array;
+  /** Unlike {@link LongArray.OfInts}, adds no third receiver type to the call sites of searches. */
+  static View copyInts(int[] values) {
+    var bytes = ByteBuffer.allocate(values.length * Integer.BYTES + Long.BYTES);
+    bytes.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(values);
+    return new View(bytes.array(), 2, getMask(2), 0);
   }
 
   /** Invalidates all later elements. No view may contain {@code index}. */

@@ -95,7 +95,7 @@ public final class TailIndexer {
         registerBuilder(ColumnSet.ID_FIELD, ids);
       }
       BytesRef term = ColumnSet.computeIdTerm(id);
-      visitor.batch.addTerm(ids, documentCount, 0, term.bytes, term.offset, term.length);
+      visitor.batch.addTerm(ids, documentCount, term.bytes, term.offset, term.length);
     }
     if (scope == Scope.ALL_FIELDS) {
       decoder.visitValues(operation, visitor);
@@ -152,7 +152,7 @@ public final class TailIndexer {
     public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {
       if (field.indexed() || field.hasDocValues()) {
         batch.addTerm(
-            (KeywordColumnBuilder) getBuilder(field), documentCount, 0, bytes, offset, length);
+            (KeywordColumnBuilder) getBuilder(field), documentCount, bytes, offset, length);
       }
     }
 

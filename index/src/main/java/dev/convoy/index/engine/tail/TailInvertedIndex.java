@@ -3,6 +3,7 @@ package dev.convoy.index.engine.tail;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RadixSort;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.BytesRef;
@@ -18,25 +19,25 @@ final class TailInvertedIndex implements InvertedIndex {
   private final Statistics statistics;
   private final NarrowArray.View ids;
   private final @Nullable LongArray documents;
-  private final @Nullable LongArray positions;
+  private final @Nullable TokenRuns runs;
   private final AtomicInteger scanCount = new AtomicInteger();
   private volatile @Nullable Inversion inversion;
 
   /**
-   * The arrays have one element per token, in document order. Without {@code documents}, token
-   * {@code i} is in document {@code i}.
+   * The arrays have one element per token, in document order. Text has {@code runs} in place of
+   * {@code documents}. Without either, token {@code i} is in document {@code i}.
    */
   TailInvertedIndex(
       TermOrder order,
       Statistics statistics,
       NarrowArray.View ids,
       @Nullable LongArray documents,
-      @Nullable LongArray positions) {
+      @Nullable TokenRuns runs) {
     this.order = order;
     this.statistics = statistics;
     this.ids = ids;
     this.documents = documents;
-    this.positions = positions;
+    this.runs = runs;
   }
 
   @Override
@@ -67,39 +68,49 @@ final class TailInvertedIndex implements InvertedIndex {
   @Override
   public Postings getPostings(int id) {
     IntsRef tokens = findTokens(id);
-    var termDocuments = NarrowArray.allocateInts(tokens.length);
-    var termPositions = NarrowArray.allocateInts(positions == null ? 0 : tokens.length);
+    int[] termDocuments = new int[tokens.length];
+    int[] termPositions = new int[runs == null ? 0 : tokens.length];
     int docFreq = 0;
-    int previousDocument = -1;
+    int run = 0;
     for (int index = 0; index < tokens.length; index++) {
       int token = tokens.ints[tokens.offset + index];
-      int document = getDocument(token);
-      termDocuments.set(index, document);
-      docFreq += document == previousDocument ? 0 : 1;
-      previousDocument = document;
-      if (positions != null) {
-        termPositions.set(index, positions.get(token));
+      if (runs == null) {
+        termDocuments[index] = documents == null ? token : (int) documents.get(token);
+      } else {
+        run = runs.findRun(token, run);
+        termDocuments[index] = (int) runs.documents().get(run);
+        termPositions[index] = runs.getPosition(run, token);
       }
+      docFreq += index > 0 && termDocuments[index] == termDocuments[index - 1] ? 0 : 1;
     }
     return new Postings(
-        termDocuments.createView(),
-        positions == null ? null : termPositions.createView(),
+        NarrowArray.copyInts(termDocuments),
+        runs == null ? null : NarrowArray.copyInts(termPositions),
         0,
         tokens.length,
         docFreq);
   }
 
   @Override
-  public void copyTokens(long[] tokenDocuments, long[] tokens, int tokenOffset) {
-    LongArray tokenPositions = Objects.requireNonNull(positions);
-    for (int token = 0; token < statistics.sumTotalTermFreq(); token++) {
-      tokenDocuments[token] = getDocument(token);
-      tokens[tokenOffset + token] = (ids.get(token) << Integer.SIZE) | tokenPositions.get(token);
+  public void visitTokens(int[] documentMap, TokenVisitor visitor) {
+    TokenRuns textRuns = Objects.requireNonNull(runs);
+    int[] sortedRuns = new int[textRuns.count()];
+    long[] keys = new long[sortedRuns.length];
+    Arrays.setAll(sortedRuns, run -> run);
+    Arrays.setAll(keys, run -> documentMap[(int) textRuns.documents().get(run)] + 1L);
+    RadixSort.sortByKey(keys, sortedRuns, 0);
+    for (int run : sortedRuns) {
+      int document = documentMap[(int) textRuns.documents().get(run)];
+      int from = (int) textRuns.firstTokens().get(run);
+      int to =
+          run + 1 < textRuns.count()
+              ? (int) textRuns.firstTokens().get(run + 1)
+              : statistics.sumTotalTermFreq();
+      int position = textRuns.getPosition(run, from);
+      for (int token = from; token < to && document >= 0; token++) {
+        visitor.visitToken((int) ids.get(token), document, position++);
+      }
     }
-  }
-
-  private int getDocument(int token) {
-    return documents == null ? token : (int) documents.get(token);
   }
 
   /** Switches from scans to one inversion, so that a query over many terms is not quadratic. */

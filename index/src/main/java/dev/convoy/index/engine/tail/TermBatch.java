@@ -16,7 +16,6 @@ final class TermBatch {
   private final long[] highs = new long[CAPACITY];
   private final int[] hashes = new int[CAPACITY];
   private final int[] documents = new int[CAPACITY];
-  private final int[] positions = new int[CAPACITY];
 
   /**
    * Java has no prefetch instruction. Storing the loaded words keeps the loads from being removed.
@@ -38,8 +37,7 @@ final class TermBatch {
     byteCount = 0;
   }
 
-  void addTerm(
-      TermColumnBuilder builder, int document, int position, byte[] bytes, int offset, int length) {
+  void addTerm(TermColumnBuilder builder, int document, byte[] bytes, int offset, int length) {
     if (count == CAPACITY || length > BYTES_CAPACITY - byteCount) {
       resolveTerms();
     }
@@ -47,7 +45,7 @@ final class TermBatch {
     long high = TermKeys.encodeHigh(bytes, offset, length);
     int hash = TermKeys.computeHash(low, high);
     if (length > BYTES_CAPACITY) {
-      builder.addTermId(document, builder.terms.addTerm(low, high, hash, bytes), position);
+      builder.addTermId(document, builder.terms.addTerm(low, high, hash, bytes));
       return;
     }
     if (!TermKeys.isInline(high)) {
@@ -59,8 +57,7 @@ final class TermBatch {
     lows[count] = low;
     highs[count] = high;
     hashes[count] = hash;
-    documents[count] = document;
-    positions[count++] = position;
+    documents[count++] = document;
   }
 
   /** Passes the remaining terms to their builders and drops the references to those. */
@@ -74,14 +71,13 @@ final class TermBatch {
     for (int index = 0; index < count; index++) {
       TermColumnBuilder builder = builders[index];
       int id = builder.terms.addTerm(lows[index], highs[index], hashes[index], longTerms);
-      builder.addTermId(documents[index], id, positions[index]);
+      builder.addTermId(documents[index], id);
     }
     count = 0;
     byteCount = 0;
   }
 
   private void prefetchEntries() {
-
     for (int index = 0; index < count; index++) {
       loadedWords[index] = builders[index].terms.loadSlot(hashes[index]);
     }

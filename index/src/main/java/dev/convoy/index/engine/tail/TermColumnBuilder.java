@@ -4,8 +4,7 @@ package dev.convoy.index.engine.tail;
 abstract class TermColumnBuilder extends ColumnBuilder {
   final TermHash terms = new TermHash();
 
-  /** {@code position} is meaningful for text only. */
-  abstract void addTermId(int document, int id, int position);
+  abstract void addTermId(int document, int id);
 
   @Override
   long getHeapBytes() {

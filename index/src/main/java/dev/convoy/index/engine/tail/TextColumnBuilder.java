@@ -25,16 +25,13 @@ final class TextColumnBuilder extends TermColumnBuilder {
   private final NarrowArray norms = new NarrowArray(/* isSigned= */ false);
   private int normIndex;
   private final NarrowArray ids = new NarrowArray(/* isSigned= */ false);
-  private final NarrowArray tokenDocuments = new NarrowArray(/* isSigned= */ false);
-  private final NarrowArray positions = new NarrowArray(/* isSigned= */ false);
+  private final TokenRuns.Builder runs = new TokenRuns.Builder();
   private int tokenCount;
-  private int lastTokenDocument = -1;
 
   /** By term id: one more than the last document that contains the term. */
   private int[] termDocumentEnds = new int[0];
 
   private int sumDocFreq;
-  private int nonEmptyDocumentCount;
   private int documentLength;
   private int position;
 
@@ -49,7 +46,6 @@ final class TextColumnBuilder extends TermColumnBuilder {
       position += Analyzers.POSITION_INCREMENT_GAP;
     } else {
       normIndex = allocateValue(document);
-
       documentLength = 0;
       position = -1;
     }
@@ -59,18 +55,25 @@ final class TextColumnBuilder extends TermColumnBuilder {
     int asciiTokenCount = hasStandardAnalyzer ? tokenizer.tokenize(bytes, offset, length) : -1;
     if (asciiTokenCount < 0) {
       analyzeText(new String(bytes, offset, length, StandardCharsets.UTF_8), batch);
+    } else if (asciiTokenCount > 0) {
+      addAsciiTokens(document, asciiTokenCount, batch);
     }
-    for (int token = 0; token < asciiTokenCount; token++) {
-      documentLength++;
+    norms.set(normIndex, SmallFloat.intToByte4(documentLength));
+  }
+
+  private void addAsciiTokens(int document, int count, TermBatch batch) {
+    runs.addTokens(document, position + 1, count);
+    position += count;
+    documentLength += count;
+    AsciiTokenizer tokenizer = batch.getTokenizer();
+    for (int token = 0; token < count; token++) {
       batch.addTerm(
           this,
           document,
-          ++position,
           tokenizer.getBytes(),
           tokenizer.getOffset(token),
           tokenizer.getLength(token));
     }
-    norms.set(normIndex, SmallFloat.intToByte4(documentLength));
   }
 
   @Override
@@ -78,8 +81,7 @@ final class TextColumnBuilder extends TermColumnBuilder {
     return super.getHeapBytes()
         + norms.getHeapBytes()
         + ids.getHeapBytes()
-        + tokenDocuments.getHeapBytes()
-        + positions.getHeapBytes()
+        + runs.getHeapBytes()
         + (long) Integer.BYTES * termDocumentEnds.length;
   }
 
@@ -93,14 +95,8 @@ final class TextColumnBuilder extends TermColumnBuilder {
     TermOrder order = terms.getOrder();
     var statistics =
         new InvertedIndex.Statistics(
-            order.getTerms().termCount(), nonEmptyDocumentCount, sumDocFreq, tokenCount);
-    var index =
-        new TailInvertedIndex(
-            order,
-            statistics,
-            ids.createView(),
-            tokenDocuments.createView(),
-            positions.createView());
+            order.getTerms().termCount(), runs.getDocumentCount(), sumDocFreq, tokenCount);
+    var index = new TailInvertedIndex(order, statistics, ids.createView(), null, runs.createView());
     return new Column(
         name, ColumnType.TEXT, documentIndex, norms.createView(), null, index, null, null);
   }
@@ -114,7 +110,8 @@ final class TextColumnBuilder extends TermColumnBuilder {
         position += increment.getPositionIncrement();
         BytesRef bytes = term.getBytesRef();
         documentLength++;
-        batch.addTerm(this, getLastDocument(), position, bytes.bytes, bytes.offset, bytes.length);
+        runs.addTokens(getLastDocument(), position, 1);
+        batch.addTerm(this, getLastDocument(), bytes.bytes, bytes.offset, bytes.length);
       }
       stream.end();
       position += increment.getPositionIncrement();
@@ -124,16 +121,12 @@ final class TextColumnBuilder extends TermColumnBuilder {
   }
 
   @Override
-  void addTermId(int document, int id, int tokenPosition) {
+  void addTermId(int document, int id) {
     if (id == termDocumentEnds.length) {
       termDocumentEnds = GrowableArrays.ensureIndex(termDocumentEnds, id);
     }
     sumDocFreq += termDocumentEnds[id] <= document ? 1 : 0;
     termDocumentEnds[id] = document + 1;
-    nonEmptyDocumentCount += document == lastTokenDocument ? 0 : 1;
-    lastTokenDocument = document;
-    ids.set(tokenCount, id);
-    tokenDocuments.set(tokenCount, document);
-    positions.set(tokenCount++, tokenPosition);
+    ids.set(tokenCount++, id);
   }
 }

@@ -22,7 +22,7 @@ class AsciiTokenizerTest {
   void matchesTheStandardAnalyzer() throws IOException {
     var random = new SplittableRandom(1);
     for (int attempt = 0; attempt < 200_000; attempt++) {
-      byte[] bytes = new byte[random.nextInt(14)];
+      byte[] bytes = new byte[random.nextInt(attempt % 20 == 0 ? 200 : 14)];
       for (int index = 0; index < bytes.length; index++) {
         bytes[index] =
             (byte)
