@@ -7,6 +7,15 @@ import java.util.List;
 
 /** Locates the JVM and the class paths that child processes need. */
 public final class Installation {
+  /** A system property that replaces the class path of child processes. */
+  public static final String CLASS_PATH_PROPERTY = "convoy.local.classPath";
+
+  /**
+   * A system property with JVM options for every member of a local cluster, one per line. {@code
+   * %s} stands for {@code Node}, {@code Store} or {@code Emulator}.
+   */
+  public static final String OPTIONS_PROPERTY = "convoy.local.jvmOptions";
+
   private static final String JVM_OPTIONS_FILE = "bin/jvm.options";
 
   private Installation() {}
@@ -18,7 +27,7 @@ public final class Installation {
   }
 
   public static String getConvoyClassPath() {
-    return System.getProperty("java.class.path");
+    return System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));
   }
 
   static String getStoreClassPath() {

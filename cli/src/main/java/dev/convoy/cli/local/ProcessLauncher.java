@@ -137,6 +137,10 @@ final class ProcessLauncher {
       Member member, String classPath, List<String> arguments) {
     List<String> command = new ArrayList<>(Installation.getJavaCommand());
     command.add(formatMarker(member.name()));
+    System.getProperty(Installation.OPTIONS_PROPERTY, "")
+        .replace("%s", member.getClass().getSimpleName())
+        .lines()
+        .forEach(command::add);
     command.addAll(arguments);
     return createDetachedBuilder(command, classPath)
         .directory(directory.root().resolve(member.name()).toFile());

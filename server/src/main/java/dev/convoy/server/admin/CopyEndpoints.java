@@ -5,6 +5,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CopyRequest.Operation;
 import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
@@ -71,9 +72,7 @@ final class CopyEndpoints {
         Privilege.READ,
         parameters,
         request ->
-            copies
-                .run(Operation.READ_CHECKPOINT, request)
-                .thenApply(CopyEndpoints::formatCheckpoints));
+            copies.run(Operation.READ_CHECKPOINT, request).thenApply(this::formatCheckpoints));
     router.add(
         "GET",
         "/_stats|/_stats/{metric}|/{target}/_stats|/{target}/_stats/{metric}",
@@ -162,19 +161,26 @@ final class CopyEndpoints {
   }
 
   /** A copy that did not answer appears only under {@code _shards.failures}. */
-  private static RestResponse formatCheckpoints(List<CopyReport> reports) {
+  private RestResponse formatCheckpoints(List<CopyReport> reports) {
     ObjectNode response = summarizeShards(reports);
     var entries = response.putArray("copies");
     for (CopyReport copy : reports) {
       if (!copy.hasFailed()) {
         CopyReport.Role role =
             copy.role() == CopyReport.Role.LEARNER ? CopyReport.Role.BACKUP : copy.role();
+        ShardPlacement placement =
+            metadata
+                .getState()
+                .shards()
+                .getOrDefault(copy.shardId(), ShardPlacement.getDefaultInstance());
         entries.add(
             formatLocation(copy)
                 .put("role", role.name().toLowerCase(Locale.ROOT))
                 .put("state", copy.status().getState().name().toLowerCase(Locale.ROOT))
                 .put("checkpoint", copy.status().getAppliedEnd() - 1)
-                .put("digest", HexFormat.of().toHexDigits(copy.status().getDigest())));
+                .put("digest", HexFormat.of().toHexDigits(copy.status().getDigest()))
+                .put("stored_checkpoint", placement.getCommit().getEnd() - 1)
+                .put("retention_leases", placement.getLeasesCount()));
       }
     }
     return RestResponse.ofJson(response);

@@ -48,8 +48,10 @@ class ConsoleTest {
         });
 
     cluster.getControl().kill("home");
-    assertThat(east.get("/_regions").findValuesAsString("reachable"))
-        .containsExactly("true", "false");
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(east.get("/_regions").findValuesAsString("reachable"))
+                .containsExactly("true", "false"));
   }
 
   @Test

@@ -92,6 +92,7 @@ class OverloadTest {
             .collect(Collectors.joining());
     assertThat(listItemStatuses(client.post("/events-dense/_bulk", body)))
         .containsExactly(201, 413);
+    cluster.waitUntilConverged("events-dense");
     assertThat(client.post("/events-dense/_flush", null).at("/_shards/successful").asInt())
         .isEqualTo(3);
   }

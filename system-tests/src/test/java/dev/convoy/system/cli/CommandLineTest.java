@@ -10,6 +10,7 @@ import dev.convoy.cli.client.RestClient;
 import dev.convoy.cli.local.Installation;
 import dev.convoy.cli.local.TemporaryCluster;
 import dev.convoy.model.Json;
+import dev.convoy.system.fixture.AotCaches;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -96,6 +97,12 @@ class CommandLineTest {
 
   private Process startCommand(String... arguments) throws IOException {
     List<String> command = new ArrayList<>(Installation.getJavaCommand());
+    AotCaches.prepareOnce();
+    command.add("-XX:TieredStopAtLevel=1");
+    command.add(
+        "-D%s=%s"
+            .formatted(
+                Installation.OPTIONS_PROPERTY, System.getProperty(Installation.OPTIONS_PROPERTY)));
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
     command.addAll(List.of("-cp", Installation.getConvoyClassPath(), Main.class.getName()));
     command.addAll(List.of(arguments));

@@ -44,9 +44,24 @@ class FollowingFailureTest extends FaultScenario {
   void followerWithExpiredLeasesReportsStaleAndBootstrapsFromTheStore() throws Exception {
     load.start(SHORT_LEASE, CONDITIONAL_UPDATES);
     cluster.getClient("east").post("/*/_ccr/pause_follow", null);
-    Thread.sleep(LEASE_PERIOD.multipliedBy(4));
-    cluster.getClient("home").post("/_flush", null);
-    Thread.sleep(LEASE_PERIOD);
+    RestClient home = cluster.getClient("home");
+    waitUntilAsserted(
+        () ->
+            assertThat(home.get("/events-*/_checkpoints").findValuesAsString("retention_leases"))
+                .containsOnly("0"));
+    load.waitForWrites("home");
+    String path = "/" + FIXED_STREAM + "/_checkpoints";
+    long followedCheckpoint =
+        cluster.getClient("east").get(path).findValues("checkpoint").stream()
+            .mapToLong(JsonNode::asLong)
+            .max()
+            .orElseThrow();
+    waitUntilAsserted(
+        () -> {
+          home.post("/_flush", null);
+          assertThat(home.get(path).findValue("stored_checkpoint").asLong())
+              .isGreaterThan(followedCheckpoint);
+        });
     // Without the leader's store the follower cannot leave the stale state before it is observed.
     control.partition("east", "home-store");
     cluster.getClient("east").post("/*/_ccr/resume_follow", null);

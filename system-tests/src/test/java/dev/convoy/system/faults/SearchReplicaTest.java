@@ -45,13 +45,10 @@ class SearchReplicaTest extends FaultScenario {
     // Operations after the newest stored commit always come from a peer.
     home.post("/_flush", null);
     waitUntilAsserted(
-        () -> {
-          long uploadedBytes = control.getTraffic().objectStoreBytes();
-          Thread.sleep(2000);
-          assertThat(control.getTraffic().objectStoreBytes())
-              .isGreaterThan(1_000_000)
-              .isEqualTo(uploadedBytes);
-        });
+        () ->
+            assertThat(home.get("/_checkpoints").findValuesAsString("stored_checkpoint"))
+                .containsOnly("99999"));
+    assertThat(control.getTraffic().objectStoreBytes()).isGreaterThan(1_000_000);
     List<String> replicas = new ArrayList<>(cluster.listNodes("home"));
     replicas.removeAll(cluster.listCopyNodes("home", "freight-*"));
     String replicaRegex = String.join("|", replicas);

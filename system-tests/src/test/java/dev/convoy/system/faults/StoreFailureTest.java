@@ -92,9 +92,16 @@ class StoreFailureTest extends FaultScenario {
   }
 
   private void flushAndWaitForUpload() {
-    cluster.getClient("home").post("/_flush", null);
+    RestClient home = cluster.getClient("home");
     waitUntilAsserted(
-        () -> assertThat(control.getTraffic().objectStoreBytes()).isGreaterThan(10_000));
+        () -> {
+          home.post("/_flush", null);
+          assertThat(
+                  home.get("/" + FIXED_STREAM + "/_checkpoints")
+                      .findValuesAsString("stored_checkpoint"))
+              .doesNotContain("-1");
+          assertThat(control.getTraffic().objectStoreBytes()).isGreaterThan(10_000);
+        });
     load.waitForFreshReads();
   }
 }

@@ -20,11 +20,19 @@ final class ClientThreads {
   private final List<CompletableFuture<Void>> clients = new ArrayList<>();
   private final Map<String, Integer> errorCounts = new ConcurrentSkipListMap<>();
 
+  private final int intervalMultiplier;
+
+  ClientThreads(int intervalMultiplier) {
+    this.intervalMultiplier = intervalMultiplier;
+  }
+
   void startClient(Duration interval, Consumer<RandomGenerator> request) {
     RandomGenerator random = new SplittableRandom(clients.size());
     clients.add(
         CompletableFuture.runAsync(
-            () -> repeatRequest(interval, () -> request.accept(random)),
+            () ->
+                repeatRequest(
+                    interval.multipliedBy(intervalMultiplier), () -> request.accept(random)),
             Thread::startVirtualThread));
   }
 

@@ -65,7 +65,7 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   private final List<String> streams;
   private final History history = new History();
   private final EventWriter writer;
-  private final ClientThreads clients = new ClientThreads();
+  private final ClientThreads clients;
   private final Set<String> unwrittenRegions = ConcurrentHashMap.newKeySet();
   private String testName;
 
@@ -73,6 +73,9 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
     this.cluster = cluster;
     streams = IntStream.range(0, streamCount).mapToObj(index -> "events-" + index).toList();
     writer = new EventWriter(history, streams);
+    // Every node has its own clients, which would saturate a machine with fewer cores than nodes.
+    int nodesPerCore = cluster.getNodeCount() / Runtime.getRuntime().availableProcessors();
+    clients = new ClientThreads(Math.clamp(nodesPerCore, 1, 4));
   }
 
   @Override

@@ -21,6 +21,7 @@ final class ReplicatedSearchTest {
     home.put(
         "/events",
         "{\"settings\":{\"number_of_shards\":3},\"mappings\":" + DocumentGenerator.MAPPING + "}");
+    cluster.waitUntilConverged("events");
     var documents = new DocumentGenerator(new RandomJson(2));
     for (int bulk = 0; bulk < 3; bulk++) {
       home.post("/events/_bulk?refresh", documents.generateBulk(400, 900));
