@@ -39,6 +39,9 @@ public interface ShardIndex extends Closeable {
   /** Returns the lineage of exactly the applied records. */
   LogLineage getLineage() throws IOException;
 
+  /** Returns the dictionary definitions of the operations from {@code fromSeqNo} to {@code end}. */
+  byte[] readDefinitions(long fromSeqNo, long end) throws IOException;
+
   ShardSnapshot acquireSnapshot() throws IOException;
 
   /** Returns whether a snapshot was acquired since the previous call. Cheap. */

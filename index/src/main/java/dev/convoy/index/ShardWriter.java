@@ -46,6 +46,7 @@ public interface ShardWriter {
   /**
    * Re-applies operations of a forked log, which this log must lack, under their original ids. Each
    * takes one sequence number and logs its origin. If any result is a failure, nothing is prepared.
+   * Writers of equal epoch and term prepare equal records after equal logs.
    *
    * @param recordedConflicts failed earlier and were preserved elsewhere; they change no document
    */

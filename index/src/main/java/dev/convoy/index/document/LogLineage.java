@@ -59,6 +59,12 @@ public final class LogLineage {
     return origin.seqNo() < getMarks(origin.epoch()).originEnd;
   }
 
+  /** Returns whether the log holds every operation of {@code other}. */
+  public boolean containsAll(LogLineage other) {
+    return other.epochs.stream()
+        .allMatch(marks -> marks.originEnd <= getMarks(marks.epoch).originEnd);
+  }
+
   void addRecord(long epoch, long end) {
     EpochMarks marks = getOrAddMarks(epoch);
     marks.recordEnd = end;

@@ -187,7 +187,7 @@ public final class Operation {
     return openBlock(literalsOffset);
   }
 
-  boolean hasMapping() {
+  public boolean hasMapping() {
     return hasFlag(HAS_MAPPING);
   }
 

@@ -79,6 +79,29 @@ public final class RecordDecoder {
     return LogLineage.parse(lineage.toBytes());
   }
 
+  /** Returns the definitions of the operations from {@code fromSeqNo} up to {@code end}. */
+  public synchronized byte[] readDefinitions(long fromSeqNo, long end) {
+    var output = new ByteWriter(0);
+    var input = new ByteReader(definitionLog.array(), 0, definitionLog.length());
+    while (input.remaining() > 0) {
+      int start = input.position();
+      long seqNo = input.readVarLong();
+      input.skip(input.readVarInt());
+      if (seqNo >= fromSeqNo && seqNo < end) {
+        output.writeBytes(input.array(), start, input.position() - start);
+      }
+    }
+    return output.toByteArray();
+  }
+
+  /**
+   * Skips records, given their {@link #readDefinitions}. Afterwards only {@link #scanRecord} and
+   * {@link #readSource} are valid.
+   */
+  public synchronized void skipRecords(byte[] definitions) {
+    applyDefinitions(new ByteReader(definitions), dictionary);
+  }
+
   /** Returns the bytes that the client sent. */
   public byte[] readSource(Operation operation) {
     return DocumentReader.getForCurrentThread().readSource(dictionary, operation);
@@ -112,7 +135,10 @@ public final class RecordDecoder {
   }
 
   private void replayDefinitions(Dictionary target) {
-    var input = new ByteReader(definitionLog.array(), 0, definitionLog.length());
+    applyDefinitions(new ByteReader(definitionLog.array(), 0, definitionLog.length()), target);
+  }
+
+  private static void applyDefinitions(ByteReader input, Dictionary target) {
     while (input.remaining() > 0) {
       long seqNo = input.readVarLong();
       target.applyDefinitions(new ByteReader(input.readByteArray()), seqNo);

@@ -147,6 +147,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   @Override
+  public byte[] readDefinitions(long fromSeqNo, long end) throws IOException {
+    return readShard(LoadedShard::getDecoder).readDefinitions(fromSeqNo, end);
+  }
+
+  @Override
   public ShardSnapshot acquireSnapshot() throws IOException {
     if (!isSearched) {
       isSearched = true;

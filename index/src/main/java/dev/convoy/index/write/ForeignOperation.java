@@ -4,13 +4,13 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.Operation.Kind;
 import dev.convoy.index.document.Origin;
-import dev.convoy.model.ByteReader;
-import dev.convoy.model.ByteWriter;
+import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.model.RecordCursor;
+import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,35 +24,25 @@ public record ForeignOperation(
     Origin origin, Kind kind, String id, byte[] source, byte[] replacedHash) {
   private static final int HASH_BYTES = 16;
 
-  /** Exports an operation of the snapshot's history. */
-  public static ForeignOperation export(Origin origin, Operation operation, ShardSnapshot snapshot)
+  /** Decodes an operation of {@code record}, which {@code decoder} has scanned or skipped. */
+  public static ForeignOperation decode(
+      ShardId shardId,
+      RecordCursor record,
+      Operation operation,
+      RecordDecoder decoder,
+      Origin origin,
+      byte[] replacedHash) {
+    Kind kind = operation.kind();
+    String id = kind == Kind.NOOP ? "" : operation.resolveId(shardId, record);
+    byte[] source = kind == Kind.INDEX ? decoder.readSource(operation) : new byte[0];
+    return new ForeignOperation(origin, kind, id, source, replacedHash);
+  }
+
+  /** Returns the {@link #replacedHash} of an operation of the snapshot's history. */
+  public static byte[] hashReplacedDocument(Operation operation, ShardSnapshot snapshot)
       throws IOException {
     boolean replaces = operation.replacedSeqNo() != Operation.NO_SEQ_NO;
-    byte[] hash = hashDocument(replaces ? snapshot.readDocument(operation.replacedSeqNo()) : null);
-    if (operation.kind() != Kind.INDEX) {
-      String id = Objects.requireNonNullElse(operation.id(), "");
-      return new ForeignOperation(origin, operation.kind(), id, new byte[0], hash);
-    }
-    ShardSnapshot.StoredDocument document = snapshot.readDocument(operation.seqNo());
-    return new ForeignOperation(origin, Kind.INDEX, document.id(), document.source(), hash);
-  }
-
-  public static ForeignOperation readFrom(ByteReader input) {
-    return new ForeignOperation(
-        new Origin(input.readVarLong(), input.readVarLong()),
-        Kind.valueOf(input.readString()),
-        input.readString(),
-        input.readByteArray(),
-        input.readByteArray());
-  }
-
-  public void writeTo(ByteWriter output) {
-    output.writeVarLong(origin.epoch());
-    output.writeVarLong(origin.seqNo());
-    output.writeString(kind.name());
-    output.writeString(id);
-    output.writeByteArray(source);
-    output.writeByteArray(replacedHash);
+    return hashDocument(replaces ? snapshot.readDocument(operation.replacedSeqNo()) : null);
   }
 
   /**

@@ -103,6 +103,14 @@ public final class PrimaryWriter implements ShardWriter {
   public Preparation prepareReapply(
       List<ForeignOperation> operations, Set<Origin> recordedConflicts, IndexInfo index)
       throws IOException {
+    // Drops the encoder's statistics, so that the record depends on the log alone.
+    encoder.skipRecords(RecordBatch.empty(preparedEnd));
+    return planReapply(operations, recordedConflicts, index);
+  }
+
+  private Preparation planReapply(
+      List<ForeignOperation> operations, Set<Origin> recordedConflicts, IndexInfo index)
+      throws IOException {
     RecordPlan plan = startPlan(index);
     var results = new ArrayList<WriteResult>(operations.size());
     boolean hasFailure = false;
@@ -118,7 +126,7 @@ public final class PrimaryWriter implements ShardWriter {
       }
     }
     if (mapFieldsLocally(plan, index)) {
-      return prepareReapply(operations, recordedConflicts, index);
+      return planReapply(operations, recordedConflicts, index);
     }
     return hasFailure
         ? new Prepared(null, results)

@@ -2,12 +2,13 @@ package dev.convoy.server.reconcile;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.index.ShardIndex;
-import dev.convoy.index.document.CompressedBlock;
 import dev.convoy.index.document.LogLineage;
+import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.Origin;
+import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.write.ForeignOperation;
-import dev.convoy.model.ByteReader;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.ForkResponse;
@@ -17,6 +18,7 @@ import dev.convoy.server.shard.WriterTask;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 
@@ -25,6 +27,9 @@ import java.util.Set;
  * import can be repeated, because the log itself records the progress. At most one runs per shard.
  */
 final class TailImport {
+  /** Bounds the decoded sources in memory. A node recovers many shards at once. */
+  private static final int MAX_BATCH_SOURCE_BYTES = 1 << 20;
+
   private final ShardId shardId;
   private final ShardIndex shardIndex;
   private final Effects effects;
@@ -52,25 +57,37 @@ final class TailImport {
     // The applied lineage must include whatever an interrupted attempt prepared.
     effects.runAndApply((_, _) -> PrimaryAccess.NOTHING_PREPARED);
     TailRequest.Builder request = TailRequest.newBuilder();
-    boolean hasMore = true;
-    while (hasMore) {
+    var sourceDecoder = new RecordDecoder();
+    while (true) {
       LogLineage lineage = shardIndex.getLineage();
-      long end = lineage.getEnd();
       TailResponse page =
           effects.fetchTail(request.setLineage(ByteString.copyFrom(lineage.toBytes())));
+      long fork = page.getFork().getEnd();
       if (!HistoryReads.hasPrefix(shardIndex, page.getFork())) {
-        request.setMaxForkEnd(searchFork(request.clone(), page.getFork().getEnd()));
-      } else if (page.getRecords().isEmpty()) {
-        reapplyOperations(end, page.getOperations());
-        request.setScannedEnd(page.getScannedEnd());
-        hasMore = page.getHasMore();
-      } else {
-        // A client's write may take the position first; the next request then finds the fork.
-        effects.recordStart(end);
-        int operationCount = Math.toIntExact(page.getScannedEnd() - end);
-        var records = new RecordBatch(end, operationCount, page.getRecords().toByteArray());
-        effects.runAndApply((writer, _) -> writer.prepareFastForward(records));
+        request.setMaxForkEnd(searchFork(request.clone(), fork));
+        continue;
       }
+      int operationCount = Math.toIntExact(page.getScannedEnd() - page.getFirstSeqNo());
+      var records =
+          new RecordBatch(page.getFirstSeqNo(), operationCount, page.getRecords().toByteArray());
+      if (operationCount > 0) {
+        effects.recordStart(lineage.getEnd());
+        if (fork == lineage.getEnd()) {
+          // A client's write may take the position first; the next request then finds the fork.
+          effects.runAndApply((writer, _) -> writer.prepareFastForward(records));
+          continue;
+        }
+        if (request.getDictionaryEnd() == 0) {
+          sourceDecoder.skipRecords(shardIndex.readDefinitions(0, fork));
+        }
+        sourceDecoder.skipRecords(page.getDefinitions().toByteArray());
+        reapplyRecords(records, new TailOrigins(lineage, page), sourceDecoder);
+        request.setDictionaryEnd(records.end());
+      }
+      if (!page.getHasMore()) {
+        return;
+      }
+      request.setScannedEnd(records.end());
     }
   }
 
@@ -92,16 +109,30 @@ final class TailImport {
     return low;
   }
 
-  private void reapplyOperations(long logEnd, ByteString encoded) {
-    if (encoded.isEmpty()) {
-      return;
+  private void reapplyRecords(RecordBatch records, TailOrigins origins, RecordDecoder decoder) {
+    Iterator<ByteString> replacedHashes = origins.response().getReplacedHashesList().iterator();
+    var batch = new ArrayList<ForeignOperation>();
+    long sourceBytes = 0;
+    for (RecordCursor record = records.openCursor(); record.next(); ) {
+      decoder.scanRecord(record, _ -> {});
+      for (Operation operation : HistoryReads.listOperations(record)) {
+        boolean replaces = operation.replacedSeqNo() != Operation.NO_SEQ_NO;
+        byte[] hash = replaces ? replacedHashes.next().toByteArray() : new byte[0];
+        Origin origin = origins.getOrigin(record, operation);
+        if (!origins.requester().contains(origin)) {
+          batch.add(ForeignOperation.decode(shardId, record, operation, decoder, origin, hash));
+          sourceBytes += batch.getLast().source().length;
+        }
+      }
+      if (sourceBytes >= MAX_BATCH_SOURCE_BYTES || record.end() == records.end()) {
+        reapplyOperations(List.copyOf(batch));
+        batch.clear();
+        sourceBytes = 0;
+      }
     }
-    effects.recordStart(logEnd);
-    var operations = new ArrayList<ForeignOperation>();
-    for (var input = CompressedBlock.readFrom(new ByteReader(encoded.toByteArray()));
-        input.remaining() > 0; ) {
-      operations.add(ForeignOperation.readFrom(input));
-    }
+  }
+
+  private void reapplyOperations(List<ForeignOperation> operations) {
     // A conflict is durable in the conflict stream before the high-water mark passes it.
     Set<Origin> recorded = new HashSet<>();
     while (true) {

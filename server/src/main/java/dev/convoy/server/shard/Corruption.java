@@ -6,10 +6,10 @@ import java.nio.file.NoSuchFileException;
 import org.apache.lucene.index.CorruptIndexException;
 
 /** Tells damaged files, which justify discarding a copy, from failures that may pass. */
-final class Corruption {
+public final class Corruption {
   private Corruption() {}
 
-  static boolean isCauseOf(Throwable failure) {
+  public static boolean isCauseOf(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       // Every copy holds such a record. Discarding this one could therefore discard them all.
       if (cause instanceof MalformedRecordException) {

@@ -2,6 +2,8 @@ package dev.convoy.server.reconcile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
@@ -11,6 +13,7 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
@@ -29,6 +32,7 @@ final class Region implements Closeable {
 
   final List<Conflict> conflicts = new ArrayList<>();
   ShardIndex index;
+  long receivedBytes;
 
   private final Path directory;
   private IndexInfo catalogEntry = IndexInfo.getDefaultInstance();
@@ -64,12 +68,19 @@ final class Region implements Closeable {
     return index.readHistory(index.getAppliedEnd(), 0).digestBefore();
   }
 
-  /** Rolls back to the fork, then takes up to {@code recordCount} of the leader's records. */
+  /** Rolls back and replays, then takes up to {@code recordCount} of the leader's records. */
   void follow(Region leader, int recordCount) throws IOException {
     long fork = index.getLineage().findFork(leader.index.getLineage());
     if (fork < index.getAppliedEnd()) {
       ShardIndex prefix = openEmptyIndex();
       PrefixRollback.copyPrefix(index, prefix, fork);
+      var request =
+          ForkRequest.newBuilder().setLineage(ByteString.copyFrom(index.getLineage().toBytes()));
+      new TailReplay(index, prefix)
+          .replayTail(
+              end ->
+                  countBytes(
+                      PrefixRollback.findFork(leader.index, request.setFromSeqNo(end).build())));
       index.close();
       index = prefix;
     }
@@ -93,7 +104,7 @@ final class Region implements Closeable {
           @Override
           public TailResponse fetchTail(TailRequest.Builder request) throws IOException {
             faultInjector.run();
-            return TailExport.readTail(source.index, request.build());
+            return countBytes(TailExport.readTail(source.index, request.build()));
           }
 
           @Override
@@ -113,6 +124,11 @@ final class Region implements Closeable {
   @Override
   public void close() throws IOException {
     index.close();
+  }
+
+  private <T extends Message> T countBytes(T response) {
+    receivedBytes += response.getSerializedSize();
+    return response;
   }
 
   private ShardIndex openEmptyIndex() throws IOException {

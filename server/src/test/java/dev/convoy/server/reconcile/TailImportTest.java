@@ -102,6 +102,28 @@ class TailImportTest {
     assertContents(east);
   }
 
+  @Test
+  void forkedTailCrossesOnceInItsLoggedEncoding() throws IOException {
+    writeParcels(home, 0, 100);
+    promoteEast();
+    long fork = home.index.getAppliedEnd();
+    writeParcels(home, 50, 2_000);
+    west.follow(home, 1_000);
+    writeParcels(east, 1_000, 1_010);
+    long tailBytes = home.index.readHistory(fork, Integer.MAX_VALUE).batch().bytes().length;
+
+    // The second source's records use definitions of records that it omits.
+    east.importTail(west, () -> {});
+    east.importTail(home, () -> {});
+    home.follow(east, 0);
+
+    assertThat(east.receivedBytes).isLessThan(tailBytes * 11 / 10);
+    assertThat(home.receivedBytes).isLessThan(tailBytes / 10);
+    assertThat(east.conflicts).hasSize(10);
+    assertThat(home.readDigest()).isEqualTo(east.readDigest());
+    assertContents(home);
+  }
+
   /** Home and west hold one history of epoch 1 and east another, as after a restore of home. */
   @ParameterizedTest
   @ValueSource(ints = {3, 7, 12})
@@ -188,6 +210,15 @@ class TailImportTest {
   private void promoteEast() throws IOException {
     east.follow(home, ALL_RECORDS);
     east.startTerm(2, 1);
+  }
+
+  private void writeParcels(Region leader, int firstNumber, int endNumber) {
+    var random = new Random(endNumber);
+    for (int number = firstNumber; number < endNumber; number++) {
+      String value = Character.toString('a' + number / 100).repeat(5) + random.nextInt(100_000);
+      leader.write(INDEX, "parcel-" + number, "{\"v\":\"" + value + "\"}");
+      expectedValues.put("parcel-" + number, value);
+    }
   }
 
   private void appendDocument(Region leader) {
