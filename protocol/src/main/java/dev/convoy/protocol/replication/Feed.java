@@ -175,7 +175,7 @@ final class Feed {
   }
 
   private void start(@Nullable Long digest) {
-    if (digest == null) {
+    if (digest == null || (mode == Wire.Mode.FOLLOWER && digest != subscriberLog.endDigest())) {
       refuse(Wire.Refusal.DIVERGED);
       return;
     }
@@ -218,7 +218,9 @@ final class Feed {
     if (state == State.STARTING) {
       start(slice.digestBefore());
     }
-    sendRecords(slice.batch());
+    if (state == State.STARTED) {
+      sendRecords(slice.batch());
+    }
   }
 
   private void finishHistoryRead() {

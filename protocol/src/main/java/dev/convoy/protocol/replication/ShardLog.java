@@ -54,7 +54,7 @@ final class ShardLog {
   }
 
   LogSummary summarize(boolean abstaining) {
-    return new LogSummary(history.limitTo(getEnd()), getEnd(), committedEnd, abstaining);
+    return new LogSummary(history.limitTo(getEnd()), getEnd(), committedEnd, abstaining, 0);
   }
 
   void append(RecordBatch batch, Runnable onDurable) {

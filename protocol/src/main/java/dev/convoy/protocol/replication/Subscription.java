@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.proto.StoredCommit;
@@ -25,7 +27,12 @@ final class Subscription {
         node.receiverSessions.computeIfAbsent(
             target.address(),
             address -> new ReceiverSession(node, address, target.mode() == Wire.Mode.FOLLOWER));
-    this.handle = session.subscribe(this, copy.shardId, target, copy.summarizeLog());
+    LogSummary summary = copy.summarizeLog();
+    if (isFollower()) {
+      summary =
+          summary.withEndDigest(requireNonNull(copy.log.getWindow().findDigest(summary.end())));
+    }
+    this.handle = session.subscribe(this, copy.shardId, target, summary);
   }
 
   SourceTarget getTarget() {

@@ -15,7 +15,7 @@ import java.util.List;
  * its type and the subscription's handle. The ordinals of these enums are part of the format.
  */
 final class Wire {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int TYPE_BITS = 3;
 
   static final List<ReceiverMessage> RECEIVER_MESSAGES = List.of(ReceiverMessage.values());

@@ -56,6 +56,8 @@ class TailBytesBenchmark {
                 .isEqualTo(eventCount - TAIL_EVENT_COUNT));
 
     long bytesBefore = control.getTraffic().crossRegionBytes();
+    long bytesToWestBefore = cluster.sumBytesSent("east.*", "west.*");
+    long bytesToHomeBefore = cluster.sumBytesSent("east.*", "home.*");
     control.start("home");
     long startNanos = System.nanoTime();
     waitUntilCounted(cluster.listRegions());
@@ -69,6 +71,10 @@ class TailBytesBenchmark {
         movedBytes / differenceBytes,
         differenceBytes,
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    System.out.printf(
+        "MEASURED east sent %d B to west and %d B to home%n",
+        cluster.sumBytesSent("east.*", "west.*") - bytesToWestBefore,
+        cluster.sumBytesSent("east.*", "home.*") - bytesToHomeBefore);
     cluster.waitUntilConverged("plain");
   }
 
