@@ -39,7 +39,6 @@ final class FaultInjector {
   /** Runs the fault phase, and then ends every fault. */
   void runFaultPhase() {
     Scenario scenario = world.scenario;
-    world.faultsStarted = true;
     // Faults interact only within a cluster, so most of them hit one region.
     List<Region> replicatedRegions =
         world.regions.stream().filter(region -> region.machines.size() > 1).toList();

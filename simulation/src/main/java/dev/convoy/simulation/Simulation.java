@@ -15,7 +15,7 @@ public final class Simulation {
 
   private final World world;
   private final Scheduler scheduler;
-  private final Operator operator;
+  final Operator operator;
   private boolean writing = true;
 
   /**
@@ -25,7 +25,7 @@ public final class Simulation {
    */
   public record Result(long seed, @Nullable String failure, Map<String, Long> counters) {}
 
-  private Simulation(World world) {
+  Simulation(World world) {
     this.world = world;
     scheduler = world.scheduler;
     operator = new Operator(world);
@@ -38,16 +38,16 @@ public final class Simulation {
    */
   public static Result runSeed(long seed, int nodeCount, @Nullable PrintStream traceOutput) {
     var scheduler = new Scheduler(seed, traceOutput);
-    var world =
-        new World(
-            scheduler,
-            nodeCount == 0
-                ? Scenario.sampleScenario(scheduler)
-                : Scenario.createLargeScenario(nodeCount));
+    Scenario scenario =
+        nodeCount == 0
+            ? Scenario.sampleScenario(scheduler)
+            : Scenario.createLargeScenario(nodeCount);
+    var world = new World(scheduler, scenario);
     scheduler.trace("seed " + seed, world.scenario::toString);
     String failure = null;
     try {
-      new Simulation(world).runPhases();
+      var simulation = new Simulation(world);
+      simulation.runPhases(() -> new FaultInjector(world, simulation.operator).runFaultPhase());
     } catch (Invariant.ViolationException violation) {
       failure = violation.invariant + ": " + violation.getMessage();
     } catch (RuntimeException exception) {
@@ -69,13 +69,15 @@ public final class Simulation {
         world.counters);
   }
 
-  private void runPhases() {
+  /** {@code faultPhase} must end its faults before it returns. */
+  void runPhases(Runnable faultPhase) {
     var convergence = new ConvergenceChecker(world);
     operator.setUpRegions();
     scheduleWrite();
     scheduler.runFor(SECOND / 2);
     waitUntilEmpty(convergence::findUnwritableShard);
-    new FaultInjector(world, operator).runFaultPhase();
+    world.faultsStarted = true;
+    faultPhase.run();
     waitUntilEmpty(convergence::findUnwritableShard);
     writing = false;
     waitUntilEmpty(convergence::findDifference);

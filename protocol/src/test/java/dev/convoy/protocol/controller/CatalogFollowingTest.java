@@ -10,6 +10,7 @@ import dev.convoy.model.proto.SetFollowPaused;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.Unfollow;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +61,35 @@ class CatalogFollowingTest {
         home.getShard("orders"),
         ShardReport.newBuilder().setCommit(StoredCommit.newBuilder().setEnd(5)));
     assertThat(east.mirror(home).hasCluster()).isFalse();
+  }
+
+  @Test
+  void bytesOfFourHundredRolloversDoNotGrowWithTheCatalog() {
+    home.createStreams(400);
+    int smallCatalogBytes = mirrorRolloverOfEveryStream();
+    IntStream.range(0, 23).forEach(_ -> mirrorRolloverOfEveryStream());
+    assertThat(home.getState().indices()).hasSizeGreaterThan(10_000);
+
+    assertThat(mirrorRolloverOfEveryStream()).isLessThan(smallCatalogBytes * 21 / 20);
+  }
+
+  @Test
+  void streamOrderDependsOnNeitherNamesNorClocks() {
+    for (String name : List.of("zzz", "aaa")) {
+      IndexInfo created = home.getIndex(home.rollOver("events-0").getNewIndex());
+      home.update(transaction -> transaction.putIndex(created.toBuilder().setName(name).build()));
+      east.mirror(home);
+      home.advance(Duration.ofDays(-1));
+    }
+    String writeIndex = home.rollOver("events-0").getNewIndex();
+
+    east.mirror(home);
+    west.follow(home, "*");
+
+    for (ControllerFixture follower : List.of(east, west)) {
+      assertThat(follower.listBackingIndices("events-0"))
+          .containsExactly(".ds-events-0-000001", "zzz", "aaa", writeIndex);
+    }
   }
 
   @Test
@@ -288,6 +318,13 @@ class CatalogFollowingTest {
 
     assertThat(west.getIndex("orders")).isNull();
     assertThat(home.getIndex("orders")).isNotNull();
+  }
+
+  /** Returns the size of the follower's update. */
+  private int mirrorRolloverOfEveryStream() {
+    east.mirror(home);
+    home.getState().streams().keySet().forEach(home::rollOver);
+    return east.mirror(home).getSerializedSize();
   }
 
   private static void assertSameCatalog(ControllerFixture leader, ControllerFixture follower) {

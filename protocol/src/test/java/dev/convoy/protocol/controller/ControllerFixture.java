@@ -48,7 +48,7 @@ public final class ControllerFixture {
   private final List<ClusterState> states = new ArrayList<>(List.of(ClusterState.EMPTY));
   private final List<MetadataDelta> deltas = new ArrayList<>();
   private Controller controller;
-  private long nowMillis = 1_000_000;
+  private long nowMillis = 1_800_000_000_000L;
 
   /** Node {@code i} is called {@code NAME-i} and is in zone {@code i % 3}. */
   public ControllerFixture(String name, int nodeCount, String... remotes) {

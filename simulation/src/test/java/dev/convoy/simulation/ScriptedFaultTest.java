@@ -1,0 +1,216 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.MILLISECOND;
+import static dev.convoy.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.UpdateIndexSettings;
+import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.replication.ReplicationSettings;
+import dev.convoy.simulation.Network.Disruption;
+import dev.convoy.simulation.Network.Effect;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Fault sequences that random seeds rarely draw and that take minutes on real processes. Every run
+ * checks all invariants, and ends with equal, fresh copies that hold each acknowledged write.
+ */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3})
+class ScriptedFaultTest {
+  /** Small enough that flow control and bootstraps occur after a few records. */
+  private static final ReplicationSettings SETTINGS =
+      new ReplicationSettings(4000, 400, 400, 4000, 5);
+
+  private final Scheduler scheduler;
+  private boolean hasFailoverGroup;
+  private World world;
+  private Region home;
+  private Region east;
+  private Operator operator;
+
+  ScriptedFaultTest(long seed) {
+    scheduler = new Scheduler(seed, null);
+  }
+
+  @Test
+  void followerFinishesItsBootstrapAfterAMinuteWithoutControllers() {
+    runScript(
+        3,
+        () -> {
+          operator.setFollowPaused(east, true);
+          operator.rollOverStreams();
+          scheduler.runFor(10 * SECOND);
+          east.store.available = false;
+          operator.setFollowPaused(east, false);
+          waitUntil(() -> listCopies(east).anyMatch(copy -> copy.getStatus().isStale()));
+
+          east.replaceController(60 * SECOND, 0);
+          east.store.available = true;
+          operator.rollOverStreams();
+          scheduler.runFor(60 * SECOND);
+        });
+  }
+
+  @Test
+  void followerPromotedAfterALinkFailsMidBatchTakesWritesInEveryShard() {
+    hasFailoverGroup = true;
+    runScript(
+        3,
+        () -> {
+          Runnable endDelay = disruptHomeLinks(Effect.DELAY, 0.05);
+          scheduler.runFor(3 * SECOND);
+          Runnable heal = disruptHomeLinks(Effect.DROP, 1);
+          scheduler.runFor(2 * SECOND);
+
+          east.getController().failover.requestPromotion();
+          waitUntil(() -> world.findLeader().equals(east));
+          long promotedAtNanos = scheduler.getNowNanos();
+          waitUntil(
+              () -> new ConvergenceChecker(world).findUnwritableShard(promotedAtNanos).isEmpty());
+          endDelay.run();
+          heal.run();
+        });
+    assertThat(world.counters).containsKey("reapplied records");
+  }
+
+  @Test
+  void followingResumesAfterTheLeaderWasDownForFiveMinutes() {
+    runScript(
+        5,
+        () -> {
+          home.machines.forEach(machine -> machine.stopProcess(false));
+          home.replaceController(300 * SECOND, 0);
+          scheduler.runFor(300 * SECOND);
+          // The first machine is the followers' only seed.
+          for (Machine machine : home.machines.reversed()) {
+            machine.startProcess();
+            scheduler.runFor(10 * SECOND);
+          }
+        });
+  }
+
+  @Test
+  void twentySearchReplicasPerShardWaitForTheStoreJustAfterAnElection() {
+    runScript(
+        24,
+        () -> {
+          waitUntil(() -> listShards().allMatch(shard -> shard.getCommit().getEnd() > 5));
+          Machine primary = home.getMachine(getPlainShard().getPrimary());
+          home.store.available = false;
+          primary.stopProcess(false);
+          waitUntil(() -> !getPlainShard().getPrimary().equals(primary.host.name));
+          putSetting(IndexSettings.SEARCH_REPLICA_COUNT, 20);
+          scheduler.runFor(10 * SECOND);
+
+          assertThat(listCopies(home))
+              .filteredOn(
+                  copy ->
+                      copy.getPlacement()
+                          .getSearchReplicasList()
+                          .contains(copy.node.machine.host.name))
+              .hasSize(20 * home.getState().shards().size())
+              .allMatch(copy -> copy.getAppliedEnd() == 0);
+          home.store.available = true;
+          primary.startProcess();
+        });
+  }
+
+  @Test
+  void fiveVotersLoseNothingWhenTheSuccessorDiesAsSoonAsItIsNamed() {
+    runScript(
+        5,
+        () -> {
+          putSetting(IndexSettings.REPLICA_COUNT, 4);
+          waitUntil(
+              () ->
+                  listShards()
+                      .allMatch(
+                          shard ->
+                              shard.getVotersCount() == 5 && shard.getOutgoingVotersCount() == 0));
+          for (int failureCount = 0; failureCount < 2; failureCount++) {
+            String primary = getPlainShard().getPrimary();
+            home.getMachine(primary).stopProcess(false);
+            waitUntil(() -> !getPlainShard().getPrimary().equals(primary));
+          }
+          long failedAtNanos = scheduler.getNowNanos();
+          ShardId shardId = ShardId.fromKey(getPlainShard().getKey());
+          waitUntil(() -> world.histories.hasAcknowledgedSince(shardId, failedAtNanos));
+          home.machines.forEach(Machine::startProcess);
+        });
+  }
+
+  private void runScript(int homeNodeCount, Runnable faultPhase) {
+    var scenario =
+        new Scenario(
+            List.of(homeNodeCount, 3, 3),
+            2,
+            hasFailoverGroup,
+            SETTINGS,
+            2_000,
+            50 * MILLISECOND,
+            SECOND,
+            List.of(),
+            0,
+            0,
+            0);
+    world = new World(scheduler, scenario);
+    home = world.getRegion("home");
+    east = world.getRegion("east");
+    var simulation = new Simulation(world);
+    operator = simulation.operator;
+    simulation.runPhases(faultPhase);
+  }
+
+  /** Polls faster than an election completes. */
+  private void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = scheduler.getNowNanos() + 60 * SECOND;
+    while (!condition.getAsBoolean()) {
+      assertThat(scheduler.getNowNanos()).as("simulated time").isLessThan(deadlineNanos);
+      scheduler.runFor(MILLISECOND);
+    }
+  }
+
+  private Runnable disruptHomeLinks(Effect effect, double probability) {
+    return world.network.addDisruption(
+        new Disruption(
+            (source, destination) ->
+                source.region.equals(home.name) != destination.region.equals(home.name),
+            effect,
+            probability));
+  }
+
+  private void putSetting(String key, int value) {
+    home.submitCommand(
+        Command.newBuilder()
+            .setUpdateIndexSettings(
+                UpdateIndexSettings.newBuilder()
+                    .addAllIndexUuids(home.getState().indices().keySet())
+                    .setChange(
+                        SettingsChange.newBuilder().putUpdated(key, Integer.toString(value)))));
+  }
+
+  private ShardPlacement getPlainShard() {
+    long uuid = home.getState().indicesByName().get("plain").getUuid();
+    return home.getState().shards().get(new ShardId(uuid, 0));
+  }
+
+  private Stream<ShardPlacement> listShards() {
+    return home.getState().shards().values().stream();
+  }
+
+  private static Stream<SimulatedCopy> listCopies(Region region) {
+    return region.machines.stream()
+        .flatMap(machine -> Stream.ofNullable(machine.getProcess()))
+        .flatMap(process -> process.copies.values().stream());
+  }
+}
