@@ -1,5 +1,7 @@
 package dev.convoy.server.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.Message;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -13,6 +15,7 @@ import dev.convoy.model.proto.TailResponse;
 import dev.convoy.protocol.controller.RoleChanges;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.reconcile.TailRecovery.Task;
+import dev.convoy.server.shard.Corruption;
 import dev.convoy.server.shard.ShardService;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.transport.Action;
@@ -157,6 +160,12 @@ public final class Reconciler implements Closeable {
       return TailExport.readTail(primary.getIndex(), request);
     } catch (IOException | RuntimeException failure) {
       primary.copy().reportFailure(failure);
+      // With several voters this copy is discarded, and another one answers the retry.
+      if (Corruption.isCauseOf(failure)
+          && requireNonNull(state.shards().get(primary.copy().getShardId())).getVotersCount()
+              == 1) {
+        return TailResponse.newBuilder().setCorruption(failure.toString()).build();
+      }
       throw failure;
     }
   }

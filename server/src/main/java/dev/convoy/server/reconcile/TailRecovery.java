@@ -18,9 +18,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Recovers one cluster's tail of one shard in one term, then releases that cluster to follow. */
 final class TailRecovery implements TailImport.Effects {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TailRecovery.class);
+
   private final NodeServices node;
   private final Task task;
   private boolean isImported;
@@ -38,7 +42,7 @@ final class TailRecovery implements TailImport.Effects {
     PrimaryAccess primary = openPrimary();
     if (!isImported) {
       if (!isSourceLocal()) {
-        new TailImport(task.shardId, primary.getIndex(), this).importTail();
+        importTail(primary);
       }
       duplicateRemoval = planDuplicateRemoval();
       isImported = true;
@@ -57,7 +61,12 @@ final class TailRecovery implements TailImport.Effects {
   @Override
   public TailResponse fetchTail(TailRequest.Builder request) throws IOException {
     request.setKey(task.shardId.toKey()).setEpoch(task.epoch);
-    return TailResponse.parseFrom(node.sendRequest(task.address, Action.TAIL_FETCH, request));
+    var response =
+        TailResponse.parseFrom(node.sendRequest(task.address, Action.TAIL_FETCH, request));
+    if (!response.getCorruption().isEmpty()) {
+      throw new UnreadableTailException(response.getCorruption());
+    }
+    return response;
   }
 
   /** A later primary needs the position to finish the removal of duplicates in a stream. */
@@ -76,6 +85,32 @@ final class TailRecovery implements TailImport.Effects {
   @Override
   public void recordConflicts(List<Conflict> conflicts) {
     ConflictStream.recordConflicts(node, conflicts);
+  }
+
+  /**
+   * Skips an unreadable tail once no former leader is awaited, or an operator accepted the loss.
+   */
+  private void importTail(PrimaryAccess primary) throws IOException {
+    try {
+      new TailImport(task.shardId, primary.getIndex(), this).importTail();
+    } catch (UnreadableTailException failure) {
+      IndexInfo index = node.metadata().getState().indices().get(task.shardId.indexUuid());
+      if (index == null) {
+        throw failure;
+      }
+      LOGGER.error(
+          "the only copy of shard {} of index [{}] in cluster [{}] is corrupt; {}: {}",
+          task.shardId.shard(),
+          index.getName(),
+          task.cluster,
+          index.getIncomplete()
+              ? "restore its files, or send POST /_failover/accept_loss"
+              : "skipping the rest of its tail",
+          failure.getMessage());
+      if (index.getIncomplete()) {
+        throw failure;
+      }
+    }
   }
 
   /**
@@ -122,5 +157,13 @@ final class TailRecovery implements TailImport.Effects {
     report.setKey(task.shardId.toKey()).setTerm(task.term);
     node.submitCommand(
         Command.newBuilder().setReportShards(ShardReports.newBuilder().addReports(report)));
+  }
+
+  private static final class UnreadableTailException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableTailException(String cause) {
+      super(cause);
+    }
   }
 }

@@ -81,7 +81,8 @@ final class DiskRecovery {
       if (entry.getValue().getVotersList().equals(List.of(nodeName))
           && entry.getValue().getTerm() > 1
           && index != null
-          && !index.hasFollow()
+          // Until it has an upstream, a follower's copy may hold a tail that the leader lacks.
+          && (!index.hasFollow() || !entry.getValue().hasUpstream())
           && (damagedNames.remove(name) || allDamaged)) {
         directory.markDamaged(name, null);
         quarantined.add(entry.getKey());

@@ -286,7 +286,8 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
     ShardPlacement placement = context.metadata.getState().shards().get(shardId);
     if (!deleted
         && placement != null
-        && !placement.getVotersList().equals(List.of(context.nodeName))) {
+        && (placement.hasUpstream()
+            || !placement.getVotersList().equals(List.of(context.nodeName)))) {
       LOGGER.error("discarding the corrupt copy of shard {}", shardId);
       context.getReplication().onCopyLost(shardId);
     }
