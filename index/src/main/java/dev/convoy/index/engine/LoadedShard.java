@@ -132,11 +132,11 @@ final class LoadedShard {
   }
 
   long getFlushedEnd() {
-    return segments.isEmpty() ? 0 : segments.getLast().getHistory().end();
+    return segments.isEmpty() ? 0 : segments.getLast().getName().end();
   }
 
   long getFlushedDigest() {
-    return segments.isEmpty() ? 0 : segments.getLast().getHistory().endDigest();
+    return segments.isEmpty() ? 0 : segments.getLast().getEndDigest();
   }
 
   boolean isFlushed() {

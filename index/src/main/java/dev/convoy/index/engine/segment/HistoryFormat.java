@@ -13,7 +13,10 @@ import java.util.List;
 final class HistoryFormat {
   private HistoryFormat() {}
 
-  static History read(SegmentInput input, ByteReader metadata) {
+  /** The indexes of {@code history} lie in a range of the file that the caller must verify. */
+  record Unverified(History history, int indexStart, int indexEnd) {}
+
+  static Unverified read(SegmentInput input, ByteReader metadata) {
     long firstSeqNo = metadata.readVarLong();
     int operationCount = metadata.readVarInt();
     long endDigest = metadata.readLong();
@@ -26,22 +29,24 @@ final class HistoryFormat {
             PackedArray.read(input, metadata),
             PackedArray.read(input, metadata),
             PackedArray.read(input, metadata));
-    input.verifyRange(end, metadata.readVarInt());
+    int indexEnd = metadata.readVarInt();
     var origins = new History.Origin[metadata.readCount()];
     Arrays.setAll(
         origins,
         _ ->
             new History.Origin(
                 metadata.readVarLong(), metadata.readVarLong(), metadata.readVarLong()));
-    return new History(
-        firstSeqNo,
-        operationCount,
-        endDigest,
-        end - start,
-        (from, to) -> input.copyRange(start + from, start + to),
-        operationOffsets,
-        seekPoints,
-        List.of(origins));
+    var history =
+        new History(
+            firstSeqNo,
+            operationCount,
+            endDigest,
+            end - start,
+            (from, to) -> input.copyRange(start + from, start + to),
+            operationOffsets,
+            seekPoints,
+            List.of(origins));
+    return new Unverified(history, end, indexEnd);
   }
 
   /** Writes the concatenation of adjacent histories. */

@@ -33,7 +33,8 @@ public final class Segment implements ColumnSet {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final Object cacheKey = new Object();
   private final long requiredEnd;
-  private final History history;
+  private final HistoryFormat.Unverified storedHistory;
+  private volatile boolean isHistoryVerified;
   private final ShardSnapshot.LoggedMapping mapping;
   private final int decoderStateStart;
   private final int decoderStateEnd;
@@ -51,7 +52,8 @@ public final class Segment implements ColumnSet {
     ByteReader metadata = input.readMetadata();
     ShardId shardId = metadata.readShardId();
     requiredEnd = metadata.readVarLong();
-    history = HistoryFormat.read(input, metadata);
+    storedHistory = HistoryFormat.read(input, metadata);
+    History history = storedHistory.history();
     if (!shardId.equals(expectedShardId)
         || history.firstSeqNo() != name.firstSeqNo()
         || history.end() != name.end()) {
@@ -101,8 +103,17 @@ public final class Segment implements ColumnSet {
     return name;
   }
 
+  /** The first call reads about 2% of the file, which a node's start must not do. */
   public History getHistory() {
-    return history;
+    if (!isHistoryVerified) {
+      input.verifyRange(storedHistory.indexStart(), storedHistory.indexEnd());
+      isHistoryVerified = true;
+    }
+    return storedHistory.history();
+  }
+
+  public long getEndDigest() {
+    return storedHistory.history().endDigest();
   }
 
   public long getSizeBytes() {
@@ -120,7 +131,7 @@ public final class Segment implements ColumnSet {
 
   /** Returns the length of the longest array, which determines the heap that a merge needs. */
   public int getMaxValueCount() {
-    return Math.max(maxValueCount, history.operationCount());
+    return Math.max(maxValueCount, storedHistory.history().operationCount());
   }
 
   public ShardSnapshot.LoggedMapping getMapping() {
@@ -139,11 +150,13 @@ public final class Segment implements ColumnSet {
 
   /** Verifies and maps every column, which the first search of each would otherwise do. */
   public void preloadColumns() {
+    getHistory();
     columns.keySet().forEach(this::findColumn);
   }
 
   public SegmentContent readContent() {
-    return new SegmentContent(history, this, purgedCount, readReplacedSeqNos(), readDecoderState());
+    return new SegmentContent(
+        getHistory(), this, purgedCount, readReplacedSeqNos(), readDecoderState());
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.convoy.model.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -18,6 +19,8 @@ import java.nio.file.Path;
  * before its first use, so opening a large file reads only its trailer.
  */
 final class SegmentInput implements Closeable {
+  private static final int TYPICAL_TRAILER_BYTES = 32 << 10;
+
   private final Path path;
   private final Arena arena = Arena.ofShared();
   private final ByteBuffer buffer;
@@ -32,11 +35,10 @@ final class SegmentInput implements Closeable {
     try (FileChannel channel = FileChannel.open(path)) {
       long size = channel.size();
       checkFormat(size >= FOOTER_BYTES && size <= Integer.MAX_VALUE, "invalid length " + size);
-      buffer =
-          channel
-              .map(FileChannel.MapMode.READ_ONLY, 0, size, arena)
-              .asByteBuffer()
-              .order(ByteOrder.LITTLE_ENDIAN);
+      MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
+      // A page fault would read the device's whole readahead window, which can be megabytes.
+      mapping.asSlice(Math.max(0, size - TYPICAL_TRAILER_BYTES)).load();
+      buffer = mapping.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
       int footerOffset = buffer.limit() - FOOTER_BYTES;
       ByteBuffer footer = buffer.slice(footerOffset, FOOTER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
       bodyLength = footer.getInt();
@@ -73,7 +75,7 @@ final class SegmentInput implements Closeable {
   }
 
   void verifyRange(int from, int to) {
-    for (int page = from / PAGE_BYTES; page < Math.ceilDiv(to, PAGE_BYTES); page++) {
+    for (int page = from / PAGE_BYTES; from < to && page < Math.ceilDiv(to, PAGE_BYTES); page++) {
       if (!verifiedPages[page]) {
         verifyPage(page);
       }
