@@ -47,6 +47,34 @@ class FailoverBenchmark extends FaultScenario {
   }
 
   @Test
+  void promoteWithoutAGroup() {
+    cluster.listRegions().forEach(region -> cluster.getClient(region).delete("/_failover/group"));
+    load.start();
+    load.startContinuousWriters();
+    load.waitForWrites("home");
+    control.kill("home");
+    // A promotion first waits until the leader has been silent for 1 s, as an operator would.
+    waitUntilAsserted(
+        () ->
+            assertThat(
+                    cluster
+                        .getClient("east")
+                        .get("/_failover")
+                        .required("catalog_staleness_ms")
+                        .asLong())
+                .isGreaterThan(2_000));
+    long startNanos = System.nanoTime();
+    cluster.getClient("east").post("/_failover/promote", null);
+    Duration callDuration = Duration.ofNanos(System.nanoTime() - startNanos);
+    load.reportDuration("east writable", callDuration);
+    load.reportDuration("east acknowledged writes", callDuration.plus(load.waitForWrites("east")));
+    load.stopWritingTo("home");
+    control.start("home");
+    waitUntilReconciled("east");
+    load.stopAndCheckPromises("east");
+  }
+
+  @Test
   void isolateHome() {
     load.start();
     control.partition("home", "east");

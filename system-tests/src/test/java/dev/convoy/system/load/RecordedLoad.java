@@ -135,7 +135,13 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   public void startContinuousWriters() {
     for (String region : cluster.listRegions()) {
       RestClient client = cluster.getClient(region).withTimeout(WRITE_TIMEOUT);
-      clients.startClient(Duration.ofMillis(50), _ -> writer.sendBulk(region, client));
+      clients.startClient(
+          Duration.ofMillis(50),
+          _ -> {
+            if (!unwrittenRegions.contains(region)) {
+              writer.sendBulk(region, client);
+            }
+          });
     }
   }
 

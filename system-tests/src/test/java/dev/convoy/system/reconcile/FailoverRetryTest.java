@@ -74,6 +74,29 @@ class FailoverRetryTest {
     assertThat(east.sendBulk("create", documents)).containsOnly(409);
   }
 
+  /** Generations outside the retry window change their role after the promotion has returned. */
+  @Test
+  void oldestGenerationTakesWritesRightAfterAPromotionAndRecoversItsTail() {
+    String oldestIndex = "/.ds-events-000001/_doc/";
+    home.createStream();
+    home.writeAll("create", "a=a", "b=b", "c=c", "d=d");
+    IntStream.range(0, 15).forEach(_ -> home.rollOver());
+    east.waitUntilContains("*", "a", "b", "c", "d");
+    control.partition("home", "east");
+    home.client().delete(oldestIndex + "a");
+
+    east.client().post("/_failover/promote", null);
+    east.client().delete(oldestIndex + "b");
+    control.heal();
+    east.waitUntilContains("*", "c", "d");
+    cluster.waitUntilConverged("events");
+    home.client().post("/_failover/promote", null);
+    home.client().delete(oldestIndex + "c");
+
+    home.waitUntilContains("*", "d");
+    east.waitUntilContains("*", "d");
+  }
+
   private void promoteEastWithout(String... tail) {
     east.waitUntilContains("*");
     control.partition("home", "east");
