@@ -36,10 +36,11 @@ final class MergeSelector {
   /** The candidates {@code from} to the exclusive {@code to}. */
   record Range(int from, int to) {}
 
-  /** Returns the smallest merge that grows all of its sources enough. */
+  /**
+   * Returns the oldest merge that grows all of its sources enough. A merge in the middle of a
+   * backlog would leave runs that are too short to merge between its result and the previous one.
+   */
   static @Nullable Range selectMerge(List<Candidate> segments) {
-    Range best = null;
-    long bestBytes = Long.MAX_VALUE;
     for (int from = 0; from < segments.size(); from++) {
       long totalBytes = 0;
       long largestBytes = 0;
@@ -48,15 +49,12 @@ final class MergeSelector {
         long sizeBytes = Math.max(FLOOR_BYTES, segments.get(to - 1).sizeBytes);
         totalBytes += sizeBytes;
         largestBytes = Math.max(largestBytes, sizeBytes);
-        if (to - from >= MIN_SOURCE_COUNT
-            && totalBytes >= MIN_GROWTH_FACTOR * largestBytes
-            && totalBytes < bestBytes) {
-          best = new Range(from, to);
-          bestBytes = totalBytes;
+        if (to - from >= MIN_SOURCE_COUNT && totalBytes >= MIN_GROWTH_FACTOR * largestBytes) {
+          return new Range(from, to);
         }
       }
     }
-    return best;
+    return null;
   }
 
   /** Approaches {@code maxSegmentCount} as far as the size limits allow, then purges deletions. */

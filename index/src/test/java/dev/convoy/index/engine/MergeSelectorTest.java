@@ -28,18 +28,22 @@ class MergeSelectorTest {
               1,
               false));
       flushedBytes += segments.getLast().sizeBytes();
-      for (Range range = MergeSelector.selectMerge(segments);
-          range != null;
-          range = MergeSelector.selectMerge(segments)) {
-        List<Candidate> sources = segments.subList(range.from(), range.to());
-        long sizeBytes = sources.stream().mapToLong(Candidate::sizeBytes).sum();
-        mergedBytes += sizeBytes;
-        sources.clear();
-        sources.add(new Candidate(sizeBytes, 1, false));
-      }
+      mergedBytes += runMerges(segments);
       assertThat(segments).hasSizeLessThan(50 + (int) (flushedBytes / (50 << 20)));
     }
     assertThat(mergedBytes).isLessThan(3 * flushedBytes);
+  }
+
+  @Test
+  void leavesNoSmallSegmentsInsideBacklog() {
+    var random = new SplittableRandom(1);
+    var segments = new ArrayList<Candidate>();
+    random
+        .longs(600, 9 << 20, 11 << 20)
+        .forEach(size -> segments.add(new Candidate(size, 1, false)));
+    runMerges(segments);
+    assertThat(segments.subList(0, segments.size() - MergeSelector.MIN_SOURCE_COUNT))
+        .allMatch(segment -> segment.sizeBytes() > 50 << 20);
   }
 
   @Test
@@ -51,5 +55,20 @@ class MergeSelectorTest {
     assertThat(MergeSelector.selectForcedMerge(List.of(full, small), 1)).isNull();
     assertThat(MergeSelector.selectForcedMerge(List.of(full, new Candidate(1000, 1, true)), 1))
         .isEqualTo(new Range(1, 2));
+  }
+
+  /** Merges until nothing is selected, and returns the rewritten bytes. */
+  private static long runMerges(List<Candidate> segments) {
+    long mergedBytes = 0;
+    for (Range range = MergeSelector.selectMerge(segments);
+        range != null;
+        range = MergeSelector.selectMerge(segments)) {
+      List<Candidate> sources = segments.subList(range.from(), range.to());
+      long sizeBytes = sources.stream().mapToLong(Candidate::sizeBytes).sum();
+      mergedBytes += sizeBytes;
+      sources.clear();
+      sources.add(new Candidate(sizeBytes, 1, false));
+    }
+    return mergedBytes;
   }
 }
