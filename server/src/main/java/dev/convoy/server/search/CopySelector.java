@@ -1,8 +1,12 @@
 package dev.convoy.server.search;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,13 +21,21 @@ final class CopySelector {
   private static final int OTHER_ZONE_PENALTY = 2;
   private static final int LEARNER_PENALTY = 4;
   private static final int OVERDUE_PENALTY = 8;
-  private static final int NOT_ALIVE_PENALTY = 16;
+  private static final int UNAVAILABLE_PENALTY = 16;
+  private static final int NOT_ALIVE_PENALTY = 32;
+  private static final Duration UNAVAILABLE_DURATION = Duration.ofSeconds(5);
 
   private final String nodeName;
   private final String zone;
 
   /** By node, the unanswered requests that are older than their hedging delay. */
   private final Map<String, Integer> overdueCounts = new ConcurrentHashMap<>();
+
+  /** The placement lists a search replica throughout its download, which can take minutes. */
+  private final Cache<CopyKey, Boolean> unavailableCopies =
+      Caffeine.newBuilder().expireAfterWrite(UNAVAILABLE_DURATION).build();
+
+  private record CopyKey(ShardId shardId, String node) {}
 
   CopySelector(String nodeName, String zone) {
     this.nodeName = nodeName;
@@ -47,7 +59,9 @@ final class CopySelector {
       NodeInfo node = state.nodes().get(name);
       if (node != null && !excludedNodes.contains(name)) {
         int tiebreak = BitMixer.mix32(name.hashCode() ^ preference.seed());
-        long rank = ((long) computePenalty(node, placement, preference) << Integer.SIZE) + tiebreak;
+        int penalty = computePenalty(node, placement, preference);
+        penalty += isUnavailable(target.shardId(), name) ? UNAVAILABLE_PENALTY : 0;
+        long rank = ((long) penalty << Integer.SIZE) + tiebreak;
         if (rank < bestRank) {
           bestRank = rank;
           bestNode = name;
@@ -64,6 +78,18 @@ final class CopySelector {
         request.whenComplete(
             (_, _) ->
                 overdueCounts.computeIfPresent(node, (_, count) -> count == 1 ? null : count - 1));
+  }
+
+  /** Avoids a remote copy that could not serve a read. Asking the local one costs no round trip. */
+  void recordUnavailableCopy(ShardId shardId, String node) {
+    if (!node.equals(nodeName)) {
+      unavailableCopies.put(new CopyKey(shardId, node), true);
+    }
+  }
+
+  private boolean isUnavailable(ShardId shardId, String node) {
+    return unavailableCopies.estimatedSize() > 0
+        && unavailableCopies.getIfPresent(new CopyKey(shardId, node)) != null;
   }
 
   private int computePenalty(NodeInfo node, ShardPlacement placement, Preference preference) {

@@ -116,6 +116,11 @@ record ReadDispatcher(
                   || SearchBudget.isExhaustion(outcome.failures().getFirst().error())) {
                 return CompletableFuture.completedFuture(outcome);
               }
+              // Another read may accept a copy that is too stale for this one.
+              outcome.failures().stream()
+                  .filter(failure -> !Freshness.isFreshnessError(failure.error()))
+                  .forEach(
+                      failure -> selector.recordUnavailableCopy(failure.target().shardId(), node));
               List<ShardTarget> failed =
                   outcome.failures().stream().map(ShardFailure::target).toList();
               return dispatch(attempt.exclude(node), request.withTargets(failed))

@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ final class CopyMaintenance {
   private volatile @Nullable Long mergeAtNanos;
   private volatile long requestedUploadEnd;
   private volatile boolean isSearchExpected = true;
+  private volatile boolean isPreloading;
   // Confined to the protocol loop.
   private long lastAppliedEnd;
   private long lastWriteNanos = System.nanoTime();
@@ -96,6 +99,20 @@ final class CopyMaintenance {
     return isSearchExpected;
   }
 
+  /**
+   * Opens every column of a downloaded copy. The first searches would otherwise read and verify
+   * whole columns, which takes seconds on a large shard.
+   */
+  void startPreload(boolean blocksReads) {
+    isPreloading = blocksReads;
+    var _ =
+        runAsync(this::openColumns, context.mergers).whenComplete((_, _) -> isPreloading = false);
+  }
+
+  boolean isPreloading() {
+    return isPreloading;
+  }
+
   void startFlush() {
     if (copy.getIndex().getFlushedEnd() < copy.getIndex().getAppliedEnd()) {
       startExclusively(flushing, this::flush);
@@ -109,6 +126,14 @@ final class CopyMaintenance {
   CompletableFuture<@Nullable Void> forceMergeAndUpload(int maxSegmentCount) {
     return runAsync(() -> copy.getIndex().forceMerge(maxSegmentCount), context.mergers)
         .thenCompose(_ -> uploadOnRequest());
+  }
+
+  private void openColumns() throws IOException {
+    try (ShardSnapshot snapshot = copy.getIndex().acquireSnapshot()) {
+      for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
+        leaf.reader().checkIntegrity();
+      }
+    }
   }
 
   private CompletableFuture<?> flush() {

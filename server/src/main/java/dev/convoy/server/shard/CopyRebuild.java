@@ -14,6 +14,7 @@ import dev.convoy.server.store.CommitStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -109,9 +110,13 @@ final class CopyRebuild {
       ShardIndex index = ShardEngine.open(target, shardId);
       var replacement =
           new RecoveredCopy(shardId, copyId, index.getAppliedEnd(), DiskRecovery.readDigest(index));
-      context
-          .getReplication()
-          .onRebuilt(replacement, HostedCopy.install(context, shardId, copyId, index));
+      HostedCopy previous = Objects.requireNonNull(context.copies.get(shardId));
+      HostedCopy copy = HostedCopy.install(context, shardId, copyId, index);
+      if (downloaded) {
+        // All copies of a stale follower rebuild together, so those must keep answering.
+        copy.maintenance.startPreload(previous.getState() == ShardService.State.RECOVERING);
+      }
+      context.getReplication().onRebuilt(replacement, copy);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -79,7 +79,9 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   @Override
   public ShardService.State getState() {
-    if (applier.isStopped() || !status.isReadable(index.getAppliedEnd())) {
+    if (applier.isStopped()
+        || maintenance.isPreloading()
+        || !status.isReadable(index.getAppliedEnd())) {
       return ShardService.State.RECOVERING;
     }
     return status.isStale() ? ShardService.State.STALE : ShardService.State.STARTED;

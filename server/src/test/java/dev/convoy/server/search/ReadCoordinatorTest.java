@@ -46,6 +46,10 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
     assertThat(select.apply(selector)).isIn("a", "c");
     request.complete("answered");
     assertThat(select.apply(selector)).isEqualTo("b");
+    selector.recordUnavailableCopy(new ShardId(2, 0), "b");
+    assertThat(select.apply(selector)).isEqualTo("b");
+    selector.recordUnavailableCopy(target.shardId(), "b");
+    assertThat(select.apply(selector)).isIn("a", "c");
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.convoy.storage.object;
 
 import java.io.Closeable;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collection;
@@ -88,8 +88,15 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
 
   @Override
   public byte @Nullable [] getObject(String key, int maxBytes) throws IOException {
-    try (InputStream body = client.getObject(request -> request.bucket(bucket).key(key))) {
-      return body.readNBytes(maxBytes);
+    try (var body = client.getObject(request -> request.bucket(bucket).key(key))) {
+      Long length = body.response().contentLength();
+      if (length == null) {
+        return body.readNBytes(maxBytes);
+      }
+      // readNBytes collects small arrays, which every garbage collection would have to copy.
+      var content = new byte[Math.clamp(length, 0, maxBytes)];
+      new DataInputStream(body).readFully(content);
+      return content;
     } catch (NoSuchKeyException e) {
       return null;
     } catch (SdkException e) {
