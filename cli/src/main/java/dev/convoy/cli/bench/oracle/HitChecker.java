@@ -26,6 +26,12 @@ final class HitChecker {
     long requiredCount = 0;
     long permittedCount = 0;
     for (Candidate candidate : candidates) {
+      // Beyond the page, a total that is a lower bound needs only that many candidates.
+      if (!answer.isTotalExact()
+          && permittedCount >= answer.totalHits()
+          && candidate.timestampMillis < pageEndMillis) {
+        break;
+      }
       if (!candidate.isPermitted(observation)) {
         continue;
       }
