@@ -82,17 +82,23 @@ public final class Oracle {
           .observations()
           .add(observation);
     }
-    for (long number : eventNumbersByStream.get(partition.streamIndex())) {
-      Event event = workload.createEvent(number);
-      groupsByType.forEach(
-          (type, groups) -> {
-            KeyGroup group = groups.get(type.keyExtractor().applyAsLong(event));
-            if (group != null && type.condition().test(event)) {
+    Arrays.stream(eventNumbersByStream.get(partition.streamIndex()))
+        .parallel()
+        .forEach(number -> joinEvent(number, groupsByType));
+    return groupsByType.values().stream().flatMap(groups -> groups.values().stream()).toList();
+  }
+
+  private void joinEvent(long number, Map<SearchType, Map<Long, KeyGroup>> groupsByType) {
+    Event event = workload.createEvent(number);
+    groupsByType.forEach(
+        (type, groups) -> {
+          KeyGroup group = groups.get(type.keyExtractor().applyAsLong(event));
+          if (group != null && type.condition().test(event)) {
+            synchronized (group) {
               group.eventNumbers().add(number);
             }
-          });
-    }
-    return groupsByType.values().stream().flatMap(groups -> groups.values().stream()).toList();
+          }
+        });
   }
 
   private void checkGroup(KeyGroup group, boolean allowsIncomplete, Consumer<String> listener) {
@@ -104,27 +110,34 @@ public final class Oracle {
             .mapToObj(number -> new Candidate(number, workload.createEvent(number), ledger))
             .sorted(Comparator.comparingLong(candidate -> -candidate.timestampMillis))
             .toList();
-    for (Observation observation : group.observations()) {
-      Search search = observation.search();
-      try {
-        if (observation.answer().isIncomplete() && !allowsIncomplete) {
-          throw new WrongAnswerException(
-              "_freshness.incomplete is true without --allow-incomplete");
-        }
-        HitChecker.checkHits(workload, observation, candidates);
-        if (search.type().size() == 0) {
-          AggregationChecker.checkAggregations(observation, candidates);
-        }
-      } catch (WrongAnswerException exception) {
-        listener.accept(
-            exception.getMessage()
-                + " (staleness_ms "
-                + observation.answer().stalenessMillis()
-                + "): "
-                + workload.formatSearchPath(search.streamIndex())
-                + " "
-                + workload.formatSearchBody(search));
+    group.observations().parallelStream()
+        .forEach(
+            observation -> checkObservation(observation, candidates, allowsIncomplete, listener));
+  }
+
+  private void checkObservation(
+      Observation observation,
+      List<Candidate> candidates,
+      boolean allowsIncomplete,
+      Consumer<String> listener) {
+    Search search = observation.search();
+    try {
+      if (observation.answer().isIncomplete() && !allowsIncomplete) {
+        throw new WrongAnswerException("_freshness.incomplete is true without --allow-incomplete");
       }
+      HitChecker.checkHits(workload, observation, candidates);
+      if (search.type().size() == 0) {
+        AggregationChecker.checkAggregations(observation, candidates);
+      }
+    } catch (WrongAnswerException exception) {
+      listener.accept(
+          exception.getMessage()
+              + " (staleness_ms "
+              + observation.answer().stalenessMillis()
+              + "): "
+              + workload.formatSearchPath(search.streamIndex())
+              + " "
+              + workload.formatSearchBody(search));
     }
   }
 }
