@@ -16,6 +16,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataNode;
 import dev.convoy.server.reconcile.Reconciler;
+import dev.convoy.server.rest.AliasEndpoints;
 import dev.convoy.server.rest.CatalogEndpoints;
 import dev.convoy.server.rest.FailoverEndpoints;
 import dev.convoy.server.rest.MaintenanceEndpoints;
@@ -124,6 +125,7 @@ public final class Node implements Closeable {
 
     RootEndpoint.registerRoutes(router, config, metadata);
     new CatalogEndpoints(metadata).registerRoutes(router);
+    new AliasEndpoints(metadata).registerRoutes(router);
     new ResourceEndpoints(metadata).registerRoutes(router);
     new FailoverEndpoints(metadata).registerRoutes(router);
     new MaintenanceEndpoints(metadata).registerRoutes(router);

@@ -114,6 +114,7 @@ public final class Controller {
     switch (command.getKindCase()) {
       case PUT_RESOURCE -> Resources.put(transaction, command.getPutResource());
       case DELETE_RESOURCE -> Resources.delete(transaction, command.getDeleteResource());
+      case UPDATE_ALIASES -> Aliases.update(transaction, command.getUpdateAliases());
       case CREATE_INDEX -> Indices.create(transaction, command.getCreateIndex());
       case AUTO_CREATE -> Streams.autoCreate(transaction, command.getAutoCreate());
       case CREATE_STREAM -> Streams.create(transaction, command.getCreateStream());

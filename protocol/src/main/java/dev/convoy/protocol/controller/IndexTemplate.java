@@ -11,21 +11,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** A composable index template. {@code settings} has flat keys with the {@code index.} prefix. */
-public record IndexTemplate(
+/** A composable index template. */
+record IndexTemplate(
     String name,
     List<String> patterns,
     long priority,
     boolean createsStream,
-    Map<String, String> settings,
-    String mappingJson) {
+    List<String> componentNames,
+    TemplateContent ownContent) {
   private static final int MAX_CACHED_TEMPLATES = 10_000;
 
   /** Every rollover matches its stream against all templates. */
   private static final Map<Resource, IndexTemplate> CACHE = new ConcurrentHashMap<>();
 
   /** Returns the matching template with the highest priority, or null. */
-  public static @Nullable IndexTemplate findMatching(ClusterState state, String indexName) {
+  static @Nullable IndexTemplate findMatching(ClusterState state, String indexName) {
     return findMatching(listAll(state), indexName);
   }
 
@@ -46,7 +46,7 @@ public record IndexTemplate(
   }
 
   /** Parses and validates everything but the mapping. */
-  public static IndexTemplate parse(Resource resource) {
+  static IndexTemplate parse(Resource resource) {
     JsonNode body =
         JsonFields.parseObject(
             resource.getJson(),
@@ -66,9 +66,6 @@ public record IndexTemplate(
           "Validation Failed: 1: index patterns are missing;");
     }
     patterns.forEach(pattern -> Names.checkResourceName(pattern.replace('*', 'x')));
-    if (!JsonFields.getStrings(body, "composed_of").isEmpty()) {
-      throw ConvoyException.illegalArgument("component templates [composed_of] are not supported");
-    }
     JsonNode dataStream = JsonFields.getObject(body, "data_stream", "timestamp_field");
     for (String field :
         JsonFields.getStrings(
@@ -76,13 +73,6 @@ public record IndexTemplate(
       Settings.requireOneOf(Streams.TIMESTAMP_FIELD)
           .validate("data_stream.timestamp_field.name", field);
     }
-    JsonNode template = JsonFields.getObject(body, "template", "settings", "mappings", "aliases");
-    if (!template.path("aliases").isEmpty()) {
-      throw ConvoyException.illegalArgument("[aliases] are not supported");
-    }
-    Map<String, String> settings =
-        Settings.flattenIndexSettings(template.path("settings")).getUpdatedMap();
-    IndexSettings.validate(settings);
     String priority =
         body.hasNonNull("priority")
             ? JsonFields.formatScalar("priority", body.path("priority"))
@@ -92,8 +82,24 @@ public record IndexTemplate(
         patterns,
         Settings.parseInteger("priority", priority, 0, Long.MAX_VALUE),
         dataStream.isObject(),
-        settings,
-        template.hasNonNull("mappings") ? template.path("mappings").toString() : "");
+        JsonFields.getStrings(body, "composed_of"),
+        TemplateContent.parse(body));
+  }
+
+  /** Applies the component templates in their order, and then this template's own content. */
+  TemplateContent composeContent(ClusterState state) {
+    TemplateContent content = TemplateContent.EMPTY;
+    for (String componentName : componentNames) {
+      Resource component = state.findResource(Resource.Kind.COMPONENT_TEMPLATE, componentName);
+      if (component == null) {
+        throw new ConvoyException(
+            400,
+            "invalid_index_template_exception",
+            "index template [%s] needs the component template [%s]".formatted(name, componentName));
+      }
+      content = content.overrideWith(TemplateContent.parseComponent(component));
+    }
+    return content.overrideWith(ownContent);
   }
 
   /** Returns whether some name matches both templates. */

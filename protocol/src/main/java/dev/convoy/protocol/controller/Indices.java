@@ -5,14 +5,18 @@ import dev.convoy.model.Json;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.UpdateIndexSettings;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Creates, changes and deletes indices. */
@@ -32,19 +36,22 @@ final class Indices {
               .formatted(name, template.name()));
     }
     IndexSettings.validate(request.getSettingsMap());
-    Map<String, String> settings = new TreeMap<>(template == null ? Map.of() : template.settings());
-    settings.putAll(request.getSettingsMap());
-    String mapping =
-        buildMapping(
-            transaction,
-            template == null ? "" : template.mappingJson(),
-            request.getMappingJson(),
-            settings,
-            false);
+    TemplateContent content =
+        (template == null ? TemplateContent.EMPTY : template.composeContent(transaction.getState()))
+            .overrideWith(
+                new TemplateContent(
+                    request.getSettingsMap(),
+                    List.of(request.getMappingJson()),
+                    request.getAliasesList()));
+    String mapping = buildMapping(transaction, content, false);
     add(
         transaction,
-        describeNewIndex(transaction, settings, 1).setName(name).setMappingJson(mapping).build(),
+        describeNewIndex(transaction, content.settings(), 1)
+            .setName(name)
+            .setMappingJson(mapping)
+            .build(),
         null);
+    content.aliases().forEach(alias -> Aliases.addTarget(transaction, alias, name));
     checkShardLimit(transaction);
   }
 
@@ -53,6 +60,11 @@ final class Indices {
     Names.checkIndexName(name);
     Following.checkNameIsLocal(transaction.getState(), name);
     Leadership.checkCatalogWritable(transaction);
+    if (transaction.getState().findResource(Resource.Kind.ALIAS, name) != null) {
+      throw ConvoyException.illegalArgument(
+          "[%s] is an alias, which is only for reads; write to a stream or an index"
+              .formatted(name));
+    }
     if (Names.isUsed(transaction.getState(), name)) {
       String kind = transaction.getState().streams().containsKey(name) ? "data_stream" : "index";
       throw new ConvoyException(
@@ -86,18 +98,17 @@ final class Indices {
     Allocator.placeShards(transaction, index, previous);
   }
 
-  /** Returns a new index's mapping. A field of {@code requestJson} overrides the template's. */
+  /** Validates and returns a new index's mapping. */
   static String buildMapping(
-      Transaction transaction,
-      String templateJson,
-      String requestJson,
-      Map<String, String> settings,
-      boolean backsStream) {
+      Transaction transaction, TemplateContent content, boolean backsStream) {
     MappingMerger merger = transaction.getMappingMerger();
-    String mapping = merger.merge("", templateJson, false, settings);
-    if (!requestJson.isEmpty()) {
+    Map<String, String> settings = content.settings();
+    List<String> layers = content.mappings().stream().filter(json -> !json.isEmpty()).toList();
+    String mapping = merger.merge("", layers.isEmpty() ? "" : layers.getFirst(), false, settings);
+    for (int i = 1; i < layers.size(); i++) {
       var merged = (ObjectNode) Json.MAPPER.readTree(mapping);
-      overrideFields(merged, Json.MAPPER.readTree(merger.merge("", requestJson, false, settings)));
+      overrideFields(
+          merged, Json.MAPPER.readTree(merger.merge("", layers.get(i), false, settings)));
       mapping = merger.merge("", merged.toString(), false, settings);
     }
     if (backsStream) {
@@ -125,6 +136,7 @@ final class Indices {
               .formatted(index.getName(), stream.getName()));
     }
     transaction.removeIndex(index);
+    Aliases.removeDeletedTarget(transaction, index.getName());
     Streams.pruneIndices(transaction, index.getStream());
   }
 
@@ -197,10 +209,21 @@ final class Indices {
     return index;
   }
 
+  /** Replaces the templates that have the same name, and appends the others. */
+  private static void overrideDynamicTemplates(ArrayNode target, JsonNode source) {
+    Map<Set<String>, JsonNode> templatesByName = new LinkedHashMap<>();
+    Stream.concat(target.valueStream(), source.valueStream())
+        .forEach(template -> templatesByName.put(Set.copyOf(template.propertyNames()), template));
+    target.removeAll().addAll(templatesByName.values());
+  }
+
   /** Merges object fields recursively and replaces every other field and parameter. */
   private static void overrideFields(ObjectNode target, JsonNode source) {
     for (Map.Entry<String, JsonNode> parameter : source.properties()) {
-      if (!parameter.getKey().equals("properties")) {
+      if (parameter.getKey().equals("dynamic_templates")) {
+        overrideDynamicTemplates(
+            target.withArrayProperty(parameter.getKey()), parameter.getValue());
+      } else if (!parameter.getKey().equals("properties")) {
         target.set(parameter.getKey(), parameter.getValue());
       }
     }

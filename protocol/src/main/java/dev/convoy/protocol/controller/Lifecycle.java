@@ -103,6 +103,7 @@ final class Lifecycle {
           && !index.hasFollow()
           && getPolicy(index).isExpired(transaction.getNowMillis() - index.getCreatedMillis())) {
         transaction.removeIndex(index);
+        Aliases.removeDeletedTarget(transaction, index.getName());
       }
     }
   }

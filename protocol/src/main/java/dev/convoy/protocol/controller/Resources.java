@@ -7,7 +7,7 @@ import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
 import java.util.Locale;
 
-/** Stores and deletes templates, lifecycle policies, auto-follow patterns and credentials. */
+/** Stores and deletes templates, aliases, lifecycle policies, auto-follow patterns and keys. */
 final class Resources {
   private static final int MAX_JSON_LENGTH = 4 << 20;
   private static final int MAX_COUNT = 10_000;
@@ -40,7 +40,11 @@ final class Resources {
       case LIFECYCLE_POLICY -> LifecyclePolicy.parse(resource.getJson());
       case AUTO_FOLLOW_PATTERN ->
           Following.startFollowing(transaction, AutoFollowPattern.parse(resource).remoteCluster());
-      case CREDENTIAL -> {}
+      case COMPONENT_TEMPLATE -> {
+        Indices.buildMapping(transaction, TemplateContent.parseComponent(resource), false);
+        checkTemplatesComposedOf(transaction, resource);
+      }
+      case CREDENTIAL, ALIAS -> {}
       case UNRECOGNIZED -> throw ConvoyException.illegalArgument("the resource has no known kind");
     }
   }
@@ -59,6 +63,8 @@ final class Resources {
     transaction.removeResource(key);
     if (isTemplate) {
       checkStreamsKeepTemplates(transaction.getState(), IndexTemplate.parse(resource));
+    } else if (key.getKind() == Resource.Kind.COMPONENT_TEMPLATE) {
+      checkTemplatesComposedOf(transaction, key);
     } else if (key.getKind() == Resource.Kind.AUTO_FOLLOW_PATTERN) {
       Following.detachIfUnused(transaction);
     }
@@ -74,9 +80,19 @@ final class Resources {
     }
   }
 
-  private static void checkTemplate(Transaction transaction, IndexTemplate template) {
+  private static void checkTemplatesComposedOf(Transaction transaction, Resource component) {
+    IndexTemplate.listAll(transaction.getState()).stream()
+        .filter(template -> template.componentNames().contains(component.getName()))
+        .forEach(template -> checkContent(transaction, template));
+  }
+
+  private static void checkContent(Transaction transaction, IndexTemplate template) {
     Indices.buildMapping(
-        transaction, template.mappingJson(), "", template.settings(), template.createsStream());
+        transaction, template.composeContent(transaction.getState()), template.createsStream());
+  }
+
+  private static void checkTemplate(Transaction transaction, IndexTemplate template) {
+    checkContent(transaction, template);
     for (IndexTemplate other : IndexTemplate.listAll(transaction.getState())) {
       if (!other.name().equals(template.name())
           && other.priority() == template.priority()

@@ -9,6 +9,7 @@ import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 
 /** Creates, rolls over and deletes data streams. */
 public final class Streams {
@@ -33,6 +34,10 @@ public final class Streams {
   static void create(Transaction transaction, String name) {
     Indices.checkCreatable(transaction, name);
     appendWriteIndex(transaction, StreamInfo.newBuilder().setName(name).build());
+    Objects.requireNonNull(IndexTemplate.findMatching(transaction.getState(), name))
+        .composeContent(transaction.getState())
+        .aliases()
+        .forEach(alias -> Aliases.addTarget(transaction, alias, name));
     Indices.checkShardLimit(transaction);
   }
 
@@ -41,6 +46,7 @@ public final class Streams {
       transaction.removeIndex(Indices.getWritableIndex(transaction, uuid));
     }
     transaction.removeStream(name);
+    Aliases.removeDeletedTarget(transaction, name);
   }
 
   static CommandResult rollOver(Transaction transaction, Rollover request) {
@@ -73,11 +79,10 @@ public final class Streams {
     IndexInfo.Builder index;
     if (template != null && template.createsStream()) {
       updated.setTemplate(template.name());
+      TemplateContent content = template.composeContent(transaction.getState());
       index =
-          Indices.describeNewIndex(transaction, template.settings(), shardCount)
-              .setMappingJson(
-                  Indices.buildMapping(
-                      transaction, template.mappingJson(), "", template.settings(), true));
+          Indices.describeNewIndex(transaction, content.settings(), shardCount)
+              .setMappingJson(Indices.buildMapping(transaction, content, true));
     } else if (previous != null) {
       index =
           Indices.describeNewIndex(transaction, previous.getSettingsMap(), shardCount)

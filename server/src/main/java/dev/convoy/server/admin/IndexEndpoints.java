@@ -5,6 +5,8 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CreateIndex;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.Aliases;
 import dev.convoy.protocol.controller.Settings;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -47,8 +49,12 @@ final class IndexEndpoints {
     String name = request.getParameter("target");
     request.checkAccess(name);
     JsonNode body = request.parseBody();
-    RequestBodies.checkKeys("create index", body, "settings", "mappings");
-    CreateIndex.Builder creation = CreateIndex.newBuilder().setName(name);
+    RequestBodies.checkKeys("create index", body, "settings", "mappings", "aliases");
+    CreateIndex.Builder creation =
+        CreateIndex.newBuilder()
+            .setName(name)
+            .addAllAliases(Aliases.parseNames(body.path("aliases")));
+    creation.getAliasesList().forEach(request::checkAccess);
     if (body.hasNonNull("settings")) {
       creation.putAllSettings(Settings.flattenIndexSettings(body.path("settings")).getUpdatedMap());
     }
@@ -73,6 +79,10 @@ final class IndexEndpoints {
     ClusterState state = metadata.getState();
     for (String name : request.getList("target")) {
       checkConcreteName(name);
+      if (state.findResource(Resource.Kind.ALIAS, name) != null
+          && !state.indicesByName().containsKey(name)) {
+        throw ConvoyException.illegalArgument("[" + name + "] is an alias; name its indices");
+      }
       if (state.streams().containsKey(name)) {
         request.checkAccess(name);
         throw ConvoyException.illegalArgument(

@@ -63,11 +63,6 @@ public final class CatalogEndpoints {
         router,
         "/_settings|/_settings/{name}|/{target}/_settings|/{target}/_settings/{name}",
         this::describeSettings);
-    // No index has aliases, but tools such as elasticdump list indices this way.
-    addIndexView(
-        router,
-        "/_alias|/_aliases|/{target}/_alias",
-        _ -> (_, entry) -> entry.putObject("aliases"));
     router.add(
         "PUT|POST",
         "/{target}/_mapping|/{target}/_mappings",
@@ -109,7 +104,8 @@ public final class CatalogEndpoints {
 
   private BiConsumer<IndexInfo, ObjectNode> describeIndex(RestRequest request) {
     return (index, entry) -> {
-      entry.putObject("aliases");
+      AliasEndpoints.addAliases(
+          metadata.getState(), TargetResolver.getAccessName(index), entry.putObject("aliases"));
       addMapping(index, entry);
       describeSettings(request).accept(index, entry);
       if (!index.getStream().isEmpty()) {

@@ -13,13 +13,14 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Index templates and auto-follow patterns. The controller validates their bodies. */
+/** Templates and auto-follow patterns. The controller validates their bodies. */
 public final class ResourceEndpoints {
   private final MetadataService metadata;
 
@@ -31,6 +32,8 @@ public final class ResourceEndpoints {
     addChangeRoutes(
         router, "/_index_template/{name}", Privilege.ADMIN, Resource.Kind.INDEX_TEMPLATE);
     addChangeRoutes(
+        router, "/_component_template/{name}", Privilege.ADMIN, Resource.Kind.COMPONENT_TEMPLATE);
+    addChangeRoutes(
         router, "/_ccr/auto_follow/{name}", Privilege.FOLLOW, Resource.Kind.AUTO_FOLLOW_PATTERN);
     Set<String> parameters =
         Route.addParameters(CatalogEndpoints.TIMEOUT_PARAMETERS, "flat_settings", "local");
@@ -39,7 +42,13 @@ public final class ResourceEndpoints {
         "/_index_template|/_index_template/{name}",
         Privilege.ADMIN,
         parameters,
-        this::getTemplates);
+        request -> getTemplates(request, Resource.Kind.INDEX_TEMPLATE));
+    router.addSynchronous(
+        "GET",
+        "/_component_template|/_component_template/{name}",
+        Privilege.ADMIN,
+        parameters,
+        request -> getTemplates(request, Resource.Kind.COMPONENT_TEMPLATE));
     router.addSynchronous(
         "GET",
         "/_ccr/auto_follow|/_ccr/auto_follow/{name}",
@@ -97,21 +106,24 @@ public final class ResourceEndpoints {
         metadata, List.of(Command.newBuilder().setPutResource(resource)));
   }
 
-  private RestResponse getTemplates(RestRequest request) {
+  private RestResponse getTemplates(RestRequest request, Resource.Kind kind) {
+    String kindName = kind.name().toLowerCase(Locale.ROOT);
     ObjectNode response = Json.MAPPER.createObjectNode();
-    ArrayNode entries = response.putArray("index_templates");
-    for (Resource resource : findResources(request, Resource.Kind.INDEX_TEMPLATE)) {
+    ArrayNode entries = response.putArray(kindName + "s");
+    for (Resource resource : findResources(request, kind)) {
       ObjectNode body = Json.MAPPER.readValue(resource.getJson(), ObjectNode.class);
       JsonNode patterns = body.path("index_patterns");
       if (patterns.isString()) {
         body.putArray("index_patterns").add(patterns);
       }
-      body.putArray("composed_of");
+      if (kind == Resource.Kind.INDEX_TEMPLATE && !body.has("composed_of")) {
+        body.putArray("composed_of");
+      }
       if (body.path("template") instanceof ObjectNode template && template.has("settings")) {
         var settings = Settings.flattenIndexSettings(template.path("settings")).getUpdatedMap();
         template.set("settings", SettingsFormat.formatSettings(request, settings));
       }
-      entries.addObject().put("name", resource.getName()).set("index_template", body);
+      entries.addObject().put("name", resource.getName()).set(kindName, body);
     }
     return RestResponse.ofJson(response);
   }

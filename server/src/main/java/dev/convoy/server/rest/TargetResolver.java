@@ -4,7 +4,10 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.Aliases;
+import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,11 +19,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Resolves a target expression: comma-separated index names, stream names, {@code *} wildcards,
- * {@code -} exclusions and {@code _all}.
+ * Resolves a target expression: comma-separated index names, stream names, aliases, {@code *}
+ * wildcards, {@code -} exclusions and {@code _all}.
  *
- * <p>Privileges on a backing index are those on its stream. A wildcard skips what the caller may
- * not access; a concrete name fails with 403, whether or not it exists.
+ * <p>Privileges on a backing index are those on its stream, and an alias grants none. A wildcard
+ * skips what the caller may not access; a concrete name fails with 403, whether or not it exists.
  */
 public final class TargetResolver {
   /** The query parameters that the resolver reads. */
@@ -115,6 +118,23 @@ public final class TargetResolver {
     }
     StreamInfo stream = state.streams().get(part);
     IndexInfo index = stream == null ? state.indicesByName().get(part) : null;
+    Resource alias =
+        stream == null && index == null ? state.findResource(Resource.Kind.ALIAS, part) : null;
+    if (alias != null) {
+      // The error names only the alias, because the caller may not know its targets.
+      if (!Aliases.listTargets(alias).stream().allMatch(request.permittedNames())) {
+        throw RestErrors.createAccessError(request.route().privilege(), part);
+      }
+      // A follower that lacks one of the targets must not answer from the others.
+      for (String target : Aliases.listTargets(alias)) {
+        if (!state.streams().containsKey(target)
+            && !state.indicesByName().containsKey(target)
+            && !request.getBoolean("ignore_unavailable", false)) {
+          throw ConvoyException.indexNotFound(target);
+        }
+      }
+      return listAliasedIndices(state, alias);
+    }
     request.checkAccess(index == null ? part : getAccessName(index));
     if (stream != null) {
       return listBackingIndices(state, stream);
@@ -137,7 +157,22 @@ public final class TargetResolver {
         indices.add(index);
       }
     }
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      if (Wildcards.matches(pattern, alias.getName())) {
+        indices.addAll(listAliasedIndices(state, alias));
+      }
+    }
     indices.removeIf(index -> !request.permittedNames().test(getAccessName(index)));
+    return indices;
+  }
+
+  private static List<IndexInfo> listAliasedIndices(ClusterState state, Resource alias) {
+    List<IndexInfo> indices = new ArrayList<>();
+    for (String target : Aliases.listTargets(alias)) {
+      findMatches(state.streams(), target)
+          .forEach(stream -> indices.addAll(listBackingIndices(state, stream)));
+      indices.addAll(findMatches(state.indicesByName(), target));
+    }
     return indices;
   }
 

@@ -10,6 +10,7 @@ import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -146,6 +147,15 @@ record GetEndpoints(ReadCoordinator coordinator) {
 
   private static IndexInfo resolveIndex(ClusterState state, RestRequest request, String name) {
     IndexInfo index = state.indicesByName().get(name);
+    if (index == null && state.findResource(Resource.Kind.ALIAS, name) != null) {
+      List<IndexInfo> indices = TargetResolver.resolveIndices(state, request, name);
+      if (indices.size() != 1) {
+        throw ConvoyException.illegalArgument(
+            "alias [%s] has %d indices, and a get needs exactly one"
+                .formatted(name, indices.size()));
+      }
+      return indices.getFirst();
+    }
     request.checkAccess(index == null ? name : TargetResolver.getAccessName(index));
     if (index != null) {
       return index;

@@ -145,7 +145,7 @@ class SingleNodeApiTest {
       textBlock =
           """
           PUT    | /plain                  |                                    | 400 | resource_already_exists
-          PUT    | /new                    | {"aliases":{"a":{}}}               | 400 | [aliases]
+          PUT    | /new                    | {"aliases":{"a":{"filter":{}}}}    | 400 | [filter]
           PUT    | /new                    | {"settings":{"colour":1}}          | 400 | index.colour
           PUT    | /new                    | [1]                                | 400 | JSON object
           PUT    | /_index_template/t      | {"index_patterns":                 | 400 | malformed JSON

@@ -1,0 +1,83 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.UpdateAliases;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import tools.jackson.databind.JsonNode;
+
+/** Names for reading several streams or indices. Followers mirror them like templates. */
+public final class Aliases {
+  private Aliases() {}
+
+  /** Returns the names that {@code alias} stands for. A follower may lack some of them. */
+  public static List<String> listTargets(Resource alias) {
+    return List.of(Json.MAPPER.readValue(alias.getJson(), String[].class));
+  }
+
+  /** Returns the names in the {@code aliases} object of a template or a new index. */
+  public static List<String> parseNames(JsonNode aliases) {
+    if (!aliases.isObject() && !aliases.isMissingNode() && !aliases.isNull()) {
+      throw ConvoyException.illegalArgument("[aliases] must be an object");
+    }
+    for (String name : aliases.propertyNames()) {
+      Names.checkResourceName(name);
+      JsonFields.getObject(aliases, name);
+    }
+    return List.copyOf(aliases.propertyNames());
+  }
+
+  static void update(Transaction transaction, UpdateAliases request) {
+    for (UpdateAliases.Change change : request.getChangesList()) {
+      if (change.getRemove()) {
+        changeTarget(transaction, change.getAlias(), change.getTarget(), false);
+      } else {
+        addTarget(transaction, change.getAlias(), change.getTarget());
+      }
+    }
+  }
+
+  static void addTarget(Transaction transaction, String alias, String target) {
+    ClusterState state = transaction.getState();
+    if (Names.isUsed(state, alias)) {
+      throw new ConvoyException(
+          400,
+          "invalid_alias_name_exception",
+          "an index or data stream exists with the same name as the alias [" + alias + "]");
+    }
+    if (!Names.isUsed(state, target)) {
+      throw ConvoyException.indexNotFound(target);
+    }
+    // A local alias would hide, or be replaced by, the leader's alias of that name.
+    Following.checkNameIsLocal(state, alias);
+    changeTarget(transaction, alias, target, true);
+  }
+
+  /** Keeps a later index with the name of a deleted one out of its aliases. */
+  static void removeDeletedTarget(Transaction transaction, String target) {
+    for (Resource alias : transaction.getState().listResources(Resource.Kind.ALIAS)) {
+      if (!alias.getFollowed() && listTargets(alias).contains(target)) {
+        changeTarget(transaction, alias.getName(), target, false);
+      }
+    }
+  }
+
+  private static void changeTarget(
+      Transaction transaction, String alias, String target, boolean included) {
+    Resource existing = transaction.getState().findResource(Resource.Kind.ALIAS, alias);
+    Set<String> targets = new TreeSet<>(existing == null ? List.of() : listTargets(existing));
+    if (!(included ? targets.add(target) : targets.remove(target))) {
+      return;
+    }
+    Resource.Builder updated = Resource.newBuilder().setKind(Resource.Kind.ALIAS).setName(alias);
+    if (targets.isEmpty()) {
+      Resources.delete(transaction, updated.build());
+    } else {
+      Resources.put(transaction, updated.setJson(Json.MAPPER.writeValueAsString(targets)).build());
+    }
+  }
+}

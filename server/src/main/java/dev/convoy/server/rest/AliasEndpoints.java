@@ -1,0 +1,185 @@
+package dev.convoy.server.rest;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.UpdateAliases;
+import dev.convoy.protocol.controller.Aliases;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Lists and changes aliases. An alias on a stream covers all its generations. */
+public final class AliasEndpoints {
+  private final MetadataService metadata;
+
+  public AliasEndpoints(MetadataService metadata) {
+    this.metadata = metadata;
+  }
+
+  public void registerRoutes(Router router) {
+    Set<String> parameters = CatalogEndpoints.TARGET_PARAMETERS;
+    router.addSynchronous(
+        "GET",
+        "/_alias|/_aliases|/_alias/{name}|/{target}/_alias|/{target}/_alias/{name}",
+        Privilege.READ,
+        Route.addParameters(parameters, "local"),
+        this::getAliases);
+    router.add("POST", "/_aliases", Privilege.ADMIN, parameters, this::runActions);
+    router.add(
+        "PUT|POST|DELETE",
+        "/{target}/_alias/{name}|/{target}/_aliases/{name}",
+        Privilege.ADMIN,
+        parameters,
+        this::changeAlias);
+  }
+
+  /** Adds the aliases of {@code target} as the keys of {@code output}. */
+  static void addAliases(ClusterState state, String target, ObjectNode output) {
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      if (Aliases.listTargets(alias).contains(target)) {
+        output.putObject(alias.getName());
+      }
+    }
+  }
+
+  private RestResponse getAliases(RestRequest request) {
+    ClusterState state = metadata.getState();
+    List<String> patterns = request.getList("name");
+    ObjectNode response = Json.MAPPER.createObjectNode();
+    for (IndexInfo index : TargetResolver.resolveIndices(state, request)) {
+      response.putObject(TargetResolver.getAccessName(index)).putObject("aliases");
+    }
+    for (Resource alias :
+        listMatchingAliases(state, patterns.isEmpty() ? List.of("*") : patterns)) {
+      Aliases.listTargets(alias).stream()
+          .filter(response::has)
+          .forEach(
+              target ->
+                  ((ObjectNode) response.get(target).get("aliases")).putObject(alias.getName()));
+    }
+    if (!patterns.isEmpty()) {
+      response.removeIf(entry -> entry.get("aliases").isEmpty());
+      if (response.isEmpty() && patterns.stream().noneMatch(TargetResolver::isWildcard)) {
+        throw createMissingError(patterns);
+      }
+    }
+    return RestResponse.ofJson(response);
+  }
+
+  private CompletableFuture<RestResponse> changeAlias(RestRequest request) {
+    RequestBodies.checkKeys("alias", request.parseBody());
+    List<String> aliases = request.getList("name");
+    aliases.forEach(request::checkAccess);
+    UpdateAliases.Builder update = UpdateAliases.newBuilder();
+    boolean remove = request.route().method().equals("DELETE");
+    addChanges(request, request.getList("target"), aliases, remove, update);
+    return submitUpdate(update, aliases);
+  }
+
+  /** All actions take effect together, so a reader never sees an alias half moved. */
+  private CompletableFuture<RestResponse> runActions(RestRequest request) {
+    JsonNode body = request.parseBody();
+    RequestBodies.checkKeys("_aliases", body, "actions");
+    UpdateAliases.Builder update = UpdateAliases.newBuilder();
+    List<String> allAliases = new ArrayList<>();
+    for (JsonNode action : body.path("actions")) {
+      RequestBodies.checkKeys("action", action, "add", "remove");
+      for (String type : action.propertyNames()) {
+        JsonNode fields = action.get(type);
+        RequestBodies.checkKeys(type, fields, "index", "indices", "alias", "aliases");
+        List<String> aliases = readNames(fields, "alias", "aliases");
+        allAliases.addAll(aliases);
+        addChanges(
+            request, readNames(fields, "index", "indices"), aliases, type.equals("remove"), update);
+      }
+    }
+    if (allAliases.isEmpty()) {
+      throw ConvoyException.illegalArgument("[actions] must hold at least one action");
+    }
+    return submitUpdate(update, allAliases);
+  }
+
+  private void addChanges(
+      RestRequest request,
+      List<String> expressions,
+      List<String> aliases,
+      boolean remove,
+      UpdateAliases.Builder update) {
+    ClusterState state = metadata.getState();
+    var change = UpdateAliases.Change.newBuilder().setRemove(remove);
+    if (remove) {
+      // Not resolved, so that a target that this cluster lacks can be removed too.
+      expressions.stream()
+          .filter(name -> !TargetResolver.isWildcard(name))
+          .forEach(request::checkAccess);
+      for (Resource alias : listMatchingAliases(state, aliases)) {
+        Aliases.listTargets(alias).stream()
+            .filter(target -> matchesAny(expressions, target))
+            .filter(request.permittedNames())
+            .forEach(
+                target -> update.addChanges(change.setAlias(alias.getName()).setTarget(target)));
+      }
+      return;
+    }
+    if (expressions.stream().anyMatch(name -> name.startsWith(".ds-"))) {
+      throw ConvoyException.illegalArgument(
+          "an alias takes a data stream, not its backing indices");
+    }
+    TargetResolver.resolveIndices(state, request, String.join(",", expressions)).stream()
+        .map(TargetResolver::getAccessName)
+        .distinct()
+        .forEach(
+            target ->
+                aliases.forEach(
+                    alias -> update.addChanges(change.setAlias(alias).setTarget(target))));
+  }
+
+  private static List<Resource> listMatchingAliases(ClusterState state, List<String> patterns) {
+    return state.listResources(Resource.Kind.ALIAS).stream()
+        .filter(alias -> matchesAny(patterns, alias.getName()))
+        .toList();
+  }
+
+  private static boolean matchesAny(List<String> patterns, String name) {
+    return patterns.stream()
+        .anyMatch(pattern -> pattern.equals("_all") || Wildcards.matches(pattern, name));
+  }
+
+  private CompletableFuture<RestResponse> submitUpdate(
+      UpdateAliases.Builder update, List<String> aliases) {
+    if (update.getChangesCount() == 0) {
+      throw createMissingError(aliases);
+    }
+    return CatalogEndpoints.submitCommands(
+        metadata, List.of(Command.newBuilder().setUpdateAliases(update)));
+  }
+
+  private static List<String> readNames(JsonNode fields, String singularKey, String pluralKey) {
+    JsonNode value = fields.has(singularKey) ? fields.get(singularKey) : fields.path(pluralKey);
+    List<JsonNode> names = value.isArray() ? value.valueStream().toList() : List.of(value);
+    if (names.isEmpty() || !names.stream().allMatch(JsonNode::isString)) {
+      throw ConvoyException.illegalArgument(
+          "an alias action needs [%s] or [%s]".formatted(singularKey, pluralKey));
+    }
+    return names.stream().map(JsonNode::asString).toList();
+  }
+
+  private static ConvoyException createMissingError(List<String> aliases) {
+    return new ConvoyException(
+        404, "aliases_not_found_exception", "aliases " + aliases + " missing");
+  }
+}
