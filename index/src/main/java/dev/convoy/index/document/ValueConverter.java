@@ -6,6 +6,7 @@ import dev.convoy.index.document.Binding.Role;
 import dev.convoy.index.document.Binding.Target;
 import dev.convoy.index.mapping.Analyzers;
 import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
@@ -110,6 +111,10 @@ final class ValueConverter {
           checkTermLength(field, end - start);
           visitor.visitKeyword(field, text, start, end - start);
         }
+      }
+      case IP -> {
+        byte[] term = parseIpAddress(text, start, end).term().getBytes(UTF_8);
+        visitor.visitKeyword(field, term, 0, term.length);
       }
       case TEXT -> {
         checkTermLength(field, end - start);
@@ -217,6 +222,14 @@ final class ValueConverter {
       return GeoPoint.parseText(new String(text, start, end - start, UTF_8));
     } catch (IllegalArgumentException e) {
       throw new MalformedValueException(e.getMessage());
+    }
+  }
+
+  private static IpAddress parseIpAddress(byte[] text, int start, int end) {
+    try {
+      return IpAddress.parse(new String(text, start, end - start, UTF_8));
+    } catch (ConvoyException e) {
+      throw new MalformedValueException(e.getReason());
     }
   }
 

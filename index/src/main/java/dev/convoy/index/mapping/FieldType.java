@@ -16,7 +16,8 @@ public enum FieldType {
   DOUBLE,
   FLOAT,
   BOOLEAN,
-  GEO_POINT;
+  GEO_POINT,
+  IP;
 
   private final String jsonName = name().toLowerCase(Locale.ROOT);
 
@@ -43,7 +44,12 @@ public enum FieldType {
 
   /** Returns whether values are indexed as sortable longs: numbers, dates and booleans. */
   public boolean isStoredAsLong() {
-    return this != KEYWORD && this != TEXT && this != GEO_POINT;
+    return this != KEYWORD && this != TEXT && this != GEO_POINT && this != IP;
+  }
+
+  /** Returns whether each value is indexed as one term, in a keyword column. */
+  public boolean isStoredAsTerm() {
+    return this == KEYWORD || this == IP;
   }
 
   /** Returns the largest value of an integral type. The smallest is {@code -max - 1}. */

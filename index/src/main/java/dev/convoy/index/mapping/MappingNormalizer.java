@@ -157,14 +157,14 @@ final class MappingNormalizer {
       case "type", "index", "store", "meta" -> true;
       case "fields" -> type != FieldType.GEO_POINT;
       case "doc_values" -> type != FieldType.TEXT;
-      case "null_value" ->
-          value.isValueNode() && (type == FieldType.KEYWORD || type.isStoredAsLong());
+      case "null_value" -> value.isValueNode() && (type.isStoredAsTerm() || type.isStoredAsLong());
       case "ignore_above", "eager_global_ordinals" -> type == FieldType.KEYWORD;
       case "analyzer", "search_analyzer" -> type == FieldType.TEXT;
       case "norms" -> formatValue(value).equals(String.valueOf(type == FieldType.TEXT));
       case "format" -> type == FieldType.DATE;
       case "coerce" -> isNumber;
-      case "ignore_malformed" -> isNumber || type == FieldType.DATE || type == FieldType.GEO_POINT;
+      case "ignore_malformed" ->
+          isNumber || type == FieldType.DATE || type == FieldType.GEO_POINT || type == FieldType.IP;
       default -> false;
     };
   }

@@ -126,7 +126,7 @@ public final class TailIndexer {
   private ColumnBuilder createBuilder(MappedField field) {
     ColumnBuilder builder =
         switch (field.type()) {
-          case KEYWORD -> new KeywordColumnBuilder(field.name());
+          case KEYWORD, IP -> new KeywordColumnBuilder(field.name());
           case TEXT -> new TextColumnBuilder(field);
           case GEO_POINT -> new NumberColumnBuilder(field.name(), ColumnType.GEO_POINT);
           case LONG, INTEGER -> new NumberColumnBuilder(field.name(), ColumnType.INTEGRAL);

@@ -1,6 +1,7 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
@@ -32,7 +33,7 @@ final class FieldSource {
     void collect(double value, Aggregation.State state);
   }
 
-  /** Keywords are accepted only if {@code unmappedType}, an unmapped field's type, is keyword. */
+  /** Terms are accepted only if {@code unmappedType}, an unmapped field's type, is keyword. */
   FieldSource(String operation, Options options, long nowMillis, FieldType unmappedType) {
     this.operation = operation;
     this.name = options.getString("field");
@@ -48,7 +49,8 @@ final class FieldSource {
       return;
     }
     FieldType type = field.type();
-    if (!type.isStoredAsLong() && type != unmappedField.type()) {
+    if (!type.isStoredAsLong()
+        && !(type.isStoredAsTerm() && unmappedField.type().isStoredAsTerm())) {
       throw Fields.createTypeError(field, operation);
     }
     if (parser.format() != null && type != FieldType.DATE) {
@@ -82,7 +84,7 @@ final class FieldSource {
     MappedField field = getField(shard);
     if (missing != null || name.equals(INDEX_FIELD.name())) {
       column.setMissingValue(
-          field.type() == FieldType.KEYWORD
+          field.type().isStoredAsTerm()
               ? MISSING_TERM_ID
               : parser.parseStoredValue(field, Objects.requireNonNull(missing)));
     }
@@ -104,17 +106,19 @@ final class FieldSource {
   /** Returns the function from a value of {@link #openColumn} to its bucket key. */
   LongFunction<Object> openDecoder(ShardContext shard, LeafReaderContext leaf) {
     FieldType type = getField(shard).type();
-    if (type != FieldType.KEYWORD) {
+    if (!type.isStoredAsTerm()) {
       return stored -> Values.decodeKey(type, stored);
     }
     if (name.equals(INDEX_FIELD.name())) {
       return _ -> shard.searcher.getIndexName();
     }
+    Object missingValue =
+        missing != null && type == FieldType.IP ? IpAddress.parse(missing) : missing;
     KeywordReader keywords = KeywordReader.open(leaf.reader(), name);
     return id ->
         keywords == null || id == MISSING_TERM_ID
-            ? Objects.requireNonNull(missing)
-            : keywords.readTerm((int) id);
+            ? Objects.requireNonNull(missingValue)
+            : Values.decodeTerm(type, keywords.readTerm((int) id));
   }
 
   /** Returns the text form of a date or boolean, or null for other types. */

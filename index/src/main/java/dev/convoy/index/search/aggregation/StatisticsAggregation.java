@@ -48,7 +48,7 @@ final class StatisticsAggregation implements Aggregation {
   @Override
   public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
-    if (source.getField(shard).type() == FieldType.KEYWORD) {
+    if (source.getField(shard).type().isStoredAsTerm()) {
       ColumnValues column = source.openColumn(shard, leaf);
       return (docs, states, count) -> {
         for (int i = column.readBatch(docs, count) - 1; i >= 0; i--) {

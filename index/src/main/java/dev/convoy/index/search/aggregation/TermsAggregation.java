@@ -98,7 +98,7 @@ final class TermsAggregation extends BucketAggregation {
     long shownCount = shown.stream().mapToLong(entry -> entry.getValue().getDocumentCount()).sum();
     FieldType type = source.getField(context).type();
     String numericType = type.isFloatingPoint() ? "dterms" : "lterms";
-    context.startResult(type == FieldType.KEYWORD ? "sterms" : numericType, name);
+    context.startResult(type.isStoredAsTerm() ? "sterms" : numericType, name);
     context.json.writeNumberProperty(
         "doc_count_error_upper_bound", buckets.shardCount > 1 ? buckets.countErrorBound : 0);
     context.json.writeNumberProperty(

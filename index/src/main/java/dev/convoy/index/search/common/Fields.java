@@ -37,7 +37,7 @@ public final class Fields {
 
   /** Numbers and points are searched through their doc values, so they need no index. */
   public static boolean isSearchable(MappedField field) {
-    return field.indexed() || (hasDocValues(field) && field.type() != FieldType.KEYWORD);
+    return field.indexed() || (hasDocValues(field) && !field.type().isStoredAsTerm());
   }
 
   /** Returns a field with default parameters that belongs to no mapping. */

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.common;
 
+import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
@@ -8,13 +9,14 @@ import dev.convoy.model.CorruptDataException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Sort values and bucket keys: a {@link Long}, {@link Float}, {@link Double} or {@link String}. */
+/** Sort values and bucket keys: a Long, Float, Double, String or {@link IpAddress}. */
 public final class Values {
   private static final int NULL_TAG = 0;
   private static final int LONG_TAG = 1;
   private static final int FLOAT_TAG = 2;
   private static final int DOUBLE_TAG = 3;
   private static final int STRING_TAG = 4;
+  private static final int IP_TAG = 5;
 
   private Values() {}
 
@@ -27,6 +29,11 @@ public final class Values {
       return type.decodeDouble(storedValue);
     }
     return storedValue;
+  }
+
+  /** Returns the value that a term of a keyword column of this type represents. */
+  public static Object decodeTerm(FieldType type, String term) {
+    return type == FieldType.IP ? new IpAddress(term) : term;
   }
 
   /** Like {@link #decode}, but equal numbers of different types become equal objects. */
@@ -52,6 +59,9 @@ public final class Values {
     if (left instanceof String first && right instanceof String second) {
       return compareCodePoints(first, second);
     }
+    if (left instanceof IpAddress first && right instanceof IpAddress second) {
+      return first.term().compareTo(second.term());
+    }
     throw ConvoyException.illegalArgument(
         "cannot compare [%s] with [%s]: the field has incompatible types in the searched indices"
             .formatted(left, right));
@@ -68,6 +78,10 @@ public final class Values {
         output.writeByte(number instanceof Float ? FLOAT_TAG : DOUBLE_TAG);
         writeDouble(output, number.doubleValue());
       }
+      case IpAddress address -> {
+        output.writeByte(IP_TAG);
+        output.writeString(address.term());
+      }
       default -> {
         output.writeByte(STRING_TAG);
         output.writeString((String) value);
@@ -83,6 +97,7 @@ public final class Values {
       case FLOAT_TAG -> (float) readDouble(input);
       case DOUBLE_TAG -> readDouble(input);
       case STRING_TAG -> input.readString();
+      case IP_TAG -> new IpAddress(input.readString());
       default -> throw new CorruptDataException("unknown value tag " + tag);
     };
   }
@@ -101,7 +116,7 @@ public final class Values {
       case Long number -> json.writeNumber(number.longValue());
       case Float number -> json.writeNumber(number.floatValue());
       case Double number -> json.writeNumber(number.doubleValue());
-      default -> json.writeString((String) value);
+      default -> json.writeString(value.toString());
     }
   }
 

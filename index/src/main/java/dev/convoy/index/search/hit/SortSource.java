@@ -1,5 +1,6 @@
 package dev.convoy.index.search.hit;
 
+import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.GeoPoint;
 import dev.convoy.index.mapping.FieldType;
@@ -44,7 +45,7 @@ final class SortSource {
     FieldType type = field.type();
     boolean isArithmetic = key.mode() == SortKey.Mode.SUM || key.mode() == SortKey.Mode.AVG;
     if ((type == FieldType.GEO_POINT) != (key.origin() != null)
-        || (isArithmetic && type == FieldType.KEYWORD)) {
+        || (isArithmetic && type.isStoredAsTerm())) {
       throw Fields.createTypeError(field, "this sort");
     }
     this.missingValue = computeMissingValue();
@@ -74,7 +75,7 @@ final class SortSource {
         yield doc -> deriveFromSeqNo(searcher, HitPlan.readSeqNo(seqNos, doc));
       }
       default ->
-          field.type() == FieldType.KEYWORD ? openKeywordReader(reader) : openNumericReader(reader);
+          field.type().isStoredAsTerm() ? openKeywordReader(reader) : openNumericReader(reader);
     };
   }
 
@@ -94,7 +95,7 @@ final class SortSource {
     }
     return doc -> {
       String selected = values.readExtreme(doc, key.mode() == SortKey.Mode.MAX);
-      return selected == null ? missingValue : selected;
+      return selected == null ? missingValue : Values.decodeTerm(field.type(), selected);
     };
   }
 
@@ -150,7 +151,7 @@ final class SortSource {
     }
     boolean isLargest = key.missing().equals(SortKey.LAST) != key.descending();
     return switch (field.type()) {
-      case KEYWORD, TEXT -> null;
+      case KEYWORD, TEXT, IP -> null;
       case GEO_POINT -> Double.POSITIVE_INFINITY;
       case FLOAT, DOUBLE -> isLargest ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
       case LONG, DATE -> isLargest ? Long.MAX_VALUE : Long.MIN_VALUE;
@@ -161,6 +162,7 @@ final class SortSource {
   private Object parseText(String text) {
     return switch (field.type()) {
       case KEYWORD, TEXT -> text;
+      case IP -> IpAddress.parse(text);
       case GEO_POINT -> ValueParser.parseDouble(field.name(), text);
       default -> Values.decode(field.type(), parser.parseStoredValue(field, text));
     };

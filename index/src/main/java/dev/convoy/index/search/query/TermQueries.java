@@ -1,5 +1,6 @@
 package dev.convoy.index.search.query;
 
+import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -132,6 +133,7 @@ record TermQueries(Mapping mapping, ValueParser parser) {
     return switch (field.type()) {
       case TEXT -> new TermQuery(new Term(name, text));
       case KEYWORD -> new ConstantScoreQuery(new TermQuery(new Term(name, text)));
+      case IP -> createAddressSet(name, List.of(text));
       case GEO_POINT -> throw Fields.createTypeError(field, "term");
       default -> createNumericRange(field, new Bound(text, true), new Bound(text, true));
     };
@@ -146,6 +148,9 @@ record TermQueries(Mapping mapping, ValueParser parser) {
       case TEXT, KEYWORD ->
           TermRangeQuery.newStringRange(
               name, lower.text, upper.text, lower.inclusive, upper.inclusive);
+      case IP ->
+          TermRangeQuery.newStringRange(
+              name, encodeAddress(lower), encodeAddress(upper), lower.inclusive, upper.inclusive);
       case GEO_POINT -> throw Fields.createTypeError(field, "range");
       default -> createNumericRange(field, lower, upper);
     };
@@ -217,6 +222,7 @@ record TermQueries(Mapping mapping, ValueParser parser) {
     }
     return switch (field.type()) {
       case TEXT, KEYWORD -> createTermSet(name, values);
+      case IP -> createAddressSet(name, values);
       case GEO_POINT -> throw Fields.createTypeError(field, "terms");
       default -> createNumericSet(name, values);
     };
@@ -231,6 +237,27 @@ record TermQueries(Mapping mapping, ValueParser parser) {
     var builder = new BooleanQuery.Builder();
     values.forEach(value -> builder.add(new TermQuery(new Term(name, value)), Occur.SHOULD));
     return new ConstantScoreQuery(builder.build());
+  }
+
+  /** Each value is an address or a CIDR block. */
+  private static Query createAddressSet(String name, List<String> values) {
+    var builder = new BooleanQuery.Builder();
+    List<String> terms = new ArrayList<>();
+    for (String value : values) {
+      if (value.contains("/")) {
+        List<IpAddress> block = IpAddress.parseBlock(value);
+        builder.add(
+            TermRangeQuery.newStringRange(name, block.getFirst().term(), block.getLast().term(), true, true),
+            Occur.SHOULD);
+      } else {
+        terms.add(IpAddress.parse(value).term());
+      }
+    }
+    return new ConstantScoreQuery(builder.add(createTermSet(name, terms), Occur.SHOULD).build());
+  }
+
+  private static @Nullable String encodeAddress(Bound bound) {
+    return bound.text == null ? null : IpAddress.parse(bound.text).term();
   }
 
   /** A date without a time of day is a range; every other value is one doc value. */
