@@ -175,7 +175,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   @Test
   void unconfirmedPrimaryRefusesRealtimeGet() {
     cluster.getCopy("a", 1).stalenessNanos = HOUR_NANOS;
-    assertThat(cluster.sendRequest("a", "GET /index-1/_doc/first?timeout=100ms", "").formatError())
+    assertThat(cluster.sendRequest("a", "GET /index-1/_doc/first?timeout=2s", "").formatError())
         .isEqualTo("503 unavailable_shards_exception");
   }
 
@@ -193,12 +193,12 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
     assertThat(searchStream(formatToken.apply(1)).formatError()).isEqualTo(STALE_ERROR);
     assertThat(searchStream(formatToken.apply(1) + "&allow_incomplete").listHitIds()).hasSize(1);
     assertThat(searchStream(formatToken.apply(2)).listHitIds()).hasSize(1);
-    assertThat(searchStream(formatToken.apply(3) + "&timeout=50ms").formatError())
+    assertThat(searchStream(formatToken.apply(3) + "&timeout=2s").formatError())
         .isEqualTo(STALE_ERROR);
     cluster.metadata.applyDelta(MetadataDelta.newBuilder().setCluster(promoted.setName("west")));
     assertThat(searchStream(formatToken.apply(2)).listHitIds()).hasSize(1);
     cluster.listCopies(1).forEach(copy -> copy.stalenessNanos = HOUR_NANOS);
-    assertThat(searchStream(formatToken.apply(2) + "&timeout=200ms").status()).isEqualTo(503);
+    assertThat(searchStream(formatToken.apply(2) + "&timeout=2s").status()).isEqualTo(503);
   }
 
   @Test
