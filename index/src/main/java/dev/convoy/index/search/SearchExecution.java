@@ -6,6 +6,7 @@ import dev.convoy.index.search.aggregation.AggregatedFields;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.model.proto.IndexInfo;
@@ -24,12 +25,14 @@ public final class SearchExecution {
   private final SearchBudget budget;
   private final HitQueue queue;
   private final Map<Mapping, SearchPlan> plans = new HashMap<>();
-  private final Map<ShardName, ShardSnapshot> snapshots = new HashMap<>();
+  private final Map<ShardName, SearchedShard> shards = new HashMap<>();
   private final List<byte[]> shardAggregations = new ArrayList<>();
   private final AggregatedFields fields = new AggregatedFields();
   private long matchCount;
 
   private record ShardName(String indexName, int shard) {}
+
+  private record SearchedShard(ShardSnapshot snapshot, SearchPlan plan) {}
 
   public SearchExecution(SearchRequest request, SearchBudget budget) {
     this.request = request;
@@ -45,7 +48,9 @@ public final class SearchExecution {
         plans.computeIfAbsent(
             selectMapping(index, snapshot),
             mapping -> SearchPlan.compile(request, mapping, fields));
-    snapshots.put(new ShardName(index.getName(), snapshot.getShardId().shard()), snapshot);
+    shards.put(
+        new ShardName(index.getName(), snapshot.getShardId().shard()),
+        new SearchedShard(snapshot, plan));
     byte[] aggregations;
     // The shard's buckets are garbage once they are serialized.
     try (SearchBudget shardBudget = budget.createChild()) {
@@ -66,10 +71,12 @@ public final class SearchExecution {
   public PartialResult finish() {
     TopHits hits =
         queue.fetchDocuments(
-            hit ->
-                Objects.requireNonNull(snapshots.get(new ShardName(hit.indexName(), hit.shard()))),
-            budget);
+            hit -> getShard(hit).snapshot, hit -> getShard(hit).plan.highlighter(), budget);
     return new PartialResult(hits, matchCount, shardAggregations, fields);
+  }
+
+  private SearchedShard getShard(Hit hit) {
+    return Objects.requireNonNull(shards.get(new ShardName(hit.indexName(), hit.shard())));
   }
 
   private void checkResultWindow(IndexInfo index) {
@@ -79,7 +86,7 @@ public final class SearchExecution {
         "from + size, which [index.max_result_window] limits,",
         window,
         setting.isEmpty() ? SearchLimits.DEFAULT_RESULT_WINDOW : Long.parseLong(setting));
-    if (snapshots.isEmpty()) {
+    if (shards.isEmpty()) {
       budget.reserveBytes(window * HitQueue.HIT_BYTES);
     }
   }

@@ -50,6 +50,7 @@ public record SearchRequest(
             "track_total_hits",
             "search_after",
             "collapse",
+            "highlight",
             "track_scores",
             "version",
             "seq_no_primary_term",

@@ -83,7 +83,7 @@ final class SearchExecutionTest {
       quoteCharacter = '`',
       textBlock =
           """
-          [highlight]; 'highlight':{}
+          [highlight_query]; 'highlight':{'highlight_query':{}}
           [fuzzy]; 'query':{'fuzzy':{'tag':'x'}}
           [fuzziness]; 'query':{'match':{'note':{'query':'x','fuzziness':1}}}
           [script]; 'aggs':{'a':{'sum':{'script':'1'}}}

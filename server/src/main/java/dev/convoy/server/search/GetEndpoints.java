@@ -40,15 +40,17 @@ record GetEndpoints(ReadCoordinator coordinator) {
 
   /** One requested document. Each attempt resolves it again. */
   private static final class Item {
-    final String indexName;
+    final String target;
     final String id;
     final SourceFilter source;
+    String indexName;
     GetRead.@Nullable Key key;
     @Nullable StoredDocument document;
     @Nullable ConvoyException error;
 
-    Item(String indexName, String id, SourceFilter source) {
-      this.indexName = indexName;
+    Item(String target, String id, SourceFilter source) {
+      this.target = target;
+      this.indexName = target;
       this.id = id;
       this.source = source;
     }
@@ -133,8 +135,9 @@ record GetEndpoints(ReadCoordinator coordinator) {
       item.key = null;
       item.error = null;
       try {
-        ShardId shardId =
-            DocumentRouting.selectShard(resolveIndex(state, request, item.indexName), item.id);
+        IndexInfo index = resolveIndex(state, request, item.target);
+        ShardId shardId = DocumentRouting.selectShard(index, item.id);
+        item.indexName = index.getName();
         item.key = new GetRead.Key(shardId, item.id);
         keys.add(item.key);
         shardIds.add(shardId);

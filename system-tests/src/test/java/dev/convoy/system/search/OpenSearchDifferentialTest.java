@@ -160,6 +160,7 @@ final class OpenSearchDifferentialTest {
                 "terminated_early",
                 "_seq_no",
                 "_version",
+                "_ignored",
                 "meta"));
     if (String.valueOf(request).contains("\"_key\"")) {
       ignored.add("sum_other_doc_count");

@@ -5,6 +5,7 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.search.hit.Highlighter;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.HitRequest;
@@ -82,7 +83,9 @@ final class TopHitsAggregation implements Aggregation {
     @Override
     public void writeTo(ByteWriter output, ShardContext shard) {
       output.writeVarLong(matchCount);
-      queue.fetchDocuments(_ -> shard.searcher.getSnapshot(), shard.budget).writeTo(output);
+      queue
+          .fetchDocuments(_ -> shard.searcher.getSnapshot(), _ -> Highlighter.NONE, shard.budget)
+          .writeTo(output);
     }
 
     @Override

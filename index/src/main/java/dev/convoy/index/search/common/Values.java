@@ -1,7 +1,7 @@
 package dev.convoy.index.search.common;
 
-import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;

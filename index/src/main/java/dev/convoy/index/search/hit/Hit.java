@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param score NaN unless the request needs scores
  * @param document null until the hit is fetched; its source is already filtered
+ * @param highlight the JSON of the {@code highlight} object, or empty
  */
 public record Hit(
     String indexName,
@@ -20,7 +21,9 @@ public record Hit(
     float score,
     @Nullable Object[] sortValues,
     @Nullable Object collapseKey,
-    @Nullable StoredDocument document) {
+    @Nullable StoredDocument document,
+    byte[] highlight) {
+  static final byte[] NO_HIGHLIGHT = {};
 
   public static Hit readFrom(ByteReader input) {
     String indexName = input.readString();
@@ -38,7 +41,8 @@ public record Hit(
         score,
         sortValues,
         Values.read(input),
-        input.readBoolean() ? readDocument(input) : null);
+        input.readBoolean() ? readDocument(input) : null,
+        input.readByteArray());
   }
 
   public void writeTo(ByteWriter output) {
@@ -55,10 +59,15 @@ public record Hit(
     if (document != null) {
       writeDocument(document, output);
     }
+    output.writeByteArray(highlight);
   }
 
   public Hit withDocument(@Nullable StoredDocument fetched) {
-    return new Hit(indexName, shard, seqNo, score, sortValues, collapseKey, fetched);
+    return withDocument(fetched, NO_HIGHLIGHT);
+  }
+
+  Hit withDocument(@Nullable StoredDocument fetched, byte[] newHighlight) {
+    return new Hit(indexName, shard, seqNo, score, sortValues, collapseKey, fetched, newHighlight);
   }
 
   public StoredDocument getFetchedDocument() {

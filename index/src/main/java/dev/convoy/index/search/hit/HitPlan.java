@@ -184,7 +184,8 @@ public final class HitPlan {
           score,
           values,
           collapseReader.read(doc),
-          null);
+          null,
+          Hit.NO_HIGHLIGHT);
     }
   }
 }

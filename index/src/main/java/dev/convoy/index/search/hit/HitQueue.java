@@ -57,19 +57,21 @@ public final class HitQueue {
   }
 
   /** Returns the hits in order with their documents, which {@code snapshots} must hold. */
-  public TopHits fetchDocuments(Function<Hit, ShardSnapshot> snapshots, SearchBudget budget) {
+  public TopHits fetchDocuments(
+      Function<Hit, ShardSnapshot> snapshots,
+      Function<Hit, Highlighter> highlighters,
+      SearchBudget budget) {
     List<Hit> fetched = new ArrayList<>(hits.size());
     for (Hit hit : hits) {
       ShardSnapshot snapshot = snapshots.apply(hit);
-      StoredDocument document =
-          request
-              .source()
-              .apply(
-                  ShardReadException.attributeFailure(
-                      snapshot.getShardId(), () -> snapshot.readDocument(hit.seqNo())));
-      // The source is copied once more, into a response.
-      budget.reserveBytes(HIT_BYTES + 2L * document.source().length);
-      fetched.add(hit.withDocument(document));
+      StoredDocument stored =
+          ShardReadException.attributeFailure(
+              snapshot.getShardId(), () -> snapshot.readDocument(hit.seqNo()));
+      StoredDocument document = request.source().apply(stored);
+      byte[] highlight = highlighters.apply(hit).highlightSource(stored.source(), budget);
+      // Both are copied once more, into a response.
+      budget.reserveBytes(HIT_BYTES + 2L * (document.source().length + highlight.length));
+      fetched.add(hit.withDocument(document, highlight));
     }
     return new TopHits(fetched, maxScore);
   }

@@ -1,9 +1,9 @@
 package dev.convoy.index.search.hit;
 
-import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.GeoPoint;
 import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Fields;

@@ -78,6 +78,10 @@ public record TopHits(List<Hit> hits, float maxScore) {
       json.writeEndArray();
       json.writeEndObject();
     }
+    if (hit.highlight().length > 0) {
+      json.writeName("highlight");
+      output.writeRawValue(hit.highlight(), hit.highlight().length);
+    }
     if (request.showsSortValues()) {
       json.writeArrayPropertyStart("sort");
       for (Object value : hit.sortValues()) {

@@ -1,8 +1,8 @@
 package dev.convoy.index.search.query;
 
-import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Fields;
@@ -247,7 +247,8 @@ record TermQueries(Mapping mapping, ValueParser parser) {
       if (value.contains("/")) {
         List<IpAddress> block = IpAddress.parseBlock(value);
         builder.add(
-            TermRangeQuery.newStringRange(name, block.getFirst().term(), block.getLast().term(), true, true),
+            TermRangeQuery.newStringRange(
+                name, block.getFirst().term(), block.getLast().term(), true, true),
             Occur.SHOULD);
       } else {
         terms.add(IpAddress.parse(value).term());

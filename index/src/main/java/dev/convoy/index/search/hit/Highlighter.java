@@ -1,0 +1,193 @@
+package dev.convoy.index.search.hit;
+
+import dev.convoy.index.mapping.Analyzers;
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.model.Json;
+import dev.convoy.model.Wildcards;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.text.BreakIterator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.uhighlight.DefaultPassageFormatter;
+import org.apache.lucene.search.uhighlight.LengthGoalBreakIterator;
+import org.apache.lucene.search.uhighlight.Passage;
+import org.apache.lucene.search.uhighlight.PassageFormatter;
+import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
+import org.apache.lucene.search.uhighlight.WholeBreakIterator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Marks the query's matches in the text and keyword fields of a hit, by analyzing its source. */
+public final class Highlighter {
+  private static final List<String> FIELD_OPTIONS =
+      List.of(
+          "pre_tags",
+          "post_tags",
+          "number_of_fragments",
+          "fragment_size",
+          "require_field_match",
+          "encoder",
+          "type");
+  private static final int MAX_ANALYZED_CHARACTERS = 1_000_000;
+
+  public static final Highlighter NONE =
+      new Highlighter(MissingNode.getInstance(), Mapping.EMPTY, MatchNoDocsQuery.INSTANCE);
+
+  private final Query query;
+  private final List<FieldHighlighter> fields = new ArrayList<>();
+
+  /** {@code sourcePath} differs from {@code name} for a multi-field. */
+  private record FieldHighlighter(
+      String name, String sourcePath, int maxFragmentCount, UnifiedHighlighter highlighter) {}
+
+  /** Throws a 400 if {@code body}, the request's {@code highlight}, is invalid. */
+  public Highlighter(JsonNode body, Mapping mapping, Query query) {
+    this.query = query;
+    if (body.isMissingNode()) {
+      return;
+    }
+    String[] keys =
+        Stream.concat(FIELD_OPTIONS.stream(), Stream.of("fields")).toArray(String[]::new);
+    Map<String, JsonNode> optionsByPattern = new LinkedHashMap<>();
+    for (JsonNode entry : Options.toList(Options.parse("highlight", body, keys).get("fields"))) {
+      Options.requireObject("fields", entry).forEachEntry(optionsByPattern::put);
+    }
+    SearchLimits.checkLimit(
+        "the number of fields", optionsByPattern.size(), SearchLimits.MAX_CLAUSE_COUNT);
+    Map<String, Options> optionsByField = new LinkedHashMap<>();
+    optionsByPattern.forEach(
+        (pattern, overrides) -> {
+          ObjectNode merged =
+              ((ObjectNode) body).objectNode().setAll((ObjectNode) body).without("fields");
+          merged.setAll((ObjectNode) Options.requireObject(pattern, overrides));
+          Options options =
+              Options.parse("highlight", merged, FIELD_OPTIONS.toArray(String[]::new));
+          mapping.listFieldNames().stream()
+              .filter(name -> Wildcards.matches(pattern, name))
+              .forEach(name -> optionsByField.put(name, options));
+        });
+    optionsByField.forEach((name, options) -> addField(mapping, name, options));
+  }
+
+  /** Returns the hit's {@code highlight} object as JSON, or no bytes if nothing matched. */
+  public byte[] highlightSource(byte[] source, SearchBudget budget) {
+    if (fields.isEmpty()) {
+      return Hit.NO_HIGHLIGHT;
+    }
+    Map<String, List<String>> valuesByPath = new HashMap<>();
+    collectValues(Json.MAPPER.readTree(source), "", valuesByPath);
+    Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
+    for (FieldHighlighter field : fields) {
+      List<String> fragments =
+          valuesByPath.getOrDefault(field.sourcePath, List.of()).stream()
+              .flatMap(value -> findFragments(field, value, budget))
+              .limit(field.maxFragmentCount == 0 ? Long.MAX_VALUE : field.maxFragmentCount)
+              .toList();
+      if (!fragments.isEmpty()) {
+        fragmentsByField.put(field.name, fragments);
+      }
+    }
+    return fragmentsByField.isEmpty()
+        ? Hit.NO_HIGHLIGHT
+        : Json.MAPPER.writeValueAsBytes(fragmentsByField);
+  }
+
+  private void addField(Mapping mapping, String name, Options options) {
+    MappedField field = mapping.findField(name);
+    if (field == null || (field.type() != FieldType.TEXT && field.type() != FieldType.KEYWORD)) {
+      return;
+    }
+    var _ = options.getChoice("type", "unified");
+    int fragmentCount = options.getCount("number_of_fragments", 5);
+    int fragmentSize = options.getCount("fragment_size", 100);
+    boolean isText = field.type() == FieldType.TEXT;
+    boolean requiresFieldMatch = options.getBoolean("require_field_match", true);
+    UnifiedHighlighter highlighter =
+        UnifiedHighlighter.builderWithoutSearcher(
+                isText ? field.getAnalyzer() : Analyzers.getByName(Analyzers.KEYWORD))
+            .withFieldMatcher(queried -> !requiresFieldMatch || queried.equals(name))
+            .withWeightMatches(false)
+            .withMaxNoHighlightPassages(0)
+            .withFormatter(new FragmentFormatter(options))
+            .withBreakIterator(
+                () ->
+                    isText && fragmentCount > 0
+                        ? LengthGoalBreakIterator.createClosestToLength(
+                            BreakIterator.getSentenceInstance(Locale.ROOT), fragmentSize, 0f)
+                        : new WholeBreakIterator())
+            .build();
+    String parent = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+    String sourcePath = mapping.findField(parent) == null ? name : parent;
+    fields.add(new FieldHighlighter(name, sourcePath, fragmentCount, highlighter));
+  }
+
+  private Stream<String> findFragments(FieldHighlighter field, String value, SearchBudget budget) {
+    budget.checkDeadline();
+    String text = value.substring(0, Math.min(value.length(), MAX_ANALYZED_CHARACTERS));
+    try {
+      Object found =
+          field.highlighter.highlightWithoutSearcher(
+              field.name,
+              query,
+              text,
+              Math.clamp(field.maxFragmentCount, 1, SearchLimits.MAX_CLAUSE_COUNT));
+      return found instanceof String[] fragments ? Stream.of(fragments) : Stream.empty();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static void collectValues(JsonNode node, String path, Map<String, List<String>> output) {
+    if (node.isObject()) {
+      node.forEachEntry(
+          (key, value) -> collectValues(value, path.isEmpty() ? key : path + "." + key, output));
+    } else if (node.isArray()) {
+      node.forEach(element -> collectValues(element, path, output));
+    } else if (!node.isNull()) {
+      output.computeIfAbsent(path, _ -> new ArrayList<>()).add(node.asString());
+    }
+  }
+
+  /** Returns a {@code String[]} with one element per passage. */
+  private static final class FragmentFormatter extends PassageFormatter {
+    private static final int MAX_TAG_LENGTH = 100;
+
+    private final DefaultPassageFormatter formatter;
+
+    FragmentFormatter(Options options) {
+      formatter =
+          new DefaultPassageFormatter(
+              readTag(options, "pre_tags", "<em>"),
+              readTag(options, "post_tags", "</em>"),
+              "",
+              options.getChoice("encoder", "default", "html").equals("html"));
+    }
+
+    @Override
+    public Object format(Passage[] passages, String content) {
+      return Stream.of(passages)
+          .map(passage -> formatter.format(new Passage[] {passage}, content).strip())
+          .toArray(String[]::new);
+    }
+
+    private static String readTag(Options options, String key, String defaultTag) {
+      String tag = options.getStrings(key).stream().findFirst().orElse(defaultTag);
+      SearchLimits.checkLimit("the length of [" + key + "]", tag.length(), MAX_TAG_LENGTH);
+      return tag;
+    }
+  }
+}
