@@ -44,6 +44,11 @@ public interface ShardIndex extends Closeable {
 
   ShardSnapshot acquireSnapshot() throws IOException;
 
+  /** Returns whether {@link #acquireSnapshot} is likely to neither open files nor index much. */
+  default boolean isSnapshotCheap() {
+    return false;
+  }
+
   /** Returns whether a snapshot was acquired since the previous call. Cheap. */
   boolean pollSearched();
 

@@ -76,7 +76,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private volatile boolean shouldFlush;
 
   /** The sum of {@link #estimateIndexingCost} over the applied batches. */
-  private long appliedCost;
+  private volatile long appliedCost;
 
   private record IdleSummary(long end, long digest, ShardStatistics statistics) {}
 
@@ -157,6 +157,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       isSearched = true;
     }
     return acquireScopedSnapshot(searchViews);
+  }
+
+  @Override
+  public boolean isSnapshotCheap() {
+    return searchViews.hasView() && getSearchBacklog() <= 8 * MAX_SEARCH_BACKLOG;
   }
 
   @Override
@@ -344,7 +349,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
             applyFailure = failure;
           }
           checkNoApplyFailure();
-          appliedCost += estimateIndexingCost(batch);
+          appliedCost = Math.addExact(appliedCost, estimateIndexingCost(batch));
         });
   }
 

@@ -43,6 +43,10 @@ final class ViewCache {
     return null;
   }
 
+  boolean hasView() {
+    return view != null;
+  }
+
   /** Called under the engine's state lock. */
   Capture captureState(LoadedShard shard, long appliedCost) {
     ShardCapture state = shard.captureState();

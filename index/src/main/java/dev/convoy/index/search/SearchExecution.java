@@ -48,6 +48,9 @@ public final class SearchExecution {
         plans.computeIfAbsent(
             selectMapping(index, snapshot),
             mapping -> SearchPlan.compile(request, mapping, fields));
+    if (!plan.matches().isSimple()) {
+      budget.abortTrial();
+    }
     shards.put(
         new ShardName(index.getName(), snapshot.getShardId().shard()),
         new SearchedShard(snapshot, plan));

@@ -178,6 +178,7 @@ final class ShardSearch {
   /** Returns the number of candidates that it read. */
   private int searchRange(SegmentRange range, SegmentTimestamps timestamps, boolean needsHits)
       throws IOException {
+    budget.checkDeadline();
     SegmentMatches matches =
         plan.matches().openSegment(prepare().searcher, range, checksTime(timestamps));
     if (matches == null) {

@@ -161,7 +161,8 @@ final class HttpExchange {
           "Content-Encoding [" + getContentEncoding() + "] is not supported; use gzip");
     }
     String contentType = head.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-    if (UNSUPPORTED_MEDIA_TYPE.matcher(contentType).find()) {
+    if (!contentType.startsWith("application/json")
+        && UNSUPPORTED_MEDIA_TYPE.matcher(contentType).find()) {
       throw new ConvoyException(
           406,
           "illegal_argument_exception",

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs reads on this node's copies, after checking that each copy may answer. */
@@ -26,7 +27,12 @@ record LocalReader(
   /** After this time another copy is tried, and then this one again. */
   private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
 
-  /** Must be called on a search thread. Runs on it unless a copy first has to catch up. */
+  /** A read that takes longer on an I/O thread starts over on a search thread. */
+  private static final long MAX_INLINE_NANOS = Duration.ofMillis(5).toNanos();
+
+  /**
+   * Runs on the calling thread, unless a copy has to catch up or an I/O thread would be held up.
+   */
   <R> CompletableFuture<ReadOutcome<R>> read(NodeRequest<R> request, SearchBudget budget) {
     Map<ShardTarget, CompletableFuture<?>> waits = new HashMap<>();
     for (ShardTarget target : request.targets()) {
@@ -34,10 +40,30 @@ record LocalReader(
         waits.put(target, waitUntilCurrent(target, budget));
       }
     }
+    if (waits.isEmpty()) {
+      return readWithoutWaiting(request, budget);
+    }
     var caughtUp = CompletableFuture.allOf(waits.values().toArray(CompletableFuture<?>[]::new));
     return caughtUp.handleAsync(
         (_, _) -> readConfirmedShards(request, budget, waits),
-        caughtUp.isDone() ? Runnable::run : executor);
+        caughtUp.isDone() && executor.isSearchThread() ? Runnable::run : executor);
+  }
+
+  private <R> CompletableFuture<ReadOutcome<R>> readWithoutWaiting(
+      NodeRequest<R> request, SearchBudget budget) {
+    Supplier<ReadOutcome<R>> read = () -> readSnapshots(request, budget);
+    if (executor.isSearchThread()) {
+      return CompletableFuture.supplyAsync(read, Runnable::run);
+    }
+    try {
+      ReadOutcome<R> outcome =
+          request.read().isShort() ? budget.runTrial(MAX_INLINE_NANOS, read) : null;
+      return outcome == null
+          ? CompletableFuture.supplyAsync(read, executor)
+          : CompletableFuture.completedFuture(outcome);
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
   }
 
   private CompletableFuture<?> waitUntilCurrent(ShardTarget target, SearchBudget budget) {
@@ -79,7 +105,7 @@ record LocalReader(
     List<ShardFailure> failures = new ArrayList<>();
     try {
       for (ShardTarget target : request.targets()) {
-        ShardFailure failure = openShard(target, request.requirements(), opened);
+        ShardFailure failure = openShard(target, request.requirements(), budget, opened);
         if (failure != null) {
           failures.add(failure);
         }
@@ -123,7 +149,10 @@ record LocalReader(
 
   /** Adds the shard to {@code opened}, or returns why its copy on this node may not answer. */
   private @Nullable ShardFailure openShard(
-      ShardTarget target, ReadRequirements requirements, List<OpenShard> opened) {
+      ShardTarget target,
+      ReadRequirements requirements,
+      SearchBudget budget,
+      List<OpenShard> opened) {
     ShardId shardId = target.shardId();
     if (requirements.pin() != null) {
       opened.add(pins.acquireShard(requirements.pin(), shardId));
@@ -142,6 +171,10 @@ record LocalReader(
     String violation = freshness.findViolation(requirements);
     if (violation != null) {
       return createStaleFailure(target, violation, freshness.isLikelyToImprove(requirements));
+    }
+    budget.checkDeadline();
+    if (!ShardReadException.attributeFailure(shardId, copy.getIndex()::isSnapshotCheap)) {
+      budget.abortTrial();
     }
     var shared =
         new SharedSnapshot(

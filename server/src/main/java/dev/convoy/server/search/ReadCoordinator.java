@@ -39,8 +39,8 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
   }
 
   /**
-   * Must be called on a search thread. {@code planner} runs once per attempt, and {@code finisher}
-   * once, on a search thread, while the results still count toward the memory limit.
+   * Must be called within an admitted read. {@code planner} runs once per attempt, and {@code
+   * finisher} once, while the results still count toward the memory limit.
    */
   <R, T> CompletableFuture<T> read(
       ReadOptions options,

@@ -4,6 +4,7 @@ import dev.convoy.model.ConvoyException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,14 @@ import java.util.function.Supplier;
 final class ReadExecutor implements Executor, AutoCloseable {
   static final int MAX_ACTIVE_READS = 4_096;
 
+  private static final boolean NO_INLINE = Boolean.getBoolean("noinline");
+  private static final long PAUSE_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Limits a pause to 5 seconds. */
+  private static final long MAX_PENALIZED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ThreadLocal<long[]> inlineResumeNanos =
+      ThreadLocal.withInitial(() -> new long[] {System.nanoTime()});
   private final Semaphore permits = new Semaphore(MAX_ACTIVE_READS);
 
   /** A fork-join pool wakes its most recently idle thread, whose caches are still warm. */
@@ -29,12 +38,40 @@ final class ReadExecutor implements Executor, AutoCloseable {
 
   /** Starts a read on a search thread, or throws a 429 if too many are in progress. */
   <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read) {
+    return admit(read, pool);
+  }
+
+  /**
+   * Like {@link #admit}, but starts on the calling I/O thread, which saves two thread switches. The
+   * read must move to a search thread before it does much work. Because a page fault can still
+   * stall it, each inline read is followed by a pause that grows with the square of its duration,
+   * during which reads start on a search thread. Inline reads thus take at most half of a thread's
+   * time.
+   */
+  <T> CompletableFuture<T> admitInline(Supplier<CompletableFuture<T>> read) {
+    long[] resumeNanos = inlineResumeNanos.get();
+    long startNanos = System.nanoTime();
+    if (startNanos - resumeNanos[0] < 0 || NO_INLINE) {
+      return admit(read);
+    }
+    CompletableFuture<T> result = admit(read, Runnable::run);
+    long endNanos = System.nanoTime();
+    long durationNanos = Math.min(endNanos - startNanos, MAX_PENALIZED_NANOS);
+    resumeNanos[0] = endNanos + durationNanos * (1 + durationNanos / PAUSE_UNIT_NANOS);
+    return result;
+  }
+
+  boolean isSearchThread() {
+    return pool.equals(ForkJoinTask.getPool());
+  }
+
+  private <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read, Executor executor) {
     if (!permits.tryAcquire()) {
       throw ConvoyException.overloaded(
           "this node already has [" + MAX_ACTIVE_READS + "] reads in progress");
     }
     return CompletableFuture.completedFuture(read)
-        .thenComposeAsync(Supplier::get, pool)
+        .thenComposeAsync(Supplier::get, executor)
         .whenComplete((_, _) -> permits.release());
   }
 

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 record ReadRoutes(Router router, ReadExecutor executor) {
   private static final int MAX_ITEM_COUNT = 10_000;
   private static final int ENVELOPE_BYTES = 512;
+  private static final int MAX_INLINE_BODY_BYTES = 2_048;
 
   void add(String methods, String patterns, Set<String> parameters, Route.Handler handler) {
     router.add(
@@ -27,6 +28,19 @@ record ReadRoutes(Router router, ReadExecutor executor) {
         Privilege.READ,
         parameters,
         request -> executor.admit(() -> handler.handle(request)));
+  }
+
+  /** Like {@link #add}, for a handler that may start on the I/O thread if the body is small. */
+  void addInline(String methods, String patterns, Set<String> parameters, Route.Handler handler) {
+    router.add(
+        methods,
+        patterns,
+        Privilege.READ,
+        parameters,
+        request ->
+            request.body().length <= MAX_INLINE_BODY_BYTES
+                ? executor.admitInline(() -> handler.handle(request))
+                : executor.admit(() -> handler.handle(request)));
   }
 
   /**

@@ -16,7 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code _search} and {@code _count}. */
 record SearchEndpoints(SearchService searches, ScrollService scrolls) {
   void registerRoutes(ReadRoutes routes) {
-    routes.add(
+    routes.addInline(
         "GET|POST",
         "/_search|/{target}/_search",
         SearchParameters.SEARCH_PARAMETERS,

@@ -11,6 +11,8 @@ import java.util.List;
 
 /** A search as one node runs it. */
 record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
+  private static final int MAX_SHORT_WINDOW_SIZE = 100;
+
   @Override
   public Action getAction() {
     return Action.SEARCH;
@@ -19,6 +21,13 @@ record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
   @Override
   public void writeTo(ByteWriter output) {
     request.writeTo(output);
+  }
+
+  @Override
+  public boolean isShort() {
+    return request.aggregations().isEmpty()
+        && !request.hits().needsScores()
+        && request.hits().getWindowSize() <= MAX_SHORT_WINDOW_SIZE;
   }
 
   @Override

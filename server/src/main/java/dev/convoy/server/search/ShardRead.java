@@ -16,6 +16,13 @@ interface ShardRead<R> {
 
   void writeTo(ByteWriter output);
 
+  /**
+   * Returns whether the read is repeatable, has a small result and is often done in a millisecond.
+   */
+  default boolean isShort() {
+    return false;
+  }
+
   R execute(List<OpenShard> shards, SearchBudget budget);
 
   void writeResult(R result, ByteWriter output);

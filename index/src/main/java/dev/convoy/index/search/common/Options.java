@@ -149,7 +149,9 @@ public final class Options {
   }
 
   public List<String> getStrings(String key) {
-    return toList(get(key)).stream().map(element -> toText(key, element)).toList();
+    return has(key)
+        ? toList(get(key)).stream().map(element -> toText(key, element)).toList()
+        : List.of();
   }
 
   /** Returns one of {@code choices}, ignoring case. The first is the default. */

@@ -2,6 +2,8 @@ package dev.convoy.index.search.common;
 
 import dev.convoy.model.ConvoyException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The time and heap that one request may use on this node. All requests share one heap limit. */
 public final class SearchBudget implements AutoCloseable {
@@ -14,7 +16,13 @@ public final class SearchBudget implements AutoCloseable {
   /** A request touches the shared counter once per this many bytes, so a small one never does. */
   private static final long RESERVATION_BYTES = 128 << 10;
 
+  private static final long NO_TRIAL = Long.MAX_VALUE;
+
   private final long deadlineNanos;
+
+  /** How long before {@link #deadlineNanos} the running trial ends. */
+  private long trialMarginNanos = NO_TRIAL;
+
   private long unreservedBytes;
   private long reservedBytes;
   private volatile boolean closed;
@@ -30,7 +38,31 @@ public final class SearchBudget implements AutoCloseable {
 
   /** Returns a budget with the same deadline whose heap is released separately. */
   public SearchBudget createChild() {
-    return new SearchBudget(deadlineNanos);
+    var child = new SearchBudget(deadlineNanos);
+    child.trialMarginNanos = trialMarginNanos;
+    return child;
+  }
+
+  /**
+   * Runs {@code read}, which must be repeatable and the only user of this budget meanwhile. Returns
+   * null if it checks the deadline after {@code maxNanos}, or calls {@link #abortTrial}.
+   */
+  public <T> @Nullable T runTrial(long maxNanos, Supplier<T> read) {
+    trialMarginNanos = getRemainingNanos() - maxNanos;
+    try {
+      return read.get();
+    } catch (TrialAbortedException aborted) {
+      return null;
+    } finally {
+      trialMarginNanos = NO_TRIAL;
+    }
+  }
+
+  /** Ends a running trial. Precedes work that may take long without checking the deadline. */
+  public void abortTrial() {
+    if (trialMarginNanos != NO_TRIAL) {
+      throw new TrialAbortedException();
+    }
   }
 
   public long getRemainingNanos() {
@@ -39,7 +71,11 @@ public final class SearchBudget implements AutoCloseable {
 
   /** Throws a 504 after the deadline, and after {@link #close}, which cancels leftover work. */
   public void checkDeadline() {
-    if (closed || getRemainingNanos() < 0) {
+    long remainingNanos = getRemainingNanos();
+    if (remainingNanos < trialMarginNanos) {
+      abortTrial();
+    }
+    if (closed || remainingNanos < 0) {
       throw new ConvoyException(504, TIMEOUT_ERROR_TYPE, "the search exceeded its [timeout]");
     }
   }
@@ -69,6 +105,12 @@ public final class SearchBudget implements AutoCloseable {
     if (reservedBytes != 0) {
       SHARED_RESERVED_BYTES.addAndGet(-reservedBytes);
       reservedBytes = 0;
+    }
+  }
+
+  private static final class TrialAbortedException extends RuntimeException {
+    TrialAbortedException() {
+      super(null, null, false, false);
     }
   }
 }

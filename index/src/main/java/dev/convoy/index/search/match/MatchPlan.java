@@ -39,6 +39,7 @@ public final class MatchPlan {
   private final List<Clause> clauses = new ArrayList<>();
   private final List<Object> clauseKeys = new ArrayList<>();
   private long keyBytes;
+  private boolean hasGeneralClause;
   private boolean testsColumnValues;
 
   @FunctionalInterface
@@ -59,7 +60,15 @@ public final class MatchPlan {
    */
   public @Nullable Object getFilterKey() {
     boolean isTrivial = clauses.size() <= 1 && !testsColumnValues;
-    return needsScores || isTrivial || keyBytes >= MAX_KEY_BYTES ? null : clauseKeys;
+    return isTrivial || !isSimple() ? null : clauseKeys;
+  }
+
+  /**
+   * Returns whether the plan is a few terms and column tests, without scores. It then checks its
+   * deadline often, and its matches depend on nothing but the segment.
+   */
+  public boolean isSimple() {
+    return !needsScores && !hasGeneralClause && keyBytes < MAX_KEY_BYTES;
   }
 
   /**
@@ -163,8 +172,8 @@ public final class MatchPlan {
   /** Unless {@code terms} is empty, {@code required} matches the documents with any of them. */
   private Clause createClause(Query required, List<Term> terms) {
     clauseKeys.add(terms);
-    // Other queries may depend on the index's name or on other segments.
-    keyBytes += terms.isEmpty() ? MAX_KEY_BYTES : 0;
+
+    hasGeneralClause |= terms.isEmpty();
     for (Term term : terms) {
       keyBytes += CLAUSE_KEY_BYTES + term.bytes().bytes.length + term.field().length();
     }
