@@ -5,6 +5,7 @@ import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.search.aggregation.Aggregations;
 import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.hit.HitBounds;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.match.SegmentMatches;
@@ -13,6 +14,7 @@ import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
+import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Matches, counts, collects and aggregates the documents of one shard, segment by segment. */
 final class ShardSearch {
   private static final int FIRST_BATCH_SIZE = 64;
+
+  /** Opening a block costs about as much as collecting one in this many of its documents. */
+  private static final int MAX_BLOCK_SPARSITY = 32;
 
   private final SearchRequest request;
   private final SearchPlan plan;
@@ -39,6 +44,13 @@ final class ShardSearch {
 
   /** The current batch. It starts small, because many searches need only a few matches. */
   private int[] docs = new int[0];
+
+  /** What a range is read for. Matches are counted and aggregated. */
+  private enum Goal {
+    HITS,
+    MATCHES,
+    BOTH
+  }
 
   private record Prepared(
       SnapshotSearcher searcher, Aggregations.@Nullable ShardCollector aggregator) {}
@@ -62,10 +74,12 @@ final class ShardSearch {
   /** Returns the number of matches, which is exact unless it exceeds {@code limit}. */
   long searchSegments(long limit) throws IOException {
     countLimit = limit;
-    for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
+    List<LeafReaderContext> newestFirst = snapshot.getReader().leaves();
+    for (LeafReaderContext leaf :
+        request.hits().favorsOldDocuments() ? newestFirst.reversed() : newestFirst) {
       var timestamps = new SegmentTimestamps(leaf.reader());
       if (!query.isBounded() || timestamps.mayIntersect(query.min(), query.max())) {
-        boolean needsHits = mayContainHits(timestamps);
+        boolean needsHits = mayContainHits(leaf, timestamps);
         if (needsHits || needsAllMatches()) {
           searchSegment(leaf, timestamps, needsHits);
         }
@@ -90,12 +104,26 @@ final class ShardSearch {
     return plan.hits().isNewestFirst() && !request.hits().needsScores();
   }
 
-  private boolean mayContainHits(SegmentTimestamps timestamps) {
-    return request.hits().size() > 0
-        && (!canSkipHits()
-            || !timestamps.isDense()
-            || timestamps.mayIntersect(
-                plan.hits().getMinTimestamp(queue), plan.hits().getMaxTimestamp()));
+  private boolean mayContainHits(LeafReaderContext leaf, SegmentTimestamps timestamps)
+      throws IOException {
+    if (request.hits().size() == 0) {
+      return false;
+    }
+    if (canSkipHits()) {
+      return !timestamps.isDense()
+          || timestamps.mayIntersect(
+              plan.hits().getMinTimestamp(queue), plan.hits().getMaxTimestamp());
+    }
+    HitBounds bounds = queue.getThreshold() == null ? null : openBounds(leaf);
+    return bounds == null || bounds.mayContainHits(queue);
+  }
+
+  /** Returns null if every match must be scored. */
+  private @Nullable HitBounds openBounds(LeafReaderContext leaf) throws IOException {
+    Float constantScore = plan.matches().getConstantScore();
+    return request.hits().needsScores() && constantScore == null
+        ? null
+        : plan.hits().openBounds(prepare().searcher, leaf.reader(), constantScore);
   }
 
   private Prepared prepare() throws IOException {
@@ -131,7 +159,10 @@ final class ShardSearch {
       startDoc = prefixEnd;
     }
     if (startDoc < endDoc && (needsHits || needsAllMatches())) {
-      searchRange(new SegmentRange(leaf, startDoc, endDoc, budget), timestamps, needsHits);
+      searchRange(
+          new SegmentRange(leaf, startDoc, endDoc, budget),
+          timestamps,
+          needsHits ? Goal.BOTH : Goal.MATCHES);
     }
   }
 
@@ -163,37 +194,37 @@ final class ShardSearch {
     CountCache.Count cached = CountCache.findCount(key);
     if (cached != null && (cached.isExact() || countBefore + cached.value() > countLimit)) {
       if (needsHits) {
-        long limit = countLimit;
-        countLimit = -1;
-        searchRange(range, timestamps, true);
-        countLimit = limit;
+        searchRange(range, timestamps, Goal.HITS);
       }
       matchCount = countBefore + cached.value();
-    } else if (searchRange(range, timestamps, needsHits) >= CountCache.MIN_CANDIDATE_COUNT) {
+    } else if (searchRange(range, timestamps, needsHits ? Goal.BOTH : Goal.MATCHES)
+        >= CountCache.MIN_CANDIDATE_COUNT) {
       CountCache.putCount(
           key, new CountCache.Count(matchCount - countBefore, matchCount <= countLimit));
     }
   }
 
   /** Returns the number of candidates that it read. */
-  private int searchRange(SegmentRange range, SegmentTimestamps timestamps, boolean needsHits)
+  private int searchRange(SegmentRange range, SegmentTimestamps timestamps, Goal goal)
       throws IOException {
     budget.checkDeadline();
+    Prepared shard = prepare();
     SegmentMatches matches =
-        plan.matches().openSegment(prepare().searcher, range, checksTime(timestamps));
+        plan.matches().openSegment(shard.searcher, range, checksTime(timestamps));
     if (matches == null) {
       return 0;
     }
-    LeafReaderContext leaf = range.leaf();
-    Prepared shard = prepare();
     HitPlan.SegmentCollector hits =
-        needsHits
-            ? plan.hits().openSegment(shard.searcher, leaf.reader(), matches.getScores())
-            : null;
+        goal == Goal.MATCHES
+            ? null
+            : plan.hits().openSegment(shard.searcher, range.leaf().reader(), matches.getScores());
     Aggregations.DocumentCollector aggregator =
-        shard.aggregator == null ? null : shard.aggregator.openSegment(leaf, matches.getScores());
+        goal == Goal.HITS || shard.aggregator == null
+            ? null
+            : shard.aggregator.openSegment(range.leaf(), matches.getScores());
+    int collectedCount = 0;
     for (int batchSize = FIRST_BATCH_SIZE;
-        hits != null || aggregator != null || !tryFinishCount(matches);
+        hits != null || aggregator != null || (goal != Goal.HITS && !tryFinishCount(matches));
         batchSize = Math.min(4 * batchSize, ColumnValues.BATCH_SIZE)) {
       if (batchSize == ColumnValues.BATCH_SIZE) {
         budget.checkDeadline();
@@ -203,15 +234,48 @@ final class ShardSearch {
       if (count < 0) {
         break;
       }
-      matchCount += count;
-      if (hits != null && !collectHits(hits, count, timestamps.isSorted())) {
-        hits = null;
-      }
+      matchCount += goal == Goal.HITS ? 0 : count;
       if (aggregator != null) {
         aggregator.collect(docs, count);
       }
+      if (hits != null && count > 0) {
+        collectedCount += count;
+        if (!collectHits(hits, count, timestamps.isSorted())
+            || tryFinishHits(range, timestamps, docs[count - 1] + 1, collectedCount)) {
+          hits = null;
+        }
+      }
     }
     return matches.getCandidateCount();
+  }
+
+  /**
+   * If matches have been frequent so far, collects the hits from {@code nextDoc} on from the best
+   * blocks only, and returns true. Overwrites {@link #docs}.
+   */
+  private boolean tryFinishHits(
+      SegmentRange range, SegmentTimestamps timestamps, int nextDoc, int collectedCount)
+      throws IOException {
+    if (collectedCount < ColumnValues.BATCH_SIZE
+        || collectedCount < (nextDoc - range.startDoc()) / MAX_BLOCK_SPARSITY
+        || range.endDoc() - nextDoc < ColumnValues.BATCH_SIZE
+        || !plan.matches().isSimple()) {
+      return false;
+    }
+    HitBounds bounds = openBounds(range.leaf());
+    if (bounds == null || !bounds.hasBlocks()) {
+      return false;
+    }
+    for (HitBounds.Block block : bounds.listBlocks(nextDoc, range.endDoc())) {
+      if (!plan.hits().mayEnterQueue(block.bestHit(), queue)) {
+        break;
+      }
+      searchRange(
+          new SegmentRange(range.leaf(), block.startDoc(), block.endDoc(), budget),
+          timestamps,
+          Goal.HITS);
+    }
+    return true;
   }
 
   /** Returns whether the segment's remaining matches were counted at once, or need no counting. */
@@ -225,8 +289,9 @@ final class ShardSearch {
   private boolean collectHits(HitPlan.SegmentCollector hits, int count, boolean isSorted)
       throws IOException {
     boolean isInHitOrder = isSorted && canSkipHits();
-    // A memory tail is roughly oldest first, so forwards every document would enter the queue.
-    boolean reverses = !isSorted && canSkipHits();
+    // A sorted segment is newest first and a memory tail oldest first. In the wrong direction,
+    // every document would enter the queue.
+    boolean reverses = isSorted == request.hits().favorsOldDocuments();
     for (int i = 0; i < count; i++) {
       if (!hits.collect(docs[reverses ? count - 1 - i : i], queue) && isInHitOrder) {
         return false;

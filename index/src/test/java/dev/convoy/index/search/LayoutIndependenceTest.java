@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,17 @@ final class LayoutIndependenceTest {
           "{'terms':{'tag':['t0','t1']}}",
           "{'geo_bounding_box':{'location':{'top':90,'bottom':70,'left':170,'right':-175}}}",
           "{'geo_bounding_box':{'location':{'top':0,'bottom':-90,'left':-180,'right':0}}}");
+  private static final List<String> SORTS =
+      List.of(
+          "'from':3",
+          "'sort':{'@timestamp':'desc'}",
+          "'sort':{'@timestamp':'desc'},'track_scores':true",
+          "'sort':'@timestamp','collapse':{'field':'count'}",
+          "'sort':['@timestamp',{'count':'desc'}],'search_after':['now-45s',0]",
+          "'sort':{'count':'desc'}",
+          "'sort':{'count':{'order':'asc','missing':'_first'}}",
+          "'sort':'_doc','search_after':[40000]",
+          "'sort':{'_shard_doc':'desc'}");
   private static final List<String> OUTPUTS =
       List.of(
           "'size':30",
@@ -88,35 +100,40 @@ final class LayoutIndependenceTest {
     }
   }
 
-  /** Only segments have value indexes and cached counts, so the tail's scan is the reference. */
+  /**
+   * Only segments have value indexes, block bounds and cached counts, so the tail's scan is the
+   * reference.
+   */
   @Test
-  void valueIndexesAndCachedCountsAgreeWithAScan(@TempDir Path directory) throws IOException {
+  void segmentShortcutsAgreeWithAScan(@TempDir Path directory) throws IOException {
     var random = new Random(1);
     try (var tail = SearchableShard.open(directory.resolve("tail"));
         var flushed = SearchableShard.open(directory.resolve("flushed"))) {
       List<WriteItem> items =
-          Stream.generate(() -> generateSmallItem(random))
-              .limit(2L * CountCache.PREFIX_ALIGNMENT + 999)
+          IntStream.range(0, 2 * CountCache.PREFIX_ALIGNMENT + 999)
+              .mapToObj(number -> generateSmallItem(random, number))
               .toList();
       flushed.engine().apply(tail.writeItems(items));
       flushed.engine().flush();
       for (int round = 0; round < 300; round++) {
         String body =
-            "{'query':{'bool':{'filter':[%s,%s,{'range':{'@timestamp':{'gte':'now-%ds'}}}]}},'sort':{'@timestamp':'desc'},'size':%d,'track_total_hits':%d}"
+            "{'query':{'bool':{'filter':[%s,%s,{'range':{'@timestamp':{'gte':'now-%ds'}}}]}},%s,'size':%d,'track_total_hits':%d}"
                 .formatted(
                     INDEXED_FILTERS.get(random.nextInt(INDEXED_FILTERS.size())),
                     random.nextBoolean() ? "{'term':{'tag':'t1'}}" : "{'match_all':{}}",
-                    random.nextInt(30, 130),
-                    5 * random.nextInt(2),
+                    random.nextInt(50, 120),
+                    SORTS.get(random.nextInt(SORTS.size())),
+                    random.nextInt(4) == 0 ? 0 : 40,
                     (int) Math.pow(10, random.nextInt(1, 6)));
         assertThat(flushed.search(body)).as(body).hasToString(tail.search(body).toString());
       }
     }
   }
 
-  private static WriteItem generateSmallItem(Random random) {
+  private static WriteItem generateSmallItem(Random random, int number) {
     ObjectNode document = Json.MAPPER.createObjectNode().put("tag", "t" + random.nextInt(3));
-    document.put("@timestamp", SearchableShard.NOW_MILLIS - random.nextInt(100_000));
+    document.put(
+        "@timestamp", SearchableShard.NOW_MILLIS - 100_000 + number - random.nextInt(3_000));
     document.put("location", random.nextInt(-90, 91) + "," + random.nextInt(-180, 181));
     random
         .longs(random.nextInt(3), -300, 300)

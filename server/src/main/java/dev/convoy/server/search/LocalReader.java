@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ record LocalReader(
   /** After this time another copy is tried, and then this one again. */
   private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
 
+  private static final long MAX_CREATION_WAIT_MILLIS = 100;
+
   /** A read that takes longer on an I/O thread starts over on a search thread. */
   private static final long MAX_INLINE_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -38,6 +41,14 @@ record LocalReader(
     for (ShardTarget target : request.targets()) {
       if (target.minEnd() > 0 || target.requiresPrimary()) {
         waits.put(target, waitUntilCurrent(target, budget));
+      } else if (shards.findCopy(target.shardId()) == null) {
+        // After a rollover the other nodes lack their copies too, and retries would repeat the
+        // read.
+        waits.put(
+            target,
+            shards
+                .waitUntilStateIsProcessed()
+                .orTimeout(MAX_CREATION_WAIT_MILLIS, TimeUnit.MILLISECONDS));
       }
     }
     if (waits.isEmpty()) {

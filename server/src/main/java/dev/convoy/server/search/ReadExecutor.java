@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 final class ReadExecutor implements Executor, AutoCloseable {
   static final int MAX_ACTIVE_READS = 4_096;
 
-  private static final boolean NO_INLINE = Boolean.getBoolean("noinline");
   private static final long PAUSE_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Limits a pause to 5 seconds. */
@@ -51,7 +50,7 @@ final class ReadExecutor implements Executor, AutoCloseable {
   <T> CompletableFuture<T> admitInline(Supplier<CompletableFuture<T>> read) {
     long[] resumeNanos = inlineResumeNanos.get();
     long startNanos = System.nanoTime();
-    if (startNanos - resumeNanos[0] < 0 || NO_INLINE) {
+    if (startNanos - resumeNanos[0] < 0) {
       return admit(read);
     }
     CompletableFuture<T> result = admit(read, Runnable::run);

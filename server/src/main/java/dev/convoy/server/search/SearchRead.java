@@ -26,14 +26,14 @@ record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
   @Override
   public boolean isShort() {
     return request.aggregations().isEmpty()
-        && !request.hits().needsScores()
+        && !request.body().has("highlight")
         && request.hits().getWindowSize() <= MAX_SHORT_WINDOW_SIZE;
   }
 
   @Override
   public PartialResult execute(List<OpenShard> shards, SearchBudget budget) {
     var execution = new SearchExecution(request, budget);
-    for (OpenShard shard : shards) {
+    for (OpenShard shard : request.hits().favorsOldDocuments() ? shards.reversed() : shards) {
       execution.searchShard(shard.index(), shard.getSnapshot());
     }
     return execution.finish();

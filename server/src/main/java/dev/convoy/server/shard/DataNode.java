@@ -135,6 +135,13 @@ public final class DataNode implements ShardService, Closeable {
   }
 
   @Override
+  public CompletableFuture<?> waitUntilStateIsProcessed() {
+    return context.processedState.version() >= context.metadata.getState().version()
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.runAsync(() -> {}, context.loop);
+  }
+
+  @Override
   public Collection<? extends LocalCopy> listCopies() {
     return Collections.unmodifiableCollection(context.copies.values());
   }

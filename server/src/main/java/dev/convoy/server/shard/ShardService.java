@@ -15,6 +15,9 @@ public interface ShardService {
 
   @Nullable LocalCopy findCopy(ShardId shardId);
 
+  /** Completes once the copies that the current cluster state places here have been created. */
+  CompletableFuture<?> waitUntilStateIsProcessed();
+
   Collection<? extends LocalCopy> listCopies();
 
   /** One copy on this node. */

@@ -59,6 +59,7 @@ final class ReadCluster implements AutoCloseable {
 
   final ScriptedMetadata metadata = new ScriptedMetadata();
   Predicate<String> permittedNames = _ -> true;
+  volatile Runnable stateProcessing = () -> {};
   private final Path directory;
   private final Map<String, Router> routers = new HashMap<>();
   private final Map<String, NettyTransport> transports = new HashMap<>();
@@ -153,6 +154,13 @@ final class ReadCluster implements AutoCloseable {
     return copies.get(node + new ShardId(uuid, 0));
   }
 
+  /** Removes a copy. The result puts it back. */
+  Runnable removeCopy(String node, long uuid) {
+    String key = node + new ShardId(uuid, 0);
+    Copy copy = copies.remove(key);
+    return () -> copies.put(key, copy);
+  }
+
   List<Copy> listCopies(long uuid) {
     return DATA_NODES.stream().map(node -> getCopy(node, uuid)).toList();
   }
@@ -209,10 +217,16 @@ final class ReadCluster implements AutoCloseable {
     ShardService shards =
         createStub(
             ShardService.class,
-            (_, arguments) -> {
-              Copy copy = copies.get(name + arguments[0]);
-              return copy == null ? null : createStub(LocalCopy.class, copy::answerCall);
-            });
+            (method, arguments) ->
+                switch (method) {
+                  case "findCopy" -> {
+                    Copy copy = copies.get(name + arguments[0]);
+                    yield copy == null ? null : createStub(LocalCopy.class, copy::answerCall);
+                  }
+                  case "waitUntilStateIsProcessed" ->
+                      CompletableFuture.runAsync(stateProcessing, Runnable::run);
+                  default -> throw new UnsupportedOperationException(method);
+                });
     var module = new SearchModule(name, zone, transport, metadata, shards);
     module.registerRoutes(routers.computeIfAbsent(name, _ -> new Router()));
     transports.put(name, transport);

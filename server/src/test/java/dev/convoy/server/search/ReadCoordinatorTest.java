@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,32 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
     waitUntilEveryCopyWasAsked(2);
     cluster.getCopy("c", 2).state = State.STARTED;
     assertThat(response.join().listHitIds()).containsExactly("first");
+  }
+
+  @Test
+  void waitsForLocalCopyThatIsAboutToBeCreated() throws IOException {
+    cluster.rollOver(2);
+    cluster.stateProcessing = cluster.removeCopy("a", 2);
+
+    assertThat(cluster.sendRequest("a", "GET /events/_search", "").listHitIds())
+        .containsExactly("first");
+    assertThat(cluster.getCopy("b", 2).accessCount).hasValue(0);
+    assertThat(cluster.getCopy("c", 2).accessCount).hasValue(0);
+  }
+
+  @Test
+  void trialEndsAtItsTimeLimitAndLeavesTheBudgetUsable() {
+    try (var budget = new SearchBudget(System.nanoTime() + HOUR_NANOS)) {
+      Supplier<String> read =
+          () -> {
+            budget.createChild().checkDeadline();
+            return "answer";
+          };
+
+      assertThat(budget.runTrial(-1, read)).isNull();
+      assertThat(read.get()).isEqualTo("answer");
+      assertThat(budget.runTrial(HOUR_NANOS / 2, read)).isEqualTo("answer");
+    }
   }
 
   @Test

@@ -12,6 +12,9 @@ public record ValueBounds(
     LongArray blockMinimums,
     LongArray blockMaximums,
     LongArray blockDocumentCounts) {
+  /** The block number that stands for the whole column. */
+  public static final int ALL_BLOCKS = -1;
+
   /** Returns bounds with one block for all documents. */
   public static ValueBounds ofSingleBlock(long minimum, long maximum, int documentCount) {
     return new ValueBounds(
@@ -21,5 +24,13 @@ public record ValueBounds(
         new LongArray.OfLongs(new long[] {minimum}),
         new LongArray.OfLongs(new long[] {maximum}),
         new LongArray.OfLongs(new long[] {documentCount}));
+  }
+
+  public long getMinimum(int block) {
+    return block == ALL_BLOCKS ? minimum : blockMinimums.get(block);
+  }
+
+  public long getMaximum(int block) {
+    return block == ALL_BLOCKS ? maximum : blockMaximums.get(block);
   }
 }

@@ -88,6 +88,34 @@ public final class HitPlan {
     return new SegmentCollector(searcher, reader, scores);
   }
 
+  /** {@code constantScore} is the score of every match, if they have the same one. */
+  public HitBounds openBounds(
+      SnapshotSearcher searcher, LeafReader reader, @Nullable Float constantScore) {
+    return new HitBounds(this, sources.getFirst(), searcher, reader, constantScore);
+  }
+
+  /** Returns false if no hit from {@code bound} on can enter {@code queue}. */
+  public boolean mayEnterQueue(Hit bound, HitQueue queue) {
+    Hit threshold = queue.getThreshold();
+    return threshold == null || compareBound(bound, threshold) <= 0;
+  }
+
+  /** Returns false if earlier pages have returned every hit up to {@code bound}. */
+  boolean mayFollowPreviousPage(Hit bound) {
+    if (cursor != null) {
+      return compareBound(bound, cursor) >= 0;
+    }
+    return afterValues.length == 0
+        || request.sort().getFirst().compare(bound.sortValues()[0], afterValues[0]) >= 0;
+  }
+
+  /** A bound has only the first sort value, so it can break no tie if there are further keys. */
+  int compareBound(Hit bound, Hit other) {
+    return sources.size() == 1
+        ? request.compare(bound, other)
+        : request.compareSortValues(bound.sortValues(), other.sortValues());
+  }
+
   static long readSeqNo(NumericDocValues seqNos, int doc) throws IOException {
     if (!seqNos.advanceExact(doc)) {
       throw new IllegalStateException("document " + doc + " has no sequence number");

@@ -59,6 +59,11 @@ public record HitRequest(
     return size == 0 ? 0 : from + size;
   }
 
+  /** Returns whether older documents are likelier to come first, as they do among equal scores. */
+  public boolean favorsOldDocuments() {
+    return !sort.getFirst().descending() || sort.getFirst().isDescendingScore();
+  }
+
   @Override
   public int compare(Hit left, Hit right) {
     int order = compareSortValues(left.sortValues(), right.sortValues());

@@ -2,10 +2,13 @@ package dev.convoy.index.search.hit;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.GeoPoint;
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.Options;
@@ -15,8 +18,10 @@ import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ConvoyException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HexFormat;
+import java.util.List;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
@@ -38,14 +43,16 @@ final class SortSource {
     @Nullable Object read(int doc) throws IOException;
   }
 
+  /** The first and the last value that some documents can have, in sort order. */
+  record Span(@Nullable Object first, @Nullable Object last) {}
+
   SortSource(SortKey key, Mapping mapping, ValueParser parser) {
     this.key = key;
     this.field = resolveField(key, mapping);
     this.parser = parser;
     FieldType type = field.type();
-    boolean isArithmetic = key.mode() == SortKey.Mode.SUM || key.mode() == SortKey.Mode.AVG;
     if ((type == FieldType.GEO_POINT) != (key.origin() != null)
-        || (isArithmetic && type.isStoredAsTerm())) {
+        || (isArithmetic() && type.isStoredAsTerm())) {
       throw Fields.createTypeError(field, "this sort");
     }
     this.missingValue = computeMissingValue();
@@ -77,6 +84,41 @@ final class SortSource {
       default ->
           field.type().isStoredAsTerm() ? openKeywordReader(reader) : openNumericReader(reader);
     };
+  }
+
+  /** Returns the span of a block of {@link ValueBounds}, or null if this key has no bounds. */
+  @Nullable Span findSpan(
+      SnapshotSearcher searcher, LeafReader reader, int block, @Nullable Float constantScore)
+      throws IOException {
+    if (key.field().equals(SortKey.SCORE)) {
+      return constantScore == null ? null : new Span(constantScore, constantScore);
+    }
+    boolean followsSeqNo = key.field().equals("_doc") || key.field().equals("_shard_doc");
+    Column column =
+        ColumnValues.findColumn(reader, followsSeqNo ? ShardSnapshot.SEQ_NO_FIELD : field.name());
+    if (column == null || column.bounds() == null || isArithmetic()) {
+      return null;
+    }
+    ValueBounds bounds = column.bounds();
+    long minimum = bounds.getMinimum(block);
+    long maximum = bounds.getMaximum(block);
+    if (minimum > maximum) {
+      return new Span(missingValue, missingValue);
+    }
+    List<@Nullable Object> values = new ArrayList<>(3);
+    for (long stored : new long[] {minimum, maximum}) {
+      values.add(
+          followsSeqNo ? deriveFromSeqNo(searcher, stored) : Values.decode(field.type(), stored));
+    }
+    if (column.documents().documentCount() < reader.maxDoc()) {
+      values.add(missingValue);
+    }
+    values.sort(key::compare);
+    return new Span(values.getFirst(), values.getLast());
+  }
+
+  private boolean isArithmetic() {
+    return key.mode() == SortKey.Mode.SUM || key.mode() == SortKey.Mode.AVG;
   }
 
   private Object deriveFromSeqNo(SnapshotSearcher searcher, long seqNo) throws IOException {

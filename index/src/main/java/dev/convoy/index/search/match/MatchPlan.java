@@ -3,6 +3,7 @@ package dev.convoy.index.search.match;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Scores;
+import dev.convoy.index.search.query.DeferredQuery;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.index.search.query.ValueQuery;
@@ -18,6 +19,7 @@ import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.TermQuery;
@@ -35,7 +37,11 @@ public final class MatchPlan {
   private static final int MAX_KEY_BYTES = 2_048;
 
   private final TimeBoundedQuery query;
+  private final @Nullable Float constantScore;
+
+  /** Whether each match is scored separately. */
   private final boolean needsScores;
+
   private final List<Clause> clauses = new ArrayList<>();
   private final List<Object> clauseKeys = new ArrayList<>();
   private long keyBytes;
@@ -50,8 +56,14 @@ public final class MatchPlan {
 
   public MatchPlan(TimeBoundedQuery query, boolean needsScores) {
     this.query = query;
-    this.needsScores = needsScores;
+    this.constantScore = needsScores ? findConstantScore(query.remainder()) : null;
+    this.needsScores = needsScores && constantScore == null;
     addRequiredQuery(query.remainder());
+  }
+
+  /** Returns the score of every match, or null if scores differ or are not needed. */
+  public @Nullable Float getConstantScore() {
+    return constantScore;
   }
 
   /**
@@ -79,7 +91,8 @@ public final class MatchPlan {
   public @Nullable SegmentMatches openSegment(
       SnapshotSearcher searcher, SegmentRange range, boolean checksTime) throws IOException {
     List<DocumentFilter> filters = new ArrayList<>();
-    Scores scores = _ -> Float.NaN;
+    float score = constantScore == null ? Float.NaN : constantScore;
+    Scores scores = _ -> score;
     DocumentSource source = null;
     // Lucene would advance every clause to each document that a column test then rejects.
     if (!needsScores || testsColumnValues) {
@@ -180,6 +193,27 @@ public final class MatchPlan {
     return (searcher, range) -> {
       var general = new LuceneClause(searcher, required, range);
       return terms.isEmpty() ? general : TermsClause.open(terms, range, general);
+    };
+  }
+
+  private static @Nullable Float findConstantScore(Query scored) {
+    return switch (scored) {
+      case MatchAllDocsQuery _, ConstantScoreQuery _, DeferredQuery _ -> 1f;
+      case MultiTermQuery terms
+          when terms.getRewriteMethod().equals(MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE) ->
+          1f;
+      case BooleanQuery bool when bool.getClauses(Occur.SHOULD).isEmpty() -> {
+        float sum = 0;
+        for (BooleanClause clause : bool) {
+          Float score = clause.isScoring() ? findConstantScore(clause.query()) : Float.valueOf(0);
+          if (score == null) {
+            yield null;
+          }
+          sum += score;
+        }
+        yield sum;
+      }
+      default -> null;
     };
   }
 

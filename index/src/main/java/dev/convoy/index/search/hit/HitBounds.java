@@ -1,0 +1,84 @@
+package dev.convoy.index.search.hit;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.ValueBounds;
+import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.query.SnapshotSearcher;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the hits of one segment, and of its blocks of documents, by the first sort key. A search
+ * that visits the best blocks first can skip most of the others.
+ */
+public final class HitBounds {
+  private final HitPlan plan;
+  private final SortSource firstSource;
+  private final SnapshotSearcher searcher;
+  private final LeafReader reader;
+  private final @Nullable Float constantScore;
+  private final ValueBounds seqNos;
+
+  /** No document from {@code startDoc} up to {@code endDoc} precedes {@code bestHit}. */
+  public record Block(int startDoc, int endDoc, Hit bestHit) {}
+
+  HitBounds(
+      HitPlan plan,
+      SortSource firstSource,
+      SnapshotSearcher searcher,
+      LeafReader reader,
+      @Nullable Float constantScore) {
+    this.plan = plan;
+    this.firstSource = firstSource;
+    this.searcher = searcher;
+    this.reader = reader;
+    this.constantScore = constantScore;
+    this.seqNos =
+        Objects.requireNonNull(
+            Objects.requireNonNull(ColumnValues.findColumn(reader, ShardSnapshot.SEQ_NO_FIELD))
+                .bounds());
+  }
+
+  /** Returns false if no document of the segment can enter {@code queue}. */
+  public boolean mayContainHits(HitQueue queue) throws IOException {
+    SortSource.Span span = findSpan(ValueBounds.ALL_BLOCKS);
+    return span == null || plan.mayEnterQueue(createHit(span.first(), seqNos.minimum()), queue);
+  }
+
+  public boolean hasBlocks() throws IOException {
+    return (reader.maxDoc() - 1) >>> seqNos.blockShift() > 0 && findSpan(0) != null;
+  }
+
+  /** Returns the blocks of a range that earlier pages have not exhausted, best first. */
+  public List<Block> listBlocks(int startDoc, int endDoc) throws IOException {
+    int shift = seqNos.blockShift();
+    List<Block> blocks = new ArrayList<>();
+    for (int block = startDoc >>> shift; block <= (endDoc - 1) >>> shift; block++) {
+      SortSource.Span span = Objects.requireNonNull(findSpan(block));
+      if (plan.mayFollowPreviousPage(createHit(span.last(), seqNos.getMaximum(block)))) {
+        blocks.add(
+            new Block(
+                Math.max(startDoc, block << shift),
+                Math.min(endDoc, (block + 1) << shift),
+                createHit(span.first(), seqNos.getMinimum(block))));
+      }
+    }
+    blocks.sort((left, right) -> plan.compareBound(left.bestHit, right.bestHit));
+    return blocks;
+  }
+
+  private SortSource.@Nullable Span findSpan(int block) throws IOException {
+    return firstSource.findSpan(searcher, reader, block, constantScore);
+  }
+
+  private Hit createHit(@Nullable Object firstValue, long seqNo) {
+    int shard = searcher.getSnapshot().getShardId().shard();
+    @Nullable Object[] values = {firstValue};
+    return new Hit(
+        searcher.getIndexName(), shard, seqNo, Float.NaN, values, null, null, Hit.NO_HIGHLIGHT);
+  }
+}
