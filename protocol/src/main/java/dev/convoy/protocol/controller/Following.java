@@ -64,7 +64,7 @@ public final class Following {
   }
 
   /** Makes this cluster take its lineage, epoch and leader from {@code remoteCluster}. */
-  static void join(Transaction transaction, String remoteCluster) {
+  public static void join(Transaction transaction, String remoteCluster) {
     transaction.updateCluster(
         cluster -> cluster.setLeader(remoteCluster).getCatalogBuilder().clearLineage());
   }

@@ -1,8 +1,10 @@
 package dev.convoy.protocol.failover;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.protocol.controller.CatalogAdoption;
+import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.TailSources;
 import dev.convoy.protocol.controller.Transaction;
@@ -15,9 +17,10 @@ final class LeaderDiscovery {
   /** Returns whether the sender holds a copy of this cluster's catalog. */
   static boolean observeMessage(Transaction transaction, FailoverMessage message) {
     String sender = message.getCluster();
-    if (Leadership.isJoining(transaction.getCluster())
-        && sender.equals(transaction.getCluster().getLeader())
-        && !message.getLineage().isEmpty()) {
+    if (isRebuiltGroupMember(transaction.getState(), message)) {
+      Following.join(transaction, sender);
+    }
+    if (completesJoin(transaction.getCluster(), message)) {
       transaction.updateCluster(
           cluster ->
               cluster
@@ -49,6 +52,30 @@ final class LeaderDiscovery {
   static boolean hasSameMembers(ClusterInfo cluster, FailoverMessage message) {
     return Set.copyOf(message.getGroupList())
         .equals(Set.copyOf(cluster.getFailover().getGroupList()));
+  }
+
+  /** An empty first member leads epoch 1, unless the other members have an earlier catalog. */
+  private static boolean isRebuiltGroupMember(ClusterState state, FailoverMessage message) {
+    ClusterInfo cluster = state.cluster();
+    return cluster.getEpoch() == 1
+        && message.getEpoch() > 1
+        && Leadership.isLeader(cluster)
+        && Leadership.hasGroup(cluster)
+        && hasSameMembers(cluster, message)
+        && !message.getLineage().equals(cluster.getCatalog().getLineage())
+        && state.indices().isEmpty();
+  }
+
+  /**
+   * A rebuilt cluster waits while the sender still takes its name for the leader's. If it led that
+   * catalog, the followers would mirror its emptiness.
+   */
+  private static boolean completesJoin(ClusterInfo cluster, FailoverMessage message) {
+    return Leadership.isJoining(cluster)
+        && message.getCluster().equals(cluster.getLeader())
+        && !message.getLineage().isEmpty()
+        && (!message.getLeader().equals(cluster.getName())
+            || message.getLineage().startsWith(cluster.getUuid()));
   }
 
   /** Without a majority, operators can promote two clusters to one epoch. One of them moves on. */

@@ -2,24 +2,64 @@ package dev.convoy.protocol.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.controller.Following;
+import dev.convoy.protocol.controller.Leadership;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LeaderDiscoveryTest {
+  private static final List<String> GROUP = List.of("home", "east", "west");
+
+  private final ControllerFixture home = new ControllerFixture("home", 1, "east", "west");
+
   @Test
   void clusterRestoredFromBeforeItsPromotionStartsALaterEpoch() {
-    var home = new ControllerFixture("home", 1, "east");
-    FailoverMessage followerStatus =
+    ClusterInfo cluster =
+        observeEast(home.getState().cluster().getCatalog().getLineage(), 3, "home");
+
+    assertThat(cluster.getLeader()).isEqualTo("home");
+    assertThat(cluster.getEpoch()).isEqualTo(4);
+  }
+
+  @Test
+  void rebuiltClusterJoinsOnlyOnceAnotherOneLeads() {
+    home.getController().update(0, transaction -> Following.join(transaction, "east"));
+
+    assertThat(Leadership.isJoining(observeEast("earlier", 1, "home"))).isTrue();
+
+    ClusterInfo cluster = observeEast("earlier", 2, "east");
+    assertThat(cluster.getLeader()).isEqualTo("east");
+    assertThat(cluster.getCatalog().getLineage()).isEqualTo("earlier");
+  }
+
+  @Test
+  void rebuiltFirstMemberOfAGroupFollowsTheElectedLeader() {
+    home.execute(
+        Command.newBuilder().setSetFailoverGroup(FailoverGroup.newBuilder().addAllClusters(GROUP)));
+
+    assertThat(Leadership.isLeader(observeEast("earlier", 3, "home"))).isFalse();
+
+    ClusterInfo cluster = observeEast("earlier", 4, "west");
+    assertThat(cluster.getLeader()).isEqualTo("west");
+    assertThat(cluster.getEpoch()).isEqualTo(4);
+  }
+
+  /** Returns home's view after a message with east's. */
+  private ClusterInfo observeEast(String lineage, long epoch, String leader) {
+    FailoverMessage status =
         Peers.createMessage(home.getState().cluster(), FailoverMessage.Kind.STATUS)
             .setCluster("east")
-            .setEpoch(3)
+            .setLineage(lineage)
+            .setEpoch(epoch)
+            .setLeader(leader)
             .build();
-
     home.getController()
-        .update(0, transaction -> LeaderDiscovery.observeMessage(transaction, followerStatus));
-
-    assertThat(home.getState().cluster().getLeader()).isEqualTo("home");
-    assertThat(home.getState().cluster().getEpoch()).isEqualTo(4);
+        .update(0, transaction -> LeaderDiscovery.observeMessage(transaction, status));
+    return home.getState().cluster();
   }
 }
