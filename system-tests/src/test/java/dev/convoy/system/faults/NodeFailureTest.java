@@ -1,12 +1,13 @@
 package dev.convoy.system.faults;
 
 import static dev.convoy.system.load.RecordedLoad.Activity.CONDITIONAL_UPDATES;
-import static dev.convoy.system.load.RecordedLoad.Activity.FLUSHES;
+import static dev.convoy.system.load.RecordedLoad.Activity.REGISTERS;
 import static dev.convoy.system.load.RecordedLoad.Activity.ROLLOVERS;
 import static dev.convoy.system.load.RecordedLoad.FIXED_STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.emulator.LinkConditions;
+import dev.convoy.system.load.RecordedLoad.Activity;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,7 @@ class NodeFailureTest extends FaultScenario {
 
   @Test
   void killedPrimariesAreReplaced() {
-    load.start(ROLLOVERS, FLUSHES, CONDITIONAL_UPDATES);
+    load.start(Activity.values());
     for (int round = 0; round < 3; round++) {
       String primary = findPrimary("home");
       control.kill(primary);
@@ -45,7 +46,7 @@ class NodeFailureTest extends FaultScenario {
 
   @Test
   void pausedPrimariesAreReplaced() {
-    load.start(ROLLOVERS, FLUSHES, CONDITIONAL_UPDATES);
+    load.start(Activity.values());
     for (int round = 0; round < 3; round++) {
       String primary = findPrimary("home");
       control.pause(primary);
@@ -59,7 +60,7 @@ class NodeFailureTest extends FaultScenario {
 
   @Test
   void primariesBehindOneWayPartitionsAreReplaced() {
-    load.start(ROLLOVERS, CONDITIONAL_UPDATES);
+    load.start(ROLLOVERS, CONDITIONAL_UPDATES, REGISTERS);
     control.partitionOneWay(findPrimary("home"), "home");
     waitForWritesAfter("blocked the primary's outgoing traffic", "home");
     control.heal();
@@ -73,7 +74,7 @@ class NodeFailureTest extends FaultScenario {
 
   @Test
   void connectionResetsDuplicateNothing() throws Exception {
-    load.start(ROLLOVERS, CONDITIONAL_UPDATES);
+    load.start(ROLLOVERS, CONDITIONAL_UPDATES, REGISTERS);
     // The delay keeps requests in flight, so that most resets lose a response.
     control.setLink(
         "home",

@@ -1,6 +1,8 @@
 package dev.convoy.system.faults;
 
 import static dev.convoy.system.load.RecordedLoad.Activity.FLUSHES;
+import static dev.convoy.system.load.RecordedLoad.Activity.PAGED_READS;
+import static dev.convoy.system.load.RecordedLoad.Activity.REGISTERS;
 import static dev.convoy.system.load.RecordedLoad.Activity.ROLLOVERS;
 
 import dev.convoy.cli.client.RestClient;
@@ -52,7 +54,7 @@ class RandomFaultTest extends FaultScenario {
             searchReplicaCount),
         // A region failover may move a conflicting update to the conflict stream.
         cluster.listRegions().size() == 3
-            ? new Activity[] {ROLLOVERS, FLUSHES}
+            ? new Activity[] {ROLLOVERS, FLUSHES, REGISTERS, PAGED_READS}
             : Activity.values());
     List<String> targets = new ArrayList<>(cluster.listRunningNodes());
     cluster.listRegions().forEach(region -> targets.add(region + "-store"));

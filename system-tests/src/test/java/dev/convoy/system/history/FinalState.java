@@ -10,12 +10,14 @@ import java.util.Map;
  * @param backingIndices the leader's, by stream
  * @param leaderCopies the leader's primary of each index
  * @param otherCopies every other copy in every region
+ * @param registersByNode the values by id in each copy of the index of registers
  */
 public record FinalState(
     Map<String, List<String>> backingIndices,
     List<Copy> leaderCopies,
     List<Copy> otherCopies,
-    long counterValue) {
+    long counterValue,
+    Map<String, Map<String, String>> registersByNode) {
 
   /** A stored event. */
   public record Document(long eventNumber, Position position, long primaryTerm, String source) {}

@@ -12,10 +12,14 @@ public record History(
     Queue<Write> writes,
     Queue<Read> reads,
     Queue<StreamSample> streamSamples,
-    Queue<Increment> increments) {
+    Queue<Increment> increments,
+    Queue<RegisterOperation> registerOperations,
+    Queue<PagedRead> pagedReads) {
 
   public History() {
     this(
+        new ConcurrentLinkedQueue<>(),
+        new ConcurrentLinkedQueue<>(),
         new ConcurrentLinkedQueue<>(),
         new ConcurrentLinkedQueue<>(),
         new ConcurrentLinkedQueue<>(),
@@ -60,7 +64,7 @@ public record History(
   public record Fingerprint(int eventCount, long tokenSum) {
     static final Fingerprint EMPTY = new Fingerprint(0, 0);
 
-    Fingerprint add(Fingerprint other) {
+    public Fingerprint add(Fingerprint other) {
       return new Fingerprint(eventCount + other.eventCount, tokenSum + other.tokenSum);
     }
   }
@@ -80,6 +84,9 @@ public record History(
       boolean incomplete,
       List<Event> checkpointEvents,
       Map<EventGroup, Fingerprint> fingerprints) {}
+
+  /** The hits of all pages of a scroll or point in time, and its first page's aggregations. */
+  public record PagedRead(Read firstPage, Map<EventGroup, Fingerprint> hits) {}
 
   /** A stream's backing indices as one node listed them. The last one is the write index. */
   public record StreamSample(String node, String stream, List<String> backingIndices) {}

@@ -8,9 +8,11 @@ import dev.convoy.system.history.History.EventGroup;
 import dev.convoy.system.history.History.Fingerprint;
 import dev.convoy.system.history.History.Increment;
 import dev.convoy.system.history.History.Outcome;
+import dev.convoy.system.history.History.PagedRead;
 import dev.convoy.system.history.History.Read;
 import dev.convoy.system.history.History.StreamSample;
 import dev.convoy.system.history.History.Write;
+import dev.convoy.system.history.RegisterOperation.Kind;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +59,8 @@ public final class HistoryChecker {
     checker.checkCopiesAreIdentical();
     checker.checkSingleWritableRegion();
     checker.checkIncrements();
+    checker.checkRegisters();
+    history.pagedReads().forEach(checker::checkPagedRead);
     return checker.violations;
   }
 
@@ -212,6 +216,23 @@ public final class HistoryChecker {
     }
     if (finalState.counterValue() > highestPossibleValue) {
       violations.add(Promise.NO_LOST_UPDATES, "no client wrote " + finalState.counterValue());
+    }
+  }
+
+  /** After a region failover, a client cannot know whether a leader answered its get. */
+  private void checkRegisters() {
+    RegisterChecker.checkRegisters(
+        history.registerOperations().stream()
+            .filter(operation -> !leaderChanged || operation.kind() != Kind.REALTIME_GET)
+            .toList(),
+        finalState.registersByNode(),
+        violations);
+  }
+
+  private void checkPagedRead(PagedRead read) {
+    checkRead(read.firstPage());
+    if (!read.hits().equals(read.firstPage().fingerprints())) {
+      violations.add(Promise.PAGES_MATCH_SNAPSHOT, read.toString());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.system.history;
 
+import static dev.convoy.system.history.RegisterOperation.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.system.history.FinalState.Copy;
@@ -8,10 +9,12 @@ import dev.convoy.system.history.History.EventGroup;
 import dev.convoy.system.history.History.Fingerprint;
 import dev.convoy.system.history.History.Increment;
 import dev.convoy.system.history.History.Outcome;
+import dev.convoy.system.history.History.PagedRead;
 import dev.convoy.system.history.History.Position;
 import dev.convoy.system.history.History.Read;
 import dev.convoy.system.history.History.StreamSample;
 import dev.convoy.system.history.History.Write;
+import dev.convoy.system.history.RegisterOperation.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +23,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Plants one violation at a time in a correct history of events 0 to 4, one per second. */
@@ -32,6 +36,7 @@ class HistoryCheckerTest {
   private final List<Document> leaderDocuments = new ArrayList<>();
   private List<Document> followerDocuments = leaderDocuments;
   private long counterValue = 1;
+  private Map<String, String> registers = Map.of();
 
   @BeforeEach
   void recordCorrectHistory() {
@@ -165,6 +170,45 @@ class HistoryCheckerTest {
     assertBrokenPromises(Promise.NO_LOST_UPDATES);
   }
 
+  /** The register holds v1 from second 1, v2 from second 3, and nothing from second 5. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, absent, true", "0, v1, false", "0, present, false", "2, absent, false", "2, present, true",
+    "3, v1, true", "3, v2, true", "4, v1, false", "6, v2, false", "6, present, false"
+  })
+  void detectsOutdatedDocumentRead(int second, String value, boolean isPermitted) {
+    addRegisterOperation(1, Kind.WRITE, "v1", Outcome.ACKNOWLEDGED);
+    addRegisterOperation(3, Kind.WRITE, "v2", Outcome.ACKNOWLEDGED);
+    addRegisterOperation(5, Kind.WRITE, ABSENT, Outcome.ACKNOWLEDGED);
+    addRegisterOperation(second, Kind.REALTIME_GET, value, Outcome.ACKNOWLEDGED);
+    assertBrokenPromises(
+        isPermitted ? new Promise[0] : new Promise[] {Promise.DOCUMENT_READS_ARE_CURRENT});
+  }
+
+  @Test
+  void detectsLostDelete() {
+    addRegisterOperation(1, Kind.WRITE, "v1", Outcome.UNKNOWN);
+    addRegisterOperation(2, Kind.WRITE, "v2", Outcome.ACKNOWLEDGED);
+    addRegisterOperation(3, Kind.WRITE, ABSENT, Outcome.ACKNOWLEDGED);
+    registers = Map.of("id", "v1");
+    assertBrokenPromises();
+    registers = Map.of("id", "v2");
+    assertBrokenPromises(Promise.LAST_WRITE_SURVIVES);
+  }
+
+  @Test
+  void detectsPagesThatOmitEvents() {
+    history.pagedReads().add(new PagedRead(history.reads().element(), Map.of()));
+    assertBrokenPromises(Promise.PAGES_MATCH_SNAPSHOT);
+  }
+
+  private void addRegisterOperation(int second, Kind kind, String value, Outcome outcome) {
+    long sentNanos = second * SECOND_NANOS;
+    history
+        .registerOperations()
+        .add(new RegisterOperation("home-0", "id", kind, value, sentNanos, sentNanos + 1, outcome));
+  }
+
   private static Document createDocument(long number, long seqNo) {
     var position = new Position("first", seqNo, "id-" + number);
     return new Document(number, position, 1, new Event(number, STREAM).formatSource());
@@ -211,7 +255,8 @@ class HistoryCheckerTest {
                 new Copy("home-0", "first", leaderDocuments),
                 new Copy("home-0", "second", List.of())),
             List.of(new Copy("east-0", "first", followerDocuments)),
-            counterValue);
+            counterValue,
+            Map.of("home-0", registers));
     assertThat(HistoryChecker.findViolations(history, finalState).getBrokenPromises())
         .containsExactly(expected);
   }

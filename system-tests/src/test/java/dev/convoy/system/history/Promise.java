@@ -26,5 +26,11 @@ public enum Promise {
   /** No region acknowledges a write while another one leads. */
   SINGLE_WRITABLE_REGION,
   /** Of the conditional writes against one version at most one succeeds, and it stays. */
-  NO_LOST_UPDATES
+  NO_LOST_UPDATES,
+  /** A realtime get, a 404, a 409 and a read with {@code max_staleness=0} are not out of date. */
+  DOCUMENT_READS_ARE_CURRENT,
+  /** A document ends as its last write or delete left it. */
+  LAST_WRITE_SURVIVES,
+  /** The pages of a scroll or point in time hold each event of its snapshot once, and no other. */
+  PAGES_MATCH_SNAPSHOT
 }

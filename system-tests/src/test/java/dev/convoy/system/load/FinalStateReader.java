@@ -12,6 +12,7 @@ import dev.convoy.system.history.FinalState.Document;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -50,7 +51,25 @@ record FinalStateReader(TestCluster cluster, String leaderRegion) {
           .isEqualTo(backingIndices);
     }
     long counterValue = new CounterClient(cluster.getClient(leaderRegion)).readValue();
-    return new FinalState(backingIndices, leaderCopies, otherCopies, counterValue);
+    return new FinalState(backingIndices, leaderCopies, otherCopies, counterValue, readRegisters());
+  }
+
+  private Map<String, Map<String, String>> readRegisters() {
+    Map<String, Map<String, String>> valuesByNode = new TreeMap<>();
+    for (String region : cluster.listRegions()) {
+      for (String node : cluster.listCopyNodes(region, RegisterClients.INDEX + "*")) {
+        String path =
+            "/%s/_search?size=10000&preference=_only_nodes:%s"
+                .formatted(RegisterClients.INDEX, node);
+        Map<String, String> values = new TreeMap<>();
+        for (JsonNode hit : cluster.getClient(node).get(path).requiredAt("/hits/hits")) {
+          String value = hit.requiredAt("/_source/value").asString();
+          values.merge(hit.required("_id").asString(), value, String::concat);
+        }
+        valuesByNode.put(node, values);
+      }
+    }
+    return valuesByNode;
   }
 
   private Copy readCopy(ShardCopy copy) {

@@ -58,13 +58,18 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   public enum Activity {
     ROLLOVERS,
     FLUSHES,
-    CONDITIONAL_UPDATES
+    CONDITIONAL_UPDATES,
+    /** Writes, deletes and gets of single documents. */
+    REGISTERS,
+    /** Scrolls and points in time. */
+    PAGED_READS
   }
 
   private final TestCluster cluster;
   private final List<String> streams;
   private final History history = new History();
   private final EventWriter writer;
+  private final RegisterClients registers = new RegisterClients(history);
   private final ClientThreads clients;
   private final Set<String> unwrittenRegions = ConcurrentHashMap.newKeySet();
   private String testName;
@@ -89,7 +94,12 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
     if (context.getExecutionException().isPresent()) {
       List<String> lines =
           Stream.of(
-                  history.writes(), history.reads(), history.streamSamples(), history.increments())
+                  history.writes(),
+                  history.reads(),
+                  history.streamSamples(),
+                  history.increments(),
+                  history.registerOperations(),
+                  history.pagedReads())
               .flatMap(entries -> entries.stream().map(Object::toString))
               .toList();
       Files.write(cluster.getControl().getDirectory().resolve("history.txt"), lines);
@@ -113,6 +123,9 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
     RestClient home = cluster.getClient("home");
     home.put("/_index_template/events", template);
     new CounterClient(home).createCounter();
+    if (List.of(activities).contains(Activity.REGISTERS)) {
+      home.put("/" + RegisterClients.INDEX, null);
+    }
     writer.sendBulk("home", home);
     cluster.waitUntilConverged("*");
     for (String region : cluster.listRegions()) {
@@ -231,12 +244,15 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
     waitForFreshReads();
     clients.stopClients();
     System.out.printf(
-        "MEASURED %s: writes %s, %d reads, %d stream samples, %d increments, errors %s%n",
+        "MEASURED %s: writes %s, %d reads, %d stream samples, %d increments, %d register"
+            + " operations, %d paged reads, errors %s%n",
         testName,
         history.writes().stream().collect(groupingBy(Write::outcome, counting())),
         history.reads().size(),
         history.streamSamples().size(),
         history.increments().size(),
+        history.registerOperations().size(),
+        history.pagedReads().size(),
         clients.getErrorCounts());
     Violations violations =
         HistoryChecker.findViolations(
@@ -264,6 +280,17 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
       clients.startClient(
           Duration.ofSeconds(4),
           random -> client.post("/" + selectStream(random, 0) + "/_flush", null));
+    }
+    if (activities.contains(Activity.REGISTERS)) {
+      Duration interval = Duration.ofMillis(50);
+      clients.startClient(
+          interval, random -> registers.writeDocument(region, node, client, random));
+      clients.startClient(
+          interval, random -> registers.readDocument(region, node, reader.client(), random));
+    }
+    if (activities.contains(Activity.PAGED_READS)) {
+      clients.startClient(
+          Duration.ofSeconds(5), random -> reader.readPages(selectStream(random, 0), random));
     }
     if (activities.contains(Activity.CONDITIONAL_UPDATES)) {
       var counter = new CounterClient(client);

@@ -3,10 +3,12 @@ package dev.convoy.system.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.cli.client.RestClient;
+import dev.convoy.model.Json;
 import dev.convoy.system.history.Event;
 import dev.convoy.system.history.History;
 import dev.convoy.system.history.History.EventGroup;
 import dev.convoy.system.history.History.Fingerprint;
+import dev.convoy.system.history.History.PagedRead;
 import dev.convoy.system.history.History.Read;
 import dev.convoy.system.history.History.StreamSample;
 import java.net.URLEncoder;
@@ -19,6 +21,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads through one node and records each successful response. */
 record StreamReader(History history, EventWriter writer, String node, RestClient client) {
@@ -28,6 +31,16 @@ record StreamReader(History history, EventWriter writer, String node, RestClient
         "aggs": {"id_kinds": {"terms": {"field": "has_client_id"},
           "aggs": {"tokens": {"sum": {"field": "token"}}}}}}}}
       """;
+
+  /** Each matches every event, through another index structure. */
+  private static final List<String> QUERIES =
+      List.of(
+          "{\"match_all\": {}}",
+          "{\"match\": {\"message\": \"pallet\"}}",
+          "{\"range\": {\"@timestamp\": {\"gte\": 0}}}",
+          "{\"terms\": {\"has_client_id\": [true, false]}}");
+
+  private static final int PAGE_SIZE = 1000;
   private static final List<Duration> STALENESS_BOUNDS =
       List.of(Duration.ofMillis(300), Duration.ofSeconds(1), Duration.ofSeconds(3));
 
@@ -53,19 +66,43 @@ record StreamReader(History history, EventWriter writer, String node, RestClient
     }
 
     long sentNanos = System.nanoTime();
-    JsonNode response = client.post(path.toString(), FINGERPRINT_REQUEST);
-    history
-        .reads()
-        .add(
-            new Read(
-                node,
-                stream,
-                sentNanos,
-                maxStaleness,
-                parseStaleness(response),
-                response.requiredAt("/_freshness/incomplete").asBoolean(),
-                checkpointEvents,
-                parseFingerprints(response)));
+    JsonNode response = client.post(path.toString(), createRequest(random));
+    history.reads().add(parseRead(response, stream, sentNanos, maxStaleness, checkpointEvents));
+  }
+
+  /** Pages through a scroll or a point in time while writes, flushes and faults continue. */
+  void readPages(String stream, RandomGenerator random) {
+    ObjectNode request = createRequest(random).put("size", PAGE_SIZE).put("_source", "event");
+    // In ascending order, later pages would show events that are newer than the snapshot.
+    request.putObject("sort").put("@timestamp", random.nextBoolean() ? "asc" : "desc");
+    boolean isScroll = random.nextBoolean();
+    long sentNanos = System.nanoTime();
+    if (!isScroll) {
+      JsonNode opened = client.post("/" + stream + "/_pit?keep_alive=10s", null);
+      request.putObject("pit").put("keep_alive", "10s").set("id", opened.required("id"));
+    }
+    JsonNode page =
+        client.post(isScroll ? "/" + stream + "/_search?scroll=10s" : "/_search", request);
+    Read firstPage = parseRead(page, stream, sentNanos, null, List.of());
+    request.remove("aggs");
+    Map<EventGroup, Fingerprint> hits = new HashMap<>();
+    while (!page.requiredAt("/hits/hits").isEmpty()) {
+      for (JsonNode hit : page.requiredAt("/hits/hits")) {
+        long number = hit.requiredAt("/_source/event").asLong();
+        hits.merge(
+            new EventGroup(hit.required("_index").asString(), Event.hasClientId(number)),
+            new Fingerprint(1, Event.computeToken(number)),
+            Fingerprint::add);
+        request.set("search_after", hit.required("sort"));
+      }
+      page =
+          isScroll
+              ? client.post(
+                  "/_search/scroll",
+                  Map.of("scroll", "10s", "scroll_id", page.required("_scroll_id")))
+              : client.post("/_search", request);
+    }
+    history.pagedReads().add(new PagedRead(firstPage, hits));
   }
 
   void sampleStreams() {
@@ -84,6 +121,28 @@ record StreamReader(History history, EventWriter writer, String node, RestClient
           stream.required("indices").findValuesAsString("index_name"));
     }
     return indicesByStream;
+  }
+
+  private static ObjectNode createRequest(RandomGenerator random) {
+    ObjectNode request = (ObjectNode) Json.MAPPER.readTree(FINGERPRINT_REQUEST);
+    return request.set("query", Json.MAPPER.readTree(QUERIES.get(random.nextInt(QUERIES.size()))));
+  }
+
+  private Read parseRead(
+      JsonNode response,
+      String stream,
+      long sentNanos,
+      Duration maxStaleness,
+      List<Event> checkpointEvents) {
+    return new Read(
+        node,
+        stream,
+        sentNanos,
+        maxStaleness,
+        parseStaleness(response),
+        response.requiredAt("/_freshness/incomplete").asBoolean(),
+        checkpointEvents,
+        parseFingerprints(response));
   }
 
   private static Duration parseStaleness(JsonNode response) {
