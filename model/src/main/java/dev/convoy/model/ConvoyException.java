@@ -2,6 +2,8 @@ package dev.convoy.model;
 
 /** An error that a client sees: an HTTP status, an Elasticsearch error type and a reason. */
 public class ConvoyException extends RuntimeException {
+  private static final String INDEX_NOT_FOUND = "index_not_found_exception";
+
   private final int status;
   private final String type;
   private final String reason;
@@ -19,7 +21,11 @@ public class ConvoyException extends RuntimeException {
   }
 
   public static ConvoyException indexNotFound(String name) {
-    return new ConvoyException(404, "index_not_found_exception", "no such index [" + name + "]");
+    return new ConvoyException(404, INDEX_NOT_FOUND, "no such index [" + name + "]");
+  }
+
+  public boolean isIndexNotFound() {
+    return getType().equals(INDEX_NOT_FOUND);
   }
 
   public static ConvoyException overloaded(String reason) {

@@ -59,6 +59,9 @@ final class CopyService implements Transport.RequestHandler {
       CopyRequest.Operation operation, CopyRequest.Target target) {
     LocalCopy copy = shards.findCopy(ShardId.fromKey(target.getKey()));
     if (copy == null || copy.getState() == ShardService.State.RECOVERING) {
+      if (copy != null && operation == CopyRequest.Operation.WAIT_UNTIL_APPLIED) {
+        copy.deferReadsUntil(target.getArgument());
+      }
       return CompletableFuture.completedFuture(
           CopyStatus.newBuilder().setStalenessMillis(-1).build());
     }

@@ -118,13 +118,21 @@ record GetEndpoints(ReadCoordinator coordinator) {
 
   private CompletableFuture<RestResponse> readItems(
       RestRequest request, List<Item> items, Supplier<RestResponse> renderer) {
-    return coordinator.read(
-        ReadOptions.parse(request, request.getBoolean("realtime", true)),
-        state -> planRead(state, request, items),
-        read -> {
-          assignResults(read, items);
-          return renderer.get();
-        });
+    ReadOptions options = ReadOptions.parse(request, request.getBoolean("realtime", true));
+    ClusterState known = coordinator.metadata().getState();
+    CompletableFuture<?> barrier =
+        items.stream().allMatch(item -> isKnown(known, item.indexName))
+            ? CompletableFuture.completedFuture(known)
+            : coordinator.waitForCatalog();
+    return barrier.thenCompose(
+        _ ->
+            coordinator.read(
+                options,
+                state -> planRead(state, request, items),
+                read -> {
+                  assignResults(read, items);
+                  return renderer.get();
+                }));
   }
 
   private static ReadCoordinator.Plan<List<GetRead.Found>> planRead(
@@ -146,6 +154,11 @@ record GetEndpoints(ReadCoordinator coordinator) {
       }
     }
     return new ReadCoordinator.Plan<>(new GetRead(keys), shardIds);
+  }
+
+  private static boolean isKnown(ClusterState state, String name) {
+    return state.indicesByName().containsKey(name)
+        || state.findResource(Resource.Kind.ALIAS, name) != null;
   }
 
   private static IndexInfo resolveIndex(ClusterState state, RestRequest request, String name) {

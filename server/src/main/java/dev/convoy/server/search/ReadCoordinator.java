@@ -6,6 +6,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,8 +50,17 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
     SearchBudget budget = options.createBudget();
     return CompletableFuture.completedFuture(budget)
         .thenCompose(_ -> runAttempt(options, planner, budget))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof ConvoyException error && error.isIndexNotFound()
+                    ? waitForCatalog().thenCompose(_ -> runAttempt(options, planner, budget))
+                    : CompletableFuture.failedFuture(failure))
         .thenApply(finisher)
         .whenComplete((_, _) -> budget.close());
+  }
+
+  CompletableFuture<?> waitForCatalog() {
+    return CatalogBarrier.waitUntilCurrent(metadata, executor);
   }
 
   private <R> CompletableFuture<CompletedRead<R>> runAttempt(

@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   private final long copyId;
   private final ShardIndex index;
   private final CopyStatus status = new CopyStatus();
+  private final AtomicLong refreshedEnd = new AtomicLong();
   private volatile @Nullable PrimaryWrites writes;
   private volatile boolean deleted;
   private @Nullable CopyRebuild rebuild;
@@ -79,9 +81,11 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   @Override
   public ShardService.State getState() {
+    long appliedEnd = index.getAppliedEnd();
     if (applier.isStopped()
         || maintenance.isPreloading()
-        || !status.isReadable(index.getAppliedEnd())) {
+        || appliedEnd < refreshedEnd.get()
+        || !status.isReadable(appliedEnd)) {
       return ShardService.State.RECOVERING;
     }
     return status.isStale() ? ShardService.State.STALE : ShardService.State.STARTED;
@@ -149,6 +153,11 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   @Override
   public CompletableFuture<@Nullable Void> waitUntilApplied(long end, Duration timeout) {
     return applier.waitUntilApplied(end, timeout);
+  }
+
+  @Override
+  public void deferReadsUntil(long end) {
+    refreshedEnd.accumulateAndGet(end, Math::max);
   }
 
   @Override

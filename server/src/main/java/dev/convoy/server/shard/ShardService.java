@@ -65,6 +65,9 @@ public interface ShardService {
     /** Completes once the applied end reaches {@code end}, or fails with 503 on a timeout. */
     CompletableFuture<@Nullable Void> waitUntilApplied(long end, Duration timeout);
 
+    /** Keeps a recovering copy from starting below {@code end}, which a refresh has promised. */
+    void deferReadsUntil(long end);
+
     CompletableFuture<@Nullable Void> flush();
 
     CompletableFuture<@Nullable Void> forceMerge(int maxSegmentCount);

@@ -15,10 +15,8 @@ import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.rest.TargetResolver;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,14 +44,17 @@ final class ItemRouter {
     return new ItemRouter(newState, permittedNames);
   }
 
-  /** Returns the targets that must be created first. A delete creates nothing. */
-  Set<String> findMissingTargets(List<BulkItem> items) {
-    Set<String> names = new HashSet<>();
+  /** Returns the unknown targets, and whether each is to be created. A delete creates nothing. */
+  Map<String, Boolean> findMissingTargets(List<BulkItem> items) {
+    Map<String, Boolean> names = new HashMap<>();
     for (BulkItem item : items) {
-      if (item.getResult() == null && item.getWrite().type() != WriteItem.Type.DELETE) {
+      if (item.getResult() == null) {
         Target target = resolveTarget(item.getTarget());
         if (target.index == null && target.permitted) {
-          names.add(item.getTarget());
+          names.merge(
+              item.getTarget(),
+              item.getWrite().type() != WriteItem.Type.DELETE,
+              Boolean::logicalOr);
         }
       }
     }

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
 import java.io.Closeable;
 import java.util.HashMap;
@@ -64,7 +65,7 @@ public final class WriteCoordinator implements Closeable {
   /** Gives every item a result, then completes with the committed ends of the written shards. */
   public CompletableFuture<CheckpointToken> write(List<BulkItem> items, WriteOptions options) {
     var router = new ItemRouter(metadata.getState(), options.permittedNames());
-    Set<String> missingTargets = router.findMissingTargets(items);
+    Map<String, Boolean> missingTargets = router.findMissingTargets(items);
     if (missingTargets.isEmpty()) {
       return writeSlices(router, items, options, new HashMap<>());
     }
@@ -83,13 +84,19 @@ public final class WriteCoordinator implements Closeable {
   }
 
   /** Fails the items of a target that cannot be created. Concurrent requests share a command. */
-  private CompletableFuture<?> createTargets(Set<String> names, List<BulkItem> items) {
+  private CompletableFuture<?> createTargets(
+      Map<String, Boolean> missingTargets, List<BulkItem> items) {
+    List<String> names = missingTargets.keySet().stream().filter(missingTargets::get).toList();
     if (names.size() > MAX_CREATED_TARGETS) {
       throw ConvoyException.illegalArgument(
           "one request may create at most %d indices and streams but this one names %d"
               .formatted(MAX_CREATED_TARGETS, names.size()));
     }
-    Map<String, CompletableFuture<CommandResult>> results = new HashMap<>();
+    Map<String, CompletableFuture<?>> results = new HashMap<>();
+    if (names.size() < missingTargets.size()) {
+      CompletableFuture<?> barrier = CatalogBarrier.waitUntilCurrent(metadata, timer);
+      missingTargets.keySet().forEach(name -> results.put(name, barrier));
+    }
     for (String name : names) {
       CompletableFuture<CommandResult> creation =
           creations.computeIfAbsent(
@@ -100,7 +107,7 @@ public final class WriteCoordinator implements Closeable {
         .handle(
             (_, _) -> {
               for (BulkItem item : items) {
-                CompletableFuture<CommandResult> result = results.get(item.getTarget());
+                CompletableFuture<?> result = results.get(item.getTarget());
                 if (item.getResult() == null
                     && result != null
                     && result.isCompletedExceptionally()) {

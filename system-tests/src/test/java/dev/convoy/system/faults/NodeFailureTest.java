@@ -73,6 +73,16 @@ class NodeFailureTest extends FaultScenario {
   }
 
   @Test
+  void isolatedPrimaryAnswersNoGetThatItsSuccessorHasOutdated() throws Exception {
+    load.start(REGISTERS);
+    control.partition(cluster.listCopyNodes("home", "registers").getFirst(), "home");
+    load.waitForWrites("home");
+    Thread.sleep(FAULT_DURATION);
+    control.heal();
+    load.stopAndCheckPromises("home");
+  }
+
+  @Test
   void connectionResetsDuplicateNothing() throws Exception {
     load.start(ROLLOVERS, CONDITIONAL_UPDATES, REGISTERS);
     // The delay keeps requests in flight, so that most resets lose a response.
