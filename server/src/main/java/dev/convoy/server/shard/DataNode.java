@@ -4,7 +4,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.FollowScope;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.replication.CopyStatus;
@@ -31,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,9 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class DataNode implements ShardService, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataNode.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
-
-  /** Preparing this much source costs about as much CPU as the hand-off to a worker. */
-  private static final int MAX_INLINE_BYTES = 8192;
 
   private final Transport transport;
   private final ShardContext context;
@@ -110,24 +105,19 @@ public final class DataNode implements ShardService, Closeable {
     var future = new CompletableFuture<List<ShardWriteResponse>>();
     var responses = new ShardWriteResponse[writes.size()];
     var remainingCount = new AtomicInteger(responses.length);
-    IntFunction<Consumer<ShardWriteResponse>> responders =
-        position ->
-            response -> {
-              responses[position] = response;
-              if (remainingCount.decrementAndGet() == 0) {
-                future.complete(Arrays.asList(responses));
-              }
-            };
-    int inlineCount = submitInline(writes, responders);
-    if (inlineCount == responses.length) {
-      context.loop.wakeUp();
-      return future;
-    }
     writeQueue.submit(
         writes.stream().mapToInt(write -> write.items().size()).sum(),
         () -> {
-          for (int index = inlineCount; index < responses.length; index++) {
-            submitWrite(writes.get(index), responders.apply(index));
+          for (int index = 0; index < responses.length; index++) {
+            int position = index;
+            submitWrite(
+                writes.get(index),
+                response -> {
+                  responses[position] = response;
+                  if (remainingCount.decrementAndGet() == 0) {
+                    future.complete(Arrays.asList(responses));
+                  }
+                });
           }
           context.loop.wakeUp();
         });
@@ -200,38 +190,17 @@ public final class DataNode implements ShardService, Closeable {
     }
   }
 
-  /** Prepares a prefix of a small request on the calling thread, and returns its length. */
-  private int submitInline(
-      List<ShardWrite> writes, IntFunction<Consumer<ShardWriteResponse>> responders) {
-    int byteCount = 0;
-    for (ShardWrite write : writes) {
-      for (WriteItem item : write.items()) {
-        byteCount += item.sourceLength();
-        if (byteCount > MAX_INLINE_BYTES) {
-          return 0;
-        }
-      }
-    }
-    for (int index = 0; index < writes.size(); index++) {
-      PrimaryWrites primary = findPrimary(writes.get(index));
-      if (primary == null || !primary.trySubmit(writes.get(index), responders.apply(index))) {
-        return index;
-      }
-    }
-    return writes.size();
-  }
-
-  private @Nullable PrimaryWrites findPrimary(ShardWrite write) {
-    HostedCopy copy = context.copies.get(write.shardId());
-    return copy == null ? null : copy.getWrites();
-  }
-
   private void submitWrite(ShardWrite write, Consumer<ShardWriteResponse> responder) {
-    PrimaryWrites writes = findPrimary(write);
+    HostedCopy copy = context.copies.get(write.shardId());
+    PrimaryWrites writes = copy == null ? null : copy.getWrites();
     if (writes == null) {
       responder.accept(new ShardWriteResponse.Retry(false));
     } else {
-      writes.submit(write, responder);
+      writes.submit(
+          write,
+          (writer, index) -> writer.prepare(write.requestId(), write.items(), index),
+          responder,
+          0);
     }
   }
 

@@ -61,33 +61,6 @@ final class PrimaryWrites {
     this.retryDetector = new RetryDetector(copy.getIndex(), copy.retriedRequests);
   }
 
-  /** Like {@link #submit} for an I/O thread. Returns false, and does nothing, if it would block. */
-  boolean trySubmit(ShardWrite write, Consumer<ShardWriteResponse> responder) {
-    // Id lookups, a retry's search for its original and opening the writer can read the disk.
-    if (write.retryFromSeqNo() != ShardWrite.FIRST_ATTEMPT
-        || write.items().stream().anyMatch(item -> item.id() != null)
-        || !copy.applier.lock.tryLock()) {
-      return false;
-    }
-    try {
-      if (writer == null) {
-        return false;
-      }
-      submit(write, responder);
-      return true;
-    } finally {
-      copy.applier.lock.unlock();
-    }
-  }
-
-  void submit(ShardWrite write, Consumer<ShardWriteResponse> responder) {
-    submit(
-        write,
-        (current, index) -> current.prepare(write.requestId(), write.items(), index),
-        responder,
-        0);
-  }
-
   /** Runs on a worker. The caller wakes the protocol loop afterwards. */
   void submit(
       ShardWrite write,
