@@ -62,7 +62,8 @@ public final class NettyTransport implements Transport, Closeable {
     this.settings = settings;
     dispatcher = new Dispatcher(settings.cluster());
     // Fewer threads handle more frames per wake-up.
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 16, 2, 4);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int threadCount = coreCount <= 4 ? 1 : Math.clamp(coreCount / 16, 2, 4);
     eventLoops = Sockets.createEventLoops("transport", threadCount);
     localEventLoop = eventLoops.next();
     clientTemplate = new Bootstrap().channel(Sockets.getChannelClass()).disableResolver();
