@@ -59,7 +59,7 @@ public interface ShardIndex extends Closeable {
    */
   @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) throws IOException;
 
-  /** Returns the heap that a {@link #flush} would release, were the tail indexed. Cheap. */
+  /** Returns the heap that a {@link #flush} would release, were the tail indexed. Never blocks. */
   long getUnflushedBytes();
 
   /** Returns whether the memory tail has reached the size at which it should be flushed. Cheap. */

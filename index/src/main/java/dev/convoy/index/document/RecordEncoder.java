@@ -64,7 +64,7 @@ public final class RecordEncoder {
   /** Extends the mapping that the next operation logs. */
   public void mergeMapping(Mapping update, long catalogVersion) {
     Mapping previous = current.mapping();
-    String mergedJson = previous.mergeLenient(update).toJson();
+    String mergedJson = (current.version() == 0 ? update : previous.mergeLenient(update)).toJson();
     if (current.version() == 0 || !mergedJson.equals(previous.toJson())) {
       // Readers derive ordinals from logged mappings only, so the encoder must too.
       current =

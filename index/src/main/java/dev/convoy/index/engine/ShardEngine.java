@@ -73,6 +73,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private @Nullable RuntimeException applyFailure;
 
   private volatile long appliedEnd;
+  private volatile long unflushedBytes;
   private volatile boolean shouldFlush;
 
   /** The sum of {@link #estimateIndexingCost} over the applied batches. */
@@ -199,12 +200,15 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public long getUnflushedBytes() {
-    stateLock.lock();
-    try {
-      return loadedShard == null ? 0 : loadedShard.getUnflushedBytes();
-    } finally {
-      stateLock.unlock();
+    // The protocol loop polls this, and must not wait for an apply or a load.
+    if (stateLock.tryLock()) {
+      try {
+        unflushedBytes = loadedShard == null ? 0 : loadedShard.getUnflushedBytes();
+      } finally {
+        stateLock.unlock();
+      }
     }
+    return unflushedBytes;
   }
 
   @Override

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * future is completed outside the lock.
  */
 final class WriteOperation {
-  private static final long INITIAL_BACKOFF_MILLIS = 4;
+  private static final long INITIAL_BACKOFF_MILLIS = 3;
   private static final long MAX_BACKOFF_MILLIS = 100;
 
   private final Context context;
@@ -266,7 +266,8 @@ final class WriteOperation {
       var _ =
           context.timer.schedule(
               () -> sendRequests(prepareRequests(true)), backoffMillis, TimeUnit.MILLISECONDS);
-      backoffMillis = Math.min(MAX_BACKOFF_MILLIS, backoffMillis * 2);
+      // Grows slowly: after a rollover, the new primaries become active within milliseconds.
+      backoffMillis = Math.min(MAX_BACKOFF_MILLIS, backoffMillis * 4 / 3);
     }
   }
 
