@@ -65,8 +65,10 @@ final class FlushScheduler {
     for (HostedCopy copy : context.copies.values()) {
       copy.maintenance.poll(nowNanos, slowTick);
       tailBytes += copy.getIndex().getUnflushedBytes();
+      if (copy.applier.hasQueuedRecords()) {
+        context.scheduleApply(copy);
+      }
     }
-    context.scheduleQueuedApplies();
     context.tailBytes.set(tailBytes);
     if (tailBytes > ShardContext.TAIL_BUDGET_BYTES) {
       flushLargestTails(tailBytes - ShardContext.TAIL_BUDGET_BYTES);

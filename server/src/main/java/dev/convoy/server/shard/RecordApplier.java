@@ -63,17 +63,7 @@ final class RecordApplier {
   void applyOrDelegate() {
     if (queuedBytes.get() <= MAX_SHARED_TASK_BYTES && lock.tryLock()) {
       applyAndUnlock();
-    } else {
-      delegateApply();
-    }
-  }
-
-  boolean isApplyUrgent() {
-    return !waiters.isEmpty() || queuedBytes.get() > MAX_SHARED_TASK_BYTES;
-  }
-
-  private void delegateApply() {
-    if (!batches.isEmpty() && delegated.compareAndSet(false, true)) {
+    } else if (!batches.isEmpty() && delegated.compareAndSet(false, true)) {
       context.workers.execute(
           () -> {
             lock.lock();
@@ -89,7 +79,6 @@ final class RecordApplier {
     }
     var waiter = new Waiter(end, new CompletableFuture<>());
     waiters.add(waiter);
-    delegateApply();
     completeWaiters();
     return waiter
         .future

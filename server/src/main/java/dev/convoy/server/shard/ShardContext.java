@@ -28,7 +28,6 @@ final class ShardContext {
       Math.max(MAX_HEAP_BYTES / 10, (MAX_HEAP_BYTES - RESERVED_HEAP_BYTES) / 4);
 
   private static final long QUEUE_BUDGET_BYTES = Math.min(32 << 20, MAX_HEAP_BYTES / 32);
-  private static final int MAX_EAGER_BATCHES_PER_TICK = 128;
 
   final String nodeName;
   final DataDirectory directory;
@@ -60,7 +59,6 @@ final class ShardContext {
   private final List<HostedCopy> copiesToApply = new ArrayList<>();
   private @Nullable ReplicationNode replication;
   private long lastCopyId;
-  private int batchCountSinceTick;
 
   ShardContext(
       String nodeName,
@@ -109,26 +107,8 @@ final class ShardContext {
     return tailBytes.get() > TAIL_BUDGET_BYTES * 7 / 4;
   }
 
-  /**
-   * On a busy node, the records of a copy that nobody reads wait for the next tick. Applying a
-   * record costs mostly cache misses on its shard, which several records then share.
-   */
   void scheduleApply(HostedCopy copy) {
-    if (++batchCountSinceTick <= MAX_EAGER_BATCHES_PER_TICK
-        || copy.maintenance.isSearchExpected()
-        || copy.applier.isApplyUrgent()) {
-      copiesToApply.add(copy);
-    }
-  }
-
-  /** Called once per tick. */
-  void scheduleQueuedApplies() {
-    batchCountSinceTick = 0;
-    for (HostedCopy copy : copies.values()) {
-      if (copy.applier.hasQueuedRecords()) {
-        copiesToApply.add(copy);
-      }
-    }
+    copiesToApply.add(copy);
   }
 
   /** Most shards get a few events at a time, so one task applies the records of all of them. */
