@@ -83,6 +83,7 @@ final class Feed {
       session.enqueueHistoryRead(this);
     } else {
       start(copy.log.getWindow().findDigest(sentEnd));
+      schedule();
     }
   }
 
@@ -154,15 +155,19 @@ final class Feed {
     return getSource().status.getFreshAtNanos(getSource().log.getCommittedEnd());
   }
 
+  void sendCommittedEnd() {
+    if (state == State.STARTED && sentCommittedEnd != getSource().log.getCommittedEnd()) {
+      Wire.writeTag(session.output, Wire.SourceMessage.COMMIT, handle);
+      writeCommittedEnd();
+    }
+  }
+
   /** Sends the committed end and the coverage, each only if it changed. */
   void sendStatus(boolean vouched) {
     if (state != State.STARTED) {
       return;
     }
-    if (sentCommittedEnd != getSource().log.getCommittedEnd()) {
-      Wire.writeTag(session.output, Wire.SourceMessage.COMMIT, handle);
-      writeCommittedEnd();
-    }
+    sendCommittedEnd();
     Wire.Coverage current = vouched ? Wire.Coverage.VOUCHED : Wire.Coverage.UNVOUCHED;
     if (getSource().status.isStale()) {
       current = Wire.Coverage.STALE;

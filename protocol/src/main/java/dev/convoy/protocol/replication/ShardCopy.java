@@ -209,6 +209,13 @@ final class ShardCopy {
       raiseKnownCommittedEnd(end);
       if (writable) {
         host.acknowledgeWrites(end);
+      } else if (index.hasFollow()) {
+        // A follower appends once per tick, so no later append would carry this end in time.
+        for (Feed feed : feeds) {
+          if (feed.mode == Wire.Mode.VOTER) {
+            feed.sendCommittedEnd();
+          }
+        }
       }
     }
   }
