@@ -6,6 +6,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.transport.TransportException;
+import io.netty.util.Timeout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,12 +27,12 @@ record ReadDispatcher(
     LocalReader localReader,
     RemoteReader remoteReader,
     ReadExecutor executor) {
-  private static final long FIRST_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long FIRST_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** If two copies are slow, the search itself is probably expensive. */
   private static final long LATER_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Must be called on a search thread. Fails only if the request itself is invalid. */
+  /** Fails only if the request itself is invalid. */
   <R> CompletableFuture<ReadOutcome<R>> dispatch(
       ClusterState state, NodeRequest<R> request, Preference preference, SearchBudget budget) {
     return dispatch(new Attempt(state, preference, budget, Set.of()), request);
@@ -95,8 +95,8 @@ record ReadDispatcher(
         };
     long delayNanos =
         attempt.triedNodes.isEmpty() ? FIRST_HEDGE_DELAY_NANOS : LATER_HEDGE_DELAY_NANOS;
-    Future<?> timer = executor.schedule(hedge, delayNanos);
-    var _ = response.whenComplete((_, _) -> timer.cancel(false));
+    Timeout timer = executor.scheduleCoarsely(hedge, delayNanos);
+    var _ = response.whenComplete((_, _) -> timer.cancel());
     return outcome;
   }
 

@@ -1,6 +1,8 @@
 package dev.convoy.server.search;
 
 import dev.convoy.model.ConvoyException;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timeout;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -14,6 +16,7 @@ import java.util.function.Supplier;
 final class ReadExecutor implements Executor, AutoCloseable {
   static final int MAX_ACTIVE_READS = 4_096;
 
+  private static final int MAX_INLINE_REQUEST_BYTES = 2_048;
   private static final long PAUSE_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Limits a pause to 5 seconds. */
@@ -21,6 +24,9 @@ final class ReadExecutor implements Executor, AutoCloseable {
 
   private final ThreadLocal<long[]> inlineResumeNanos =
       ThreadLocal.withInitial(() -> new long[] {System.nanoTime()});
+  private final HashedWheelTimer coarseTimer =
+      new HashedWheelTimer(
+          Thread.ofPlatform().name("search-timer").daemon().factory(), 10, TimeUnit.MILLISECONDS);
   private final Semaphore permits = new Semaphore(MAX_ACTIVE_READS);
 
   /** A fork-join pool wakes its most recently idle thread, whose caches are still warm. */
@@ -41,16 +47,16 @@ final class ReadExecutor implements Executor, AutoCloseable {
   }
 
   /**
-   * Like {@link #admit}, but starts on the calling I/O thread, which saves two thread switches. The
-   * read must move to a search thread before it does much work. Because a page fault can still
-   * stall it, each inline read is followed by a pause that grows with the square of its duration,
-   * during which reads start on a search thread. Inline reads thus take at most half of a thread's
-   * time.
+   * Like {@link #admit}, but starts a small request on the calling I/O thread, which saves two
+   * thread switches. The read must move to a search thread before it does much work. Because a page
+   * fault can still stall it, each inline read is followed by a pause that grows with the square of
+   * its duration, during which reads start on a search thread. Inline reads thus take at most half
+   * of a thread's time.
    */
-  <T> CompletableFuture<T> admitInline(Supplier<CompletableFuture<T>> read) {
+  <T> CompletableFuture<T> admitInline(int requestBytes, Supplier<CompletableFuture<T>> read) {
     long[] resumeNanos = inlineResumeNanos.get();
     long startNanos = System.nanoTime();
-    if (startNanos - resumeNanos[0] < 0) {
+    if (requestBytes > MAX_INLINE_REQUEST_BYTES || startNanos - resumeNanos[0] < 0) {
       return admit(read);
     }
     CompletableFuture<T> result = admit(read, Runnable::run);
@@ -80,12 +86,18 @@ final class ReadExecutor implements Executor, AutoCloseable {
     pool.execute(task);
   }
 
+  /** For a task that is usually cancelled: it runs up to 10 ms late, but no thread is woken now. */
+  Timeout scheduleCoarsely(Runnable task, long delayNanos) {
+    return coarseTimer.newTimeout(_ -> pool.execute(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
   Future<?> schedule(Runnable task, long delayNanos) {
     return pool.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override
   public void close() {
+    coarseTimer.stop();
     // An interrupt would close the file channels that a search shares with the shard's writer.
     pool.cancelDelayedTasksOnShutdown();
     pool.shutdown();

@@ -19,7 +19,6 @@ import java.util.function.Consumer;
 record ReadRoutes(Router router, ReadExecutor executor) {
   private static final int MAX_ITEM_COUNT = 10_000;
   private static final int ENVELOPE_BYTES = 512;
-  private static final int MAX_INLINE_BODY_BYTES = 2_048;
 
   void add(String methods, String patterns, Set<String> parameters, Route.Handler handler) {
     router.add(
@@ -37,10 +36,7 @@ record ReadRoutes(Router router, ReadExecutor executor) {
         patterns,
         Privilege.READ,
         parameters,
-        request ->
-            request.body().length <= MAX_INLINE_BODY_BYTES
-                ? executor.admitInline(() -> handler.handle(request))
-                : executor.admit(() -> handler.handle(request)));
+        request -> executor.admitInline(request.body().length, () -> handler.handle(request)));
   }
 
   /**

@@ -20,10 +20,16 @@ import java.util.function.Function;
 record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor executor) {
   private static final int VERSION = 1;
   private static final int INITIAL_BUFFER_BYTES = 1_024;
+  private static final int MAX_INLINE_RESPONSE_BYTES = 64 << 10;
 
   /** Serves the reads that {@code parser} decodes. */
   void registerRead(Action action, Function<ByteReader, ShardRead<?>> parser) {
-    registerHandler(action, input -> serveRead(parser.apply(input), input));
+    transport.registerRequestHandler(
+        action,
+        (_, payload) -> {
+          ByteReader input = openRequest(action, payload);
+          return executor.admitInline(payload.length, () -> serveRead(parser.apply(input), input));
+        });
   }
 
   /** Runs {@code handler} on a search thread for each message that {@link #sendRequest} sent. */
@@ -31,11 +37,7 @@ record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor e
     transport.registerRequestHandler(
         action,
         (_, payload) -> {
-          var input = new ByteReader(payload);
-          int version = input.readByte();
-          if (version != VERSION) {
-            throw new CorruptDataException("unknown version " + version + " of action " + action);
-          }
+          ByteReader input = openRequest(action, payload);
           return executor.admit(() -> handler.apply(input));
         });
   }
@@ -48,7 +50,7 @@ record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor e
     return transport.request(node.getTransportAddress(), action, output.toByteArray(), timeout);
   }
 
-  /** Completes on a search thread if it succeeds. */
+  /** A small response to a read that an I/O thread sent completes on the transport's I/O thread. */
   <R> CompletableFuture<ReadOutcome<R>> read(
       NodeInfo node, NodeRequest<R> request, SearchBudget budget) {
     long timeoutNanos = Math.max(1, budget.getRemainingNanos());
@@ -59,14 +61,28 @@ record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor e
           WireLists.writeList(output, request.targets(), ShardTarget::writeTo);
           request.requirements().writeTo(output);
         };
+    boolean isInline = request.read().isShort() && !executor.isSearchThread();
     return sendRequest(
             node, request.read().getAction(), Duration.ofNanos(timeoutNanos), payloadWriter)
-        .thenApplyAsync(
-            payload -> {
-              budget.reserveBytes(payload.length);
-              return ReadOutcome.readFrom(new ByteReader(payload), request.read());
-            },
-            executor);
+        .thenCompose(
+            payload ->
+                CompletableFuture.supplyAsync(
+                    () -> {
+                      budget.reserveBytes(payload.length);
+                      return ReadOutcome.readFrom(new ByteReader(payload), request.read());
+                    },
+                    isInline && payload.length <= MAX_INLINE_RESPONSE_BYTES
+                        ? Runnable::run
+                        : executor));
+  }
+
+  private static ByteReader openRequest(Action action, byte[] payload) {
+    var input = new ByteReader(payload);
+    int version = input.readByte();
+    if (version != VERSION) {
+      throw new CorruptDataException("unknown version " + version + " of action " + action);
+    }
+    return input;
   }
 
   private <R> CompletableFuture<byte[]> serveRead(ShardRead<R> read, ByteReader input) {

@@ -16,12 +16,12 @@ public final class SearchBudget implements AutoCloseable {
   /** A request touches the shared counter once per this many bytes, so a small one never does. */
   private static final long RESERVATION_BYTES = 128 << 10;
 
-  private static final long NO_TRIAL = Long.MAX_VALUE;
-
   private final long deadlineNanos;
 
-  /** How long before {@link #deadlineNanos} the running trial ends. */
-  private long trialMarginNanos = NO_TRIAL;
+  /** Other threads may work on the same request meanwhile; the trial does not affect them. */
+  private @Nullable Thread trialThread;
+
+  private long trialEndNanos;
 
   private long unreservedBytes;
   private long reservedBytes;
@@ -39,28 +39,30 @@ public final class SearchBudget implements AutoCloseable {
   /** Returns a budget with the same deadline whose heap is released separately. */
   public SearchBudget createChild() {
     var child = new SearchBudget(deadlineNanos);
-    child.trialMarginNanos = trialMarginNanos;
+    child.trialThread = trialThread;
+    child.trialEndNanos = trialEndNanos;
     return child;
   }
 
   /**
-   * Runs {@code read}, which must be repeatable and the only user of this budget meanwhile. Returns
-   * null if it checks the deadline after {@code maxNanos}, or calls {@link #abortTrial}.
+   * Runs {@code read}, which must be repeatable, at most once at a time. Returns null if it checks
+   * the deadline after {@code maxNanos}, or calls {@link #abortTrial}.
    */
   public <T> @Nullable T runTrial(long maxNanos, Supplier<T> read) {
-    trialMarginNanos = getRemainingNanos() - maxNanos;
+    trialThread = Thread.currentThread();
+    trialEndNanos = System.nanoTime() + maxNanos;
     try {
       return read.get();
     } catch (TrialAbortedException aborted) {
       return null;
     } finally {
-      trialMarginNanos = NO_TRIAL;
+      trialThread = null;
     }
   }
 
   /** Ends a running trial. Precedes work that may take long without checking the deadline. */
   public void abortTrial() {
-    if (trialMarginNanos != NO_TRIAL) {
+    if (Thread.currentThread().equals(trialThread)) {
       throw new TrialAbortedException();
     }
   }
@@ -71,11 +73,11 @@ public final class SearchBudget implements AutoCloseable {
 
   /** Throws a 504 after the deadline, and after {@link #close}, which cancels leftover work. */
   public void checkDeadline() {
-    long remainingNanos = getRemainingNanos();
-    if (remainingNanos < trialMarginNanos) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - trialEndNanos > 0) {
       abortTrial();
     }
-    if (closed || remainingNanos < 0) {
+    if (closed || nowNanos - deadlineNanos > 0) {
       throw new ConvoyException(504, TIMEOUT_ERROR_TYPE, "the search exceeded its [timeout]");
     }
   }
