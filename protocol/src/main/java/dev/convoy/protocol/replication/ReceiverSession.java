@@ -4,17 +4,23 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.StoredCommit;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** This node's subscriptions at one source node. The counterpart is {@link SourceSession}. */
 final class ReceiverSession {
+  /** After this time a shard without a majority stops occupying the window of the others. */
+  private static final long MAX_CREDIT_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final NodeContext node;
   private final String address;
   private final boolean crossCluster;
   private final long id;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+  private final List<PulledBatch> uncommittedBatches = new ArrayList<>();
   private final ByteWriter output = new ByteWriter(64);
   private long sourceId;
   private long lastHandle;
@@ -22,6 +28,8 @@ final class ReceiverSession {
   private long receivedFrameCount;
   private long unreportedBytes;
   private long lastVouchNanos = CopyStatus.NEVER;
+
+  private record PulledBatch(long handle, long end, int byteCount, long receivedNanos) {}
 
   ReceiverSession(NodeContext node, String address, boolean crossCluster) {
     this.node = node;
@@ -55,6 +63,7 @@ final class ReceiverSession {
   }
 
   void sendProbe(long nowNanos) {
+    uncommittedBatches.removeIf(batch -> tryReleaseCredit(batch, nowNanos));
     Wire.writeTag(output, Wire.ReceiverMessage.PROBE, 0);
     output.writeLong(nowNanos);
     output.writeLong(lastVouchNanos);
@@ -99,6 +108,21 @@ final class ReceiverSession {
     }
   }
 
+  /**
+   * A follower primary keeps records in memory, and copies them into every checkpoint, until its
+   * backups have them. So it pulls no faster than it commits.
+   */
+  private boolean tryReleaseCredit(PulledBatch batch, long nowNanos) {
+    Subscription subscription = subscriptions.get(batch.handle);
+    if (subscription != null
+        && subscription.getCommittedEnd() < batch.end
+        && nowNanos - batch.receivedNanos < MAX_CREDIT_DELAY_NANOS) {
+      return false;
+    }
+    unreportedBytes += batch.byteCount;
+    return true;
+  }
+
   private void acknowledge(long frameNumber) {
     Wire.writeTag(output, Wire.ReceiverMessage.DURABLE, 0);
     output.writeVarLong(frameNumber);
@@ -111,7 +135,8 @@ final class ReceiverSession {
 
   private void readMessage(ByteReader input) {
     long tag = input.readVarLong();
-    Subscription subscription = subscriptions.get(Wire.decodeHandle(tag));
+    long handle = Wire.decodeHandle(tag);
+    Subscription subscription = subscriptions.get(handle);
     switch (Wire.decodeType(tag, Wire.SOURCE_MESSAGES)) {
       case START -> {
         FeedStart start = FeedStart.read(input);
@@ -123,9 +148,15 @@ final class ReceiverSession {
         int operationCount = input.readVarInt();
         byte[] records = input.readByteArray();
         long committedOffset = input.readZigZag();
-        unreportedBytes += records.length;
         if (subscription != null) {
           subscription.onAppend(operationCount, records, committedOffset);
+        }
+        if (subscription != null && crossCluster) {
+          uncommittedBatches.add(
+              new PulledBatch(
+                  handle, subscription.getLogEnd(), records.length, node.host.getNanoTime()));
+        } else {
+          unreportedBytes += records.length;
         }
       }
       case COMMIT -> {

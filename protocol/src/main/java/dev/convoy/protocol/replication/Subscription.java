@@ -39,6 +39,14 @@ final class Subscription {
     return target;
   }
 
+  long getLogEnd() {
+    return copy.log.getEnd();
+  }
+
+  long getCommittedEnd() {
+    return copy.log.getCommittedEnd();
+  }
+
   void close() {
     session.unsubscribe(handle);
     copy.status.discardPendingFreshness(copy.host.getAppliedEnd());

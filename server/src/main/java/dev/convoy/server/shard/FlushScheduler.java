@@ -11,9 +11,9 @@ import java.util.Map;
 final class FlushScheduler {
   private static final long SEGMENT_BYTES = 32 << 20;
 
-  /** A restart replays the unflushed part of these segments into memory. */
-  private static final long MAX_SEGMENT_COUNT =
-      Math.clamp(4 * ShardContext.TAIL_BUDGET_BYTES / SEGMENT_BYTES, 2, 32);
+  /** A restart replays the unflushed part of the log into memory. */
+  private static final long MAX_LOG_BYTES =
+      Math.clamp(4 * ShardContext.TAIL_BUDGET_BYTES, 2 * SEGMENT_BYTES, 32 * SEGMENT_BYTES);
 
   private static final int TICKS_PER_UPLOAD_CHECK = 10;
 
@@ -21,13 +21,14 @@ final class FlushScheduler {
   private final WriteAheadLog log;
   private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
   private final Deque<PendingFrame> pendingFrames = new ArrayDeque<>();
-  private long segmentBytes;
+  private long writtenBytes;
+  private long segmentLimit;
   private long lastTicket;
   private long durableTicket;
   private long tickCount;
 
   /** The frame that starts a segment; see {@link ReplicationNode#writeCheckpoint}. */
-  private record Checkpoint(long segment, long ticket, Map<Long, Long> requiredEnds) {}
+  private record Checkpoint(long segment, long offset, long ticket, Map<Long, Long> requiredEnds) {}
 
   private record PendingFrame(long ticket, int byteCount) {}
 
@@ -37,7 +38,7 @@ final class FlushScheduler {
   }
 
   void writeFrame(byte[] frame, long ticket) {
-    segmentBytes += frame.length;
+    writtenBytes += frame.length;
     lastTicket = ticket;
     context.queuedBytes.addAndGet(frame.length);
     pendingFrames.add(new PendingFrame(ticket, frame.length));
@@ -53,9 +54,11 @@ final class FlushScheduler {
 
   /** Writes the checkpoint of a segment that holds no frame yet. */
   void writeCheckpoint() {
+    long offset = writtenBytes;
     Map<Long, Long> requiredEnds = context.getReplication().writeCheckpoint();
-    checkpoints.add(new Checkpoint(log.getCurrentSegment(), lastTicket, requiredEnds));
-    segmentBytes = 0;
+    checkpoints.add(new Checkpoint(log.getCurrentSegment(), offset, lastTicket, requiredEnds));
+    // A checkpoint repeats the uncommitted records. This keeps repetitions to a third of the log.
+    segmentLimit = writtenBytes + Math.max(SEGMENT_BYTES, 2 * (writtenBytes - offset));
   }
 
   void tick() {
@@ -73,7 +76,7 @@ final class FlushScheduler {
     if (tailBytes > ShardContext.TAIL_BUDGET_BYTES) {
       flushLargestTails(tailBytes - ShardContext.TAIL_BUDGET_BYTES);
     }
-    if (segmentBytes >= SEGMENT_BYTES) {
+    if (writtenBytes >= segmentLimit) {
       context.getReplication().flush();
       log.startSegment();
       writeCheckpoint();
@@ -108,7 +111,7 @@ final class FlushScheduler {
                           < requiredEnds.getOrDefault(copy.getCopyId(), 0L))
               .toList();
       if (!unflushed.isEmpty()) {
-        if (checkpoints.size() > MAX_SEGMENT_COUNT) {
+        if (checkpoints.getLast().offset - checkpoints.getFirst().offset >= MAX_LOG_BYTES) {
           unflushed.forEach(copy -> copy.maintenance.startFlush());
         }
         return;
