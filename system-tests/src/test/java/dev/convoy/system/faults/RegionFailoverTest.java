@@ -3,6 +3,7 @@ package dev.convoy.system.faults;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static dev.convoy.system.load.RecordedLoad.Activity.CONDITIONAL_UPDATES;
 import static dev.convoy.system.load.RecordedLoad.Activity.FLUSHES;
+import static dev.convoy.system.load.RecordedLoad.Activity.REGISTERS;
 import static dev.convoy.system.load.RecordedLoad.Activity.ROLLOVERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +41,7 @@ class RegionFailoverTest extends FaultScenario {
 
   @Test
   void isolatedLeaderStopsBeforeItsSuccessorStartsAndKeepsItsWrites() {
-    load.start(ROLLOVERS, FLUSHES);
+    load.start(ROLLOVERS, FLUSHES, REGISTERS);
     String leader = "home";
     for (int round = 0; round < 3; round++) {
       load.waitForFreshReads();
