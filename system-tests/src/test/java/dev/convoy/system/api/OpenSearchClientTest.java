@@ -95,6 +95,8 @@ class OpenSearchClientTest {
   void pausesAndResumesFollowing() throws IOException {
     leader.index(request -> request.index("paused").document(createEvent(0)));
     waitUntilAsserted(() -> assertThat(ApiAssertions.countDocuments(east, "paused")).isOne());
+    // A copy that is paused before its first freshness mark has no bound on its lag.
+    waitUntilAsserted(() -> east.get("/paused/_count?max_staleness=1m"));
     east.post("/pause*/_ccr/pause_follow", null);
     waitUntilAsserted(
         () ->
