@@ -43,7 +43,10 @@ public final class CatalogAdoption {
   /** Applies an update that its source exported in this cluster's epoch. */
   public static void apply(Transaction transaction, MetadataDelta update) {
     String source = update.getCluster().getName();
-    if (update.getBaseVersion() == 0) {
+    if (update.getCluster().getCatalog().getJoinedEpoch() == transaction.getCluster().getEpoch()) {
+      // It has a former member's name at most, not its data.
+      forgetSource(transaction, source);
+    } else if (update.getBaseVersion() == 0) {
       if (transaction.getCluster().getFailover().getUnadoptedClustersList().contains(source)) {
         adoptIndices(transaction, update);
       }

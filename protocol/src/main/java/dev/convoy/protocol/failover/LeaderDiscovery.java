@@ -27,7 +27,8 @@ final class LeaderDiscovery {
                   .setEpoch(message.getEpoch())
                   .setLeader(message.getLeader())
                   .getCatalogBuilder()
-                  .setLineage(message.getLineage()));
+                  .setLineage(message.getLineage())
+                  .setJoinedEpoch(message.getEpoch()));
     }
     ClusterInfo current = transaction.getCluster();
     if (Leadership.isJoining(current)

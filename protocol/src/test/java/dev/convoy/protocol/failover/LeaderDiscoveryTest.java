@@ -35,6 +35,7 @@ class LeaderDiscoveryTest {
     ClusterInfo cluster = observeEast("earlier", 2, "east");
     assertThat(cluster.getLeader()).isEqualTo("east");
     assertThat(cluster.getCatalog().getLineage()).isEqualTo("earlier");
+    assertThat(cluster.getCatalog().getJoinedEpoch()).isEqualTo(2);
   }
 
   @Test
