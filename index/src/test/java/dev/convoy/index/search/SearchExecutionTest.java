@@ -149,6 +149,17 @@ final class SearchExecutionTest {
   }
 
   @Test
+  void highlightsFieldsThatTheSourceFilterOmits() throws IOException {
+    shard.writeItems(
+        List.of(createItem("d", "{'note':['Door <open>. Seal intact.','dock','no door']}")));
+    String body =
+        "{'query':{'match':{'note':'door'}},'_source':false,"
+            + "'highlight':{'encoder':'html','fields':{'n*':{'fragment_size':10},'count':{}}}}";
+    assertThat(shard.search(body).findValue("highlight"))
+        .hasToString("{\"note\":[\"<em>Door</em> &lt;open&gt;.\",\"no <em>door</em>\"]}");
+  }
+
+  @Test
   void memoryLimitRefusesRequestAndIsReleasedOnClose() {
     long deadlineNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
     long fifthOfHeap = Runtime.getRuntime().maxMemory() / 5;

@@ -49,6 +49,7 @@ class EndpointSecurityTest {
       home.admin()
           .put("/payroll/_doc/" + id + "?refresh", Map.of(RESTRICTED_VALUE, RESTRICTED_VALUE));
     }
+    home.admin().put("/payroll/_alias/events-alias", null);
   }
 
   @AfterAll
@@ -122,11 +123,18 @@ class EndpointSecurityTest {
     JsonNode pointInTime = home.admin().post("/payroll/_search/point_in_time?keep_alive=5m", null);
     Map<String, Object> bodies =
         Map.of(
-            "/_bulk", "{\"delete\":{\"_index\":\"payroll\",\"_id\":\"1\"}}\n",
-            "/_msearch", "{\"index\":\"payroll\"}\n{}\n",
-            "/_mget", Map.of("docs", List.of(Map.of("_index", RESTRICTED_INDEX, "_id", "1"))),
-            "/_search/scroll", Map.of("scroll_id", scroll.required("_scroll_id")),
-            "/_search", Map.of("pit", Map.of("id", pointInTime.required("pit_id"))));
+            "/_bulk",
+            "{\"delete\":{\"_index\":\"payroll\",\"_id\":\"1\"}}\n",
+            "/events-alias/_search",
+            "{}",
+            "/_msearch",
+            "{\"index\":\"payroll\"}\n{}\n",
+            "/_mget",
+            Map.of("docs", List.of(Map.of("_index", RESTRICTED_INDEX, "_id", "1"))),
+            "/_search/scroll",
+            Map.of("scroll_id", scroll.required("_scroll_id")),
+            "/_search",
+            Map.of("pit", Map.of("id", pointInTime.required("pit_id"))));
     assertThat(bodies)
         .allSatisfy(
             (path, body) ->

@@ -43,6 +43,10 @@ public final class Highlighter {
           "encoder",
           "type");
   private static final int MAX_ANALYZED_CHARACTERS = 1_000_000;
+  private static final int MAX_TAG_LENGTH = 100;
+
+  /** Offsets and escaped text, if every second character is a match. */
+  private static final int HEAP_BYTES_PER_CHARACTER = 64;
 
   public static final Highlighter NONE =
       new Highlighter(MissingNode.getInstance(), Mapping.EMPTY, MatchNoDocsQuery.INSTANCE);
@@ -52,7 +56,11 @@ public final class Highlighter {
 
   /** {@code sourcePath} differs from {@code name} for a multi-field. */
   private record FieldHighlighter(
-      String name, String sourcePath, int maxFragmentCount, UnifiedHighlighter highlighter) {}
+      String name,
+      String sourcePath,
+      int maxFragmentCount,
+      int tagLength,
+      UnifiedHighlighter highlighter) {}
 
   /** Throws a 400 if {@code body}, the request's {@code highlight}, is invalid. */
   public Highlighter(JsonNode body, Mapping mapping, Query query) {
@@ -88,6 +96,7 @@ public final class Highlighter {
     if (fields.isEmpty()) {
       return Hit.NO_HIGHLIGHT;
     }
+    budget.abortTrial();
     Map<String, List<String>> valuesByPath = new HashMap<>();
     collectValues(Json.MAPPER.readTree(source), "", valuesByPath);
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
@@ -97,6 +106,7 @@ public final class Highlighter {
               .flatMap(value -> findFragments(field, value, budget))
               .limit(field.maxFragmentCount == 0 ? Long.MAX_VALUE : field.maxFragmentCount)
               .toList();
+      fragments.forEach(fragment -> budget.reserveBytes(4L * fragment.length()));
       if (!fragments.isEmpty()) {
         fragmentsByField.put(field.name, fragments);
       }
@@ -116,13 +126,18 @@ public final class Highlighter {
     int fragmentSize = options.getCount("fragment_size", 100);
     boolean isText = field.type() == FieldType.TEXT;
     boolean requiresFieldMatch = options.getBoolean("require_field_match", true);
+    String preTag = readTag(options, "pre_tags", "<em>");
+    String postTag = readTag(options, "post_tags", "</em>");
+    boolean escapesHtml = options.getChoice("encoder", "default", "html").equals("html");
     UnifiedHighlighter highlighter =
         UnifiedHighlighter.builderWithoutSearcher(
                 isText ? field.getAnalyzer() : Analyzers.getByName(Analyzers.KEYWORD))
             .withFieldMatcher(queried -> !requiresFieldMatch || queried.equals(name))
             .withWeightMatches(false)
             .withMaxNoHighlightPassages(0)
-            .withFormatter(new FragmentFormatter(options))
+            .withFormatter(
+                new FragmentFormatter(
+                    new DefaultPassageFormatter(preTag, postTag, "", escapesHtml)))
             .withBreakIterator(
                 () ->
                     isText && fragmentCount > 0
@@ -132,13 +147,23 @@ public final class Highlighter {
             .build();
     String parent = name.substring(0, Math.max(0, name.lastIndexOf('.')));
     String sourcePath = mapping.findField(parent) == null ? name : parent;
-    fields.add(new FieldHighlighter(name, sourcePath, fragmentCount, highlighter));
+    fields.add(
+        new FieldHighlighter(
+            name, sourcePath, fragmentCount, preTag.length() + postTag.length(), highlighter));
+  }
+
+  private static String readTag(Options options, String key, String defaultTag) {
+    String tag = options.getStrings(key).stream().findFirst().orElse(defaultTag);
+    SearchLimits.checkLimit("the length of [" + key + "]", tag.length(), MAX_TAG_LENGTH);
+    return tag;
   }
 
   private Stream<String> findFragments(FieldHighlighter field, String value, SearchBudget budget) {
     budget.checkDeadline();
     String text = value.substring(0, Math.min(value.length(), MAX_ANALYZED_CHARACTERS));
-    try {
+    try (SearchBudget analysisBudget = budget.createChild()) {
+      analysisBudget.reserveBytes(
+          (long) text.length() * (HEAP_BYTES_PER_CHARACTER + 2 * field.tagLength));
       Object found =
           field.highlighter.highlightWithoutSearcher(
               field.name,
@@ -164,17 +189,10 @@ public final class Highlighter {
 
   /** Returns a {@code String[]} with one element per passage. */
   private static final class FragmentFormatter extends PassageFormatter {
-    private static final int MAX_TAG_LENGTH = 100;
-
     private final DefaultPassageFormatter formatter;
 
-    FragmentFormatter(Options options) {
-      formatter =
-          new DefaultPassageFormatter(
-              readTag(options, "pre_tags", "<em>"),
-              readTag(options, "post_tags", "</em>"),
-              "",
-              options.getChoice("encoder", "default", "html").equals("html"));
+    FragmentFormatter(DefaultPassageFormatter formatter) {
+      this.formatter = formatter;
     }
 
     @Override
@@ -182,12 +200,6 @@ public final class Highlighter {
       return Stream.of(passages)
           .map(passage -> formatter.format(new Passage[] {passage}, content).strip())
           .toArray(String[]::new);
-    }
-
-    private static String readTag(Options options, String key, String defaultTag) {
-      String tag = options.getStrings(key).stream().findFirst().orElse(defaultTag);
-      SearchLimits.checkLimit("the length of [" + key + "]", tag.length(), MAX_TAG_LENGTH);
-      return tag;
     }
   }
 }
