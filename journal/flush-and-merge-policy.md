@@ -28,6 +28,15 @@ flushes between large ones, where a policy with fixed size levels either stalls 
 On real disks, one fsync of a merged segment delayed the write-ahead log's fsync, and acknowledgements stalled for
 0.5-2.4 s. Segment output now syncs every 4 MB, which is just above a normal flush. This change was not measured alone.
 
+## Bursts of flushes
+
+Flushes were blamed for the latency at a rollover. On one node with 400 streams at 70,000 events/s, they took 1% of the CPU
+in the five seconds after it, while p99 acknowledgement rose from 32-97 to 716 ms (with a profiler attached) and the JIT
+compiler's time doubled. Rolled-over shards flush 15 to 60 s later; p99 was then 33-58 ms.
+
+Trimming the log does flush hundreds of tails at once. With the log limited to five files, p99 per 5 s was 18-130 ms.
+Flushing one tail per tick instead gave 29-176 ms (one run each, on a loaded machine), and was dropped.
+
 ## Idle shards
 
 The first limit was 2,048 loaded shards. A search over 50 generations of 400 streams would have cycled through it, at

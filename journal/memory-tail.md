@@ -38,6 +38,29 @@ The decoder became faster between the fifth and sixth rows. Hash lookups were 36
 misses gained far less than the tenfold that was expected: 0.3-0.5 us of indexing time. The profile is now flat, with no
 method above 7%: about a quarter each in term resolution, decoding and writing the segment, and an eighth in apply.
 
+## Long text
+
+2 KB events were the worst variant of the main job. A profile showed 240 tokens per event, each paying for a mispredicted
+loop in the tokenizer, three array appends and eleven passes in the segment writer. `1fe4982` finds word boundaries with bit
+masks, stores documents and positions per run of tokens, and scatters tokens straight into postings. The versions ran at the
+same time (`--events 100000 --streams 2 --event-bytes 2048`); the three best of six rounds:
+
+| Version | us per event | Tail heap, B |
+|---|---|---|
+| Before | 37.5-40.8 | 3,901 |
+| After | 31.2-33.4 | 2,517 |
+| After, with a loop of its own for long texts in place of the shared batch (dropped) | 33.3-38.0 | 2,515 |
+
+Resolving long texts without any prefetching was worse still: 22% of the profile was in the probe. The guess that one
+text keeps its hash table in the cache was wrong. Merges did not get cheaper.
+
+## No gain on freight events
+
+The same changes, and sorting short runs of terms without allocating, left freight events at 3.2-4.6 us (before: 2.7-5.3) and
+cut the tail from 260 to 249 B. Formatting eight digits at once, scanning for escapes by words and prefetching only keys
+with a matching hash gave 2.2-2.4 us of indexing against 1.9-2.2, and were dropped. Decoding is probably bound by its chain
+of dependent loads through the dictionary's objects; a flat table was not built.
+
 ## Mistakes
 
 - Starting a scan at the term's id, since ids are in order of first appearance. Sorting a document's values breaks

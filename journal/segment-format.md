@@ -53,8 +53,45 @@ Deletions are a bit set over sequence numbers, so a flush or merge never transla
 runs. A merge drops only documents whose deletion is itself flushed; otherwise a crash would reopen at a state that is
 no prefix of the log.
 
-## Not built
+## Structures per field
 
-A value table for floats would save about 4 B per event, and omitting the postings of dense terms about 2 B (both
-calculated); the reference workload meets 120 B without them. The logs schema (139 B) and UUID ids (190 B) do not. An
-id is stored twice, in history and in the dictionary.
+Bytes per freight event in flushed segments of up to 4 MB, 110.8 in all:
+
+| History | Four identifiers | Five small keywords | Location | Three floats | Message | Other numbers | Offsets, trailer |
+|---|---|---|---|---|---|---|---|
+| 35.1 | 31.4 | 11.0 | 10.5 | 7.2 | 6.8 | 6.2 | 2.6 |
+
+An explicit id was stored twice, in history and as a term. Only lookups by id read that term, so it is now five bytes of
+the id's SHA-256, and a match is confirmed in history (`1223cda`). With UUIDs, disk fell from 190 to 154 B; packing the ids
+in the log is a separate gain. A faster hash would let a client choose ids that collide.
+
+Not built: a value table for floats would save about 4 B per event, omitting the postings of dense terms about 2 B, and
+four bits per hexadecimal digit of a term about 15 B on the logs schema (all calculated). The reference workload meets
+120 B without them.
+
+## Deleted sources are not compacted
+
+The design called for dropping a deleted document's source once no lease needs it. A merge could replace the operation by
+a stub and keep the record's checksum, which preserves digests and retry detection. The obstacle is knowing when:
+
+- After a region failover, the follower that is ahead exports its tail, and followers hold no leases.
+- A rollback indexes the shared prefix again from sequence number 0. Where a deletion lies past the fork, it needs the
+  deleted source.
+- A fork lies below every lease if an operator promotes a follower whose lease has expired.
+
+A safe bound would have to be agreed by all regions and logged. That protocol was not built. A dead version costs its
+encoded operation, about 35 B for a freight event, and streams are deleted by retention.
+
+## Opening reads only the trailer
+
+One node with 1,250 shards in 1,665 files, 2.8 GB, restarted after SIGKILL with its segments evicted from the page cache:
+
+| | Read from disk | Until green |
+|---|---|---|
+| Before, two runs | 2,523 MB | 7.0, 7.3 s |
+| After (`6bce053`), two runs | 55 MB | 5.4, 5.3 s |
+| Before, nothing evicted | 0 | 4.8 s |
+
+Opening verified each history's offsets, about 2% of a file. The larger cause was not in the code: a fault in a mapping
+reads the device's readahead window, 8 MB on that disk. Loading the last 32 KB explicitly avoids the fault. The two changes
+were not measured apart. The live heap was 40 MB in all runs.
