@@ -181,7 +181,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     boolean sameZone =
         remote.cluster().equals(local.cluster()) && remote.zone().equals(local.zone());
     compressionEnabled =
-        !sameZone && purpose != Purpose.REPLICATION && purpose != Purpose.FOLLOWING;
+        !sameZone
+            && (Boolean.getBoolean("convoy.compressRecords")
+                || (purpose != Purpose.REPLICATION && purpose != Purpose.FOLLOWING));
     flushQueue();
   }
 
