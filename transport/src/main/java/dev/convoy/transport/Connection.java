@@ -181,9 +181,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     boolean sameZone =
         remote.cluster().equals(local.cluster()) && remote.zone().equals(local.zone());
     compressionEnabled =
-        !sameZone
-            && (Boolean.getBoolean("convoy.compressRecords")
-                || (purpose != Purpose.REPLICATION && purpose != Purpose.FOLLOWING));
+        !sameZone && purpose != Purpose.REPLICATION && purpose != Purpose.FOLLOWING;
     flushQueue();
   }
 

@@ -28,8 +28,7 @@ import java.util.function.Consumer;
  */
 public final class ReplicationNode {
   /** How often the host calls {@link #tick}. It bounds the batching delay of followers. */
-  public static final Duration TICK_INTERVAL =
-      Duration.ofMillis(Long.getLong("convoy.tickMillis", 100));
+  public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
   private static final int TICKS_PER_MAINTENANCE = 10;
 

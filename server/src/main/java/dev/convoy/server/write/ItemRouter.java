@@ -31,21 +31,17 @@ final class ItemRouter {
    */
   private static final int RUN_LENGTH = 256;
 
-  private static final boolean PREFERS_LOCAL_PRIMARY = Boolean.getBoolean("convoy.localPrimary");
-
-  private final String localNodeName;
   private final ClusterState state;
   private final Predicate<String> permittedNames;
   private final Map<String, Target> targetsByName = new HashMap<>();
 
-  ItemRouter(String localNodeName, ClusterState state, Predicate<String> permittedNames) {
-    this.localNodeName = localNodeName;
+  ItemRouter(ClusterState state, Predicate<String> permittedNames) {
     this.state = state;
     this.permittedNames = permittedNames;
   }
 
   ItemRouter withState(ClusterState newState) {
-    return new ItemRouter(localNodeName, newState, permittedNames);
+    return new ItemRouter(newState, permittedNames);
   }
 
   /** Returns the unknown targets, and whether each is to be created. A delete creates nothing. */
@@ -161,19 +157,9 @@ final class ItemRouter {
     }
   }
 
-  private ShardId selectShard(Target target, IndexInfo index, @Nullable String id) {
+  private static ShardId selectShard(Target target, IndexInfo index, @Nullable String id) {
     if (id != null) {
       return DocumentRouting.selectShard(index, id);
-    }
-    for (int offset = 0; PREFERS_LOCAL_PRIMARY && offset < index.getShardCount(); offset++) {
-      var shardId =
-          new ShardId(
-              index.getUuid(),
-              Math.floorMod((long) target.firstRun + offset, index.getShardCount()));
-      var placement = state.shards().get(shardId);
-      if (placement != null && placement.getPrimary().equals(localNodeName)) {
-        return shardId;
-      }
     }
     int run = target.firstRun + target.generatedIdCount++ / RUN_LENGTH;
     return new ShardId(index.getUuid(), Math.floorMod(run, index.getShardCount()));

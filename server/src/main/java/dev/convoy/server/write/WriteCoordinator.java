@@ -64,7 +64,7 @@ public final class WriteCoordinator implements Closeable {
 
   /** Gives every item a result, then completes with the committed ends of the written shards. */
   public CompletableFuture<CheckpointToken> write(List<BulkItem> items, WriteOptions options) {
-    var router = new ItemRouter(nodeName, metadata.getState(), options.permittedNames());
+    var router = new ItemRouter(metadata.getState(), options.permittedNames());
     Map<String, Boolean> missingTargets = router.findMissingTargets(items);
     if (missingTargets.isEmpty()) {
       return writeSlices(router, items, options, new HashMap<>());
@@ -72,8 +72,7 @@ public final class WriteCoordinator implements Closeable {
     return createTargets(missingTargets, items)
         .thenComposeAsync(
             _ -> {
-              var updatedRouter =
-                  new ItemRouter(nodeName, metadata.getState(), options.permittedNames());
+              var updatedRouter = new ItemRouter(metadata.getState(), options.permittedNames());
               return writeSlices(updatedRouter, items, options, new HashMap<>());
             },
             timer);
