@@ -1,5 +1,6 @@
 package dev.convoy.index.search.aggregation;
 
+import java.util.PriorityQueue;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
@@ -77,14 +78,24 @@ final class TermsAggregation extends BucketAggregation {
     if (buckets.bucketsByKey.size() <= shardSize) {
       return;
     }
-    List<Map.Entry<Object, Bucket>> sorted = buckets.sortEntries(order);
+    
+    var kept = new PriorityQueue<>(order.reversed());
     long largestDroppedCount = 0;
-    for (Map.Entry<Object, Bucket> dropped : sorted.subList(shardSize, sorted.size())) {
+    for (Map.Entry<Object, Bucket> entry : buckets.bucketsByKey.entrySet()) {
+      Map.Entry<Object, Bucket> dropped = entry;
+      if (kept.size() < shardSize || order.compare(entry, kept.element()) < 0) {
+        kept.add(Map.entry(entry.getKey(), entry.getValue()));
+        if (kept.size() <= shardSize) {
+          continue;
+        }
+        dropped = kept.remove();
+      }
       long count = dropped.getValue().getDocumentCount();
       buckets.droppedDocumentCount += count;
       largestDroppedCount = Math.max(largestDroppedCount, count);
-      buckets.bucketsByKey.remove(dropped.getKey());
     }
+    buckets.bucketsByKey.clear();
+    kept.forEach(entry -> buckets.bucketsByKey.put(entry.getKey(), entry.getValue()));
     // A key among the first overall is also among the first of each shard that has it.
     buckets.countErrorBound =
         firstCriterion.has("_key") && minDocumentCount == 1 ? 0 : largestDroppedCount;

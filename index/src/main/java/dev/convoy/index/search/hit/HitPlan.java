@@ -1,5 +1,6 @@
 package dev.convoy.index.search.hit;
 
+import java.util.function.IntUnaryOperator;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -158,6 +159,11 @@ public final class HitPlan {
     private final ValueReader[] sortReaders = new ValueReader[sources.size()];
     private final ValueReader collapseReader;
     private final NumericDocValues seqNos;
+    private final IntUnaryOperator ranks;
+
+    // The first sort key keeps every document from this rank on out of this queue.
+    private int rejectedRank;
+    private @Nullable HitQueue rejectingQueue;
 
     private SegmentCollector(SnapshotSearcher searcher, LeafReader reader, Scores scores)
         throws IOException {
@@ -167,6 +173,7 @@ public final class HitPlan {
         sortReaders[i] = sources.get(i).openReader(searcher, reader, scores);
       }
       collapseReader = openCollapseReader(reader);
+ ranks = sources.getFirst().openRanks(reader);
       seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
     }
 
@@ -177,9 +184,17 @@ public final class HitPlan {
         score = scores.getScore(doc);
         queue.recordScore(score);
       }
+      int rank = ranks.applyAsInt(doc);
+      if (queue.equals(rejectingQueue) && rank >= rejectedRank) {
+        return false;
+      }
       Object firstValue = sortReaders[0].read(doc);
       Hit threshold = queue.getThreshold();
       if (threshold != null && firstKey.compare(firstValue, threshold.sortValues()[0]) > 0) {
+        if (rank != SortSource.NO_RANK) {
+          rejectedRank = rank;
+          rejectingQueue = queue;
+        }
         return false;
       }
       if (afterValues.length == 0 || firstKey.compare(firstValue, afterValues[0]) >= 0) {

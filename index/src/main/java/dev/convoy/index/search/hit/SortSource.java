@@ -1,5 +1,10 @@
 package dev.convoy.index.search.hit;
 
+import dev.convoy.index.engine.column.InvertedIndex;
+import dev.convoy.index.engine.column.ValueCursor;
+import dev.convoy.index.engine.column.ColumnLeafReader;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.GeoPoint;
 import dev.convoy.index.engine.column.Column;
@@ -33,6 +38,8 @@ import tools.jackson.databind.JsonNode;
 
 /** A {@link SortKey} resolved against one mapping: reads the key's value of each document. */
 final class SortSource {
+  static final int NO_RANK = Integer.MIN_VALUE;
+
   private final SortKey key;
   private final MappedField field;
   private final ValueParser parser;
@@ -84,6 +91,22 @@ final class SortSource {
       default ->
           field.type().isStoredAsTerm() ? openKeywordReader(reader) : openNumericReader(reader);
     };
+  }
+
+  /**
+   * Returns each document's position in the sort order of a single-valued keyword, which is far
+   * cheaper than its value. It is {@link #NO_RANK} for other keys and for missing values.
+   */
+  IntUnaryOperator openRanks(LeafReader reader) {
+    Column column = field.type() == FieldType.KEYWORD && !key.field().startsWith("_") ? ColumnValues.findColumn(reader, field.name()) : null;
+    // A memory tail, which has no cache key, would have to sort its terms.
+    if (column == null || !column.documents().isSingleValued() || ((ColumnLeafReader) reader).getColumns().getCacheKey() == null) {
+      return _ -> NO_RANK;
+    }
+    ValueCursor cursor = column.documents().openCursor();
+    InvertedIndex terms = Objects.requireNonNull(column.terms());
+    int sign = key.descending() ? -1 : 1;
+    return doc -> cursor.advanceExact(doc) ? sign * terms.getOrdinal((int) column.values().get(cursor.getStart())) : NO_RANK;
   }
 
   /** Returns the span of a block of {@link ValueBounds}, or null if this key has no bounds. */
