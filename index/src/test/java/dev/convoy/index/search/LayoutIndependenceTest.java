@@ -53,8 +53,8 @@ final class LayoutIndependenceTest {
           "'sort':'@timestamp','collapse':{'field':'count'}",
           "'sort':['@timestamp',{'count':'desc'}],'search_after':['now-45s',0]",
           "'sort':{'count':'desc'}",
-"'sort':[{'tag':'desc'},'count']",
-"'sort':'tag','search_after':['t0']",
+          "'sort':[{'tag':'desc'},'count']",
+          "'sort':'tag','search_after':['t0']",
           "'sort':{'count':{'order':'asc','missing':'_first'}}",
           "'sort':'_doc','search_after':[40000]",
           "'sort':{'_shard_doc':'desc'}");

@@ -60,6 +60,11 @@ record LocalReader(
         caughtUp.isDone() && executor.isSearchThread() ? Runnable::run : executor);
   }
 
+  boolean hasStartedCopy(ShardId shardId) {
+    LocalCopy copy = shards.findCopy(shardId);
+    return copy != null && copy.getState() == ShardService.State.STARTED;
+  }
+
   private <R> CompletableFuture<ReadOutcome<R>> readWithoutWaiting(
       NodeRequest<R> request, SearchBudget budget) {
     Supplier<ReadOutcome<R>> read = () -> readSnapshots(request, budget);

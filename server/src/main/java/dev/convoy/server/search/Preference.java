@@ -20,10 +20,12 @@ record Preference(
     Function<ShardPlacement, List<String>> candidates, boolean prefersNearby, int seed) {
   private static final String ONLY_NODES = "_only_nodes:";
 
+  private static final Function<ShardPlacement, List<String>> ALL_COPIES = Preference::listCopies;
+
   static Preference parse(String text) {
     int randomSeed = ThreadLocalRandom.current().nextInt();
     if (text.isEmpty() || text.equals("_local")) {
-      return new Preference(Preference::listCopies, true, randomSeed);
+      return new Preference(ALL_COPIES, true, randomSeed);
     }
     if (text.equals("_primary")) {
       return new Preference(placement -> List.of(placement.getPrimary()), true, randomSeed);
@@ -48,6 +50,11 @@ record Preference(
                 pointInTime.nodesByShard().getOrDefault(ShardId.fromKey(placement.getKey()), "")),
         false,
         0);
+  }
+
+  /** Returns whether any usable copy on this node is the first choice. */
+  boolean prefersLocalCopy() {
+    return candidates.equals(ALL_COPIES);
   }
 
   private static List<String> listCopies(ShardPlacement placement) {

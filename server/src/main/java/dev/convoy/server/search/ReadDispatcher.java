@@ -41,9 +41,19 @@ record ReadDispatcher(
   private <R> CompletableFuture<ReadOutcome<R>> dispatch(Attempt attempt, NodeRequest<R> request) {
     Map<String, List<ShardTarget>> targetsByNode = new HashMap<>();
     List<ShardFailure> unassigned = new ArrayList<>();
+    String localNode = localReader.nodeName();
+    NodeInfo self = attempt.state.nodes().get(localNode);
+    // Looking up placements would take a tenth of a search over many generations.
+    boolean prefersLocal =
+        attempt.preference.prefersLocalCopy()
+            && attempt.triedNodes.isEmpty()
+            && self != null
+            && self.getAlive();
     for (ShardTarget target : request.targets()) {
       String node =
-          selector.selectNode(attempt.state, target, attempt.preference, attempt.triedNodes);
+          prefersLocal && !target.requiresPrimary() && localReader.hasStartedCopy(target.shardId())
+              ? localNode
+              : selector.selectNode(attempt.state, target, attempt.preference, attempt.triedNodes);
       if (node == null) {
         var error = ConvoyException.shardUnavailable("no eligible node holds a copy");
         unassigned.add(new ShardFailure(target, error, false));
@@ -52,7 +62,7 @@ record ReadDispatcher(
       }
     }
     List<CompletableFuture<ReadOutcome<R>>> parts = new ArrayList<>();
-    List<ShardTarget> localTargets = targetsByNode.remove(localReader.nodeName());
+    List<ShardTarget> localTargets = targetsByNode.remove(localNode);
     targetsByNode.forEach(
         (node, targets) -> parts.add(readRemotely(attempt, node, request.withTargets(targets))));
     // The local read occupies this thread, so it starts after the remote requests were sent.

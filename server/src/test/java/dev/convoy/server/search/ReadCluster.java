@@ -62,6 +62,7 @@ final class ReadCluster implements AutoCloseable {
   volatile Runnable stateProcessing = () -> {};
   private final Path directory;
   private final Map<String, Router> routers = new HashMap<>();
+  private final Map<String, SearchWarmUp> warmUps = new HashMap<>();
   private final Map<String, NettyTransport> transports = new HashMap<>();
   private final Map<String, Copy> copies = new ConcurrentHashMap<>();
   private final List<Closeable> resources = new ArrayList<>();
@@ -165,6 +166,10 @@ final class ReadCluster implements AutoCloseable {
     return DATA_NODES.stream().map(node -> getCopy(node, uuid)).toList();
   }
 
+  void warmUpNode(String node) {
+    warmUps.get(node).runSearches();
+  }
+
   NettyTransport getTransport(String node) {
     return transports.get(node);
   }
@@ -229,6 +234,7 @@ final class ReadCluster implements AutoCloseable {
                 });
     var module = new SearchModule(name, zone, transport, metadata, shards);
     module.registerRoutes(routers.computeIfAbsent(name, _ -> new Router()));
+    warmUps.put(name, new SearchWarmUp(name, routers.get(name), metadata, shards));
     transports.put(name, transport);
     resources.addAll(List.of(transport, module));
     var node = NodeInfo.newBuilder().setName(name).setZone(zone).setAlive(true);

@@ -141,6 +141,22 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   }
 
   @Test
+  void warmUpSearchesOnlyANodeWithMuchDataAndSurvivesAFailure() {
+    Copy copy = cluster.getCopy("a", 1);
+    cluster.warmUpNode("a");
+    assertThat(copy.accessCount).hasValue(0);
+
+    var placement = cluster.metadata.getState().shards().get(new ShardId(1, 0)).toBuilder();
+    placement.getCommitBuilder().setEnd(1_000_000);
+    cluster.metadata.applyDelta(MetadataDelta.newBuilder().addShards(placement));
+    cluster.warmUpNode("a");
+    assertThat(copy.index.pollSearched()).isTrue();
+
+    cluster.updateIndex(1, index -> index.putSettings("index.max_result_window", "0"));
+    cluster.warmUpNode("a");
+  }
+
+  @Test
   void prunedShardCountsTowardFreshness() throws IOException {
     cluster.rollOver(2);
     cluster.indexDocument(2, "second", 1_000, DATA_NODES);

@@ -1,6 +1,5 @@
 package dev.convoy.index.search.aggregation;
 
-import java.util.PriorityQueue;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.function.LongFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import tools.jackson.databind.JsonNode;
@@ -78,7 +78,7 @@ final class TermsAggregation extends BucketAggregation {
     if (buckets.bucketsByKey.size() <= shardSize) {
       return;
     }
-    
+
     var kept = new PriorityQueue<>(order.reversed());
     long largestDroppedCount = 0;
     for (Map.Entry<Object, Bucket> entry : buckets.bucketsByKey.entrySet()) {

@@ -1,6 +1,5 @@
 package dev.convoy.index.search.hit;
 
-import java.util.function.IntUnaryOperator;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -16,6 +15,7 @@ import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
@@ -173,7 +173,7 @@ public final class HitPlan {
         sortReaders[i] = sources.get(i).openReader(searcher, reader, scores);
       }
       collapseReader = openCollapseReader(reader);
- ranks = sources.getFirst().openRanks(reader);
+      ranks = sources.getFirst().openRanks(reader);
       seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
     }
 

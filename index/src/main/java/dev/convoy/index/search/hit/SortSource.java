@@ -1,14 +1,12 @@
 package dev.convoy.index.search.hit;
 
-import dev.convoy.index.engine.column.InvertedIndex;
-import dev.convoy.index.engine.column.ValueCursor;
-import dev.convoy.index.engine.column.ColumnLeafReader;
-import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.GeoPoint;
 import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.ValueBounds;
+import dev.convoy.index.engine.column.ValueCursor;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
@@ -27,6 +25,8 @@ import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
@@ -98,15 +98,23 @@ final class SortSource {
    * cheaper than its value. It is {@link #NO_RANK} for other keys and for missing values.
    */
   IntUnaryOperator openRanks(LeafReader reader) {
-    Column column = field.type() == FieldType.KEYWORD && !key.field().startsWith("_") ? ColumnValues.findColumn(reader, field.name()) : null;
+    Column column =
+        field.type() == FieldType.KEYWORD && !key.field().startsWith("_")
+            ? ColumnValues.findColumn(reader, field.name())
+            : null;
     // A memory tail, which has no cache key, would have to sort its terms.
-    if (column == null || !column.documents().isSingleValued() || ((ColumnLeafReader) reader).getColumns().getCacheKey() == null) {
+    if (column == null
+        || !column.documents().isSingleValued()
+        || ((ColumnLeafReader) reader).getColumns().getCacheKey() == null) {
       return _ -> NO_RANK;
     }
     ValueCursor cursor = column.documents().openCursor();
     InvertedIndex terms = Objects.requireNonNull(column.terms());
     int sign = key.descending() ? -1 : 1;
-    return doc -> cursor.advanceExact(doc) ? sign * terms.getOrdinal((int) column.values().get(cursor.getStart())) : NO_RANK;
+    return doc ->
+        cursor.advanceExact(doc)
+            ? sign * terms.getOrdinal((int) column.values().get(cursor.getStart()))
+            : NO_RANK;
   }
 
   /** Returns the span of a block of {@link ValueBounds}, or null if this key has no bounds. */
