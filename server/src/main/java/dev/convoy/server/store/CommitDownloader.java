@@ -19,8 +19,13 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
-/** Writes a stored commit into a directory, fetching only the chunks that differ on disk. */
-record CommitDownloader(CommitRepository repository, TransferPool pool) {
+/**
+ * Writes a stored commit into a directory, fetching only the chunks that differ on disk.
+ *
+ * @param reservedBytes free disk space that a download leaves, because a node exits when its log
+ *     cannot grow
+ */
+record CommitDownloader(CommitRepository repository, TransferPool pool, long reservedBytes) {
 
   void download(StoredCommit commit, Path directory, Recovery recovery)
       throws IOException, InterruptedException {
@@ -35,6 +40,7 @@ record CommitDownloader(CommitRepository repository, TransferPool pool) {
           Path path = directory.resolve(chunk.file().getName());
           if (createdFiles.contains(chunk.file().getName())
               || !Sha256.computeHex(chunk.readFromFile(path)).equals(key.contentHash())) {
+            checkFreeSpace(directory);
             writeChunk(path, chunk, repository.readObject(key));
           }
           recovery.recordChunk(chunk);
@@ -43,6 +49,15 @@ record CommitDownloader(CommitRepository repository, TransferPool pool) {
       IOUtils.fsync(directory.resolve(file.getName()), false);
     }
     DurableFiles.syncDirectory(directory);
+  }
+
+  private void checkFreeSpace(Path directory) throws IOException {
+    long freeBytes = directory.toFile().getUsableSpace();
+    if (freeBytes < reservedBytes) {
+      throw new IOException(
+          "%s has %d free bytes, but a download must leave %d"
+              .formatted(directory, freeBytes, reservedBytes));
+    }
   }
 
   /** Leaves exactly the manifest's files, at their final sizes. Returns the names of new ones. */

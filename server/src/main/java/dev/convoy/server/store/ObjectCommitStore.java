@@ -37,6 +37,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final Map<String, CommitRepository> repositories = new HashMap<>();
   private final CommitRepository localRepository;
   private final CommitUploader uploader;
+  private final CommitDownloader downloader;
   private final GarbageCollector collector;
   private final RecoveryQueue recoveries;
   private final TransferPool recoveryPool =
@@ -52,12 +53,16 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   /** {@code stores} is keyed by cluster name and includes this cluster's store. */
   ObjectCommitStore(
-      String nodeName, StoreControl control, Map<String, ? extends ObjectStore> stores) {
+      String nodeName,
+      StoreControl control,
+      Map<String, ? extends ObjectStore> stores,
+      long reservedDiskBytes) {
     this.control = control;
     stores.forEach((cluster, store) -> repositories.put(cluster, new CommitRepository(store)));
     localRepository = getRepository(control.getLocalCluster());
     uploader =
         new CommitUploader(nodeName, new TransferPool("store-upload", MAX_CONCURRENT_UPLOADS));
+    downloader = new CommitDownloader(localRepository, recoveryPool, reservedDiskBytes);
     collector = new GarbageCollector(control, localRepository);
     recoveries = new RecoveryQueue(control);
   }
@@ -85,8 +90,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
           // A cancelled download may still be writing its last chunks.
           try (var _ = directoryLocks.lock(shardId)) {
             StoredCommit commit = pin.acquire();
-            new CommitDownloader(localRepository, recoveryPool)
-                .download(commit, directory, recovery);
+            downloader.download(commit, directory, recovery);
             return commit;
           }
         };

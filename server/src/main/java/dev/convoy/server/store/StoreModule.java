@@ -38,7 +38,8 @@ public final class StoreModule implements Closeable {
       Map<String, ObjectStoreConfig> stores = new TreeMap<>(config.remoteStores());
       stores.put(config.clusterName(), localStore);
       stores.forEach((cluster, store) -> clients.put(cluster, createClient(store)));
-      commitStore = new ObjectCommitStore(nodeName, control, clients);
+      commitStore =
+          new ObjectCommitStore(nodeName, control, clients, 2 * config.limits().minFreeDisk());
     }
   }
 

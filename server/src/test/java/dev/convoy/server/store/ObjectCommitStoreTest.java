@@ -60,9 +60,9 @@ class ObjectCommitStoreTest {
     home = new TestRegion("home");
     east = new TestRegion("east");
     Map<String, InMemoryObjectStore> stores = Map.of("home", home.store, "east", east.store);
-    primary = new ObjectCommitStore("primary", home.control, stores);
-    backup = new ObjectCommitStore("backup", home.control, stores);
-    follower = new ObjectCommitStore("follower", east.control, stores);
+    primary = new ObjectCommitStore("primary", home.control, stores, 0);
+    backup = new ObjectCommitStore("backup", home.control, stores, 0);
+    follower = new ObjectCommitStore("follower", east.control, stores, 0);
     String address = home.transport.getLocalPeer().address();
     east.updatePlacement(
         shard -> shard.getUpstreamBuilder().setCluster("home").setTransportAddress(address));
@@ -93,6 +93,16 @@ class ObjectCommitStoreTest {
     assertThat(home.store.writtenKeys).hasSize(2).hasSameElementsAs(home.store.readKeys);
     assertThat(home.store.objects).hasSize(5);
     assertThat(backup.listRecoveries().getLast().recoveredBytes()).isEqualTo(stored.getSizeBytes());
+  }
+
+  @Test
+  void downloadLeavesTheReservedDiskSpace() throws Exception {
+    uploadCommit(primary, createCommit(1));
+    try (var full =
+        new ObjectCommitStore("full", home.control, Map.of("home", home.store), Long.MAX_VALUE)) {
+      assertThatThrownBy(() -> full.download(SHARD, target).get())
+          .hasMessageContaining("a download must leave");
+    }
   }
 
   @Test
