@@ -1,12 +1,14 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -47,14 +49,27 @@ final class Rebalancer {
                     && transaction.getTopology().hasLiveMajority(shard.getVotersList()));
   }
 
-  /** In this order a stream's generations are adjacent, so they move to the same node. */
+  /**
+   * In this order a stream's generations are adjacent, so they move to the same node. The shards of
+   * one index, and streams with similar names, are scattered, because they tend to be equally busy.
+   */
   private static List<ShardId> listShardsByStream(Transaction transaction) {
     return transaction.getState().indicesByName().values().stream()
         .flatMap(
             index ->
                 IntStream.range(0, index.getShardCount())
                     .mapToObj(shard -> new ShardId(index.getUuid(), shard)))
+        .map(shardId -> Map.entry(computeMoveRank(transaction, shardId), shardId))
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
         .toList();
+  }
+
+  private static int computeMoveRank(Transaction transaction, ShardId shardId) {
+    IndexInfo index = transaction.getIndex(shardId.indexUuid());
+    String name = index.getStream().isEmpty() ? index.getName() : index.getStream();
+    return new SplittableRandom(((long) name.hashCode() << Integer.SIZE) + shardId.shard())
+        .nextInt();
   }
 
   /** Pairs the most loaded node of {@code zone} with the least loaded one, and so on inwards. */

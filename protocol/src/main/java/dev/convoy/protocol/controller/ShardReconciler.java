@@ -131,14 +131,12 @@ final class ShardReconciler {
     List<String> staying = Lists.copyWithout(voters, misplaced);
     Predicate<String> isEligible = node -> topology.isUsable(node) && !voters.contains(node);
     int maxLearners = ClusterSettings.getConcurrentRecoveries(transaction.getCluster());
-    String learner =
-        Allocator.selectVoter(
-            transaction,
-            staying,
-            voterCount,
-            isEligible.and(node -> transaction.getCounts().getLearnerCount(node) < maxLearners));
+    Predicate<String> hasCapacity =
+        isEligible.and(node -> transaction.getCounts().getLearnerCount(node) < maxLearners);
+    String learner = Allocator.selectVoter(transaction, staying, voterCount, hasCapacity);
     if (learner != null) {
-      shard.addLearners(learner);
+      IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+      shard.addLearners(WriteBalancer.balanceLearner(transaction, index, learner, hasCapacity));
     } else if (Allocator.selectVoter(transaction, staying, voterCount, isEligible) != null) {
       transaction.getRepairQueue().add(shard.getKey());
     }

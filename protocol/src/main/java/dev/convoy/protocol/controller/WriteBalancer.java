@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Moves the shards of one new index apart and off overloaded nodes. They are still empty, so a move
@@ -55,6 +56,29 @@ final class WriteBalancer {
     shard.clearVoters().addAllVoters(voters).setPrimary(selectPrimary(voters, primary));
     voters.forEach(node -> siblingCounts.merge(node, 1, Integer::sum));
     load.addShard(stream, shard.build(), shardRate);
+  }
+
+  /**
+   * Returns the node for a copy that has to move anyway: {@code proposed}, or for a busy shard the
+   * least loaded eligible node of the same zone and health.
+   */
+  static String balanceLearner(
+      Transaction transaction, IndexInfo index, String proposed, Predicate<String> isEligible) {
+    double rate = (double) index.getExpectedWriteRate() / index.getShardCount();
+    if (index.getRolledOverMillis() != 0 || rate < MIN_LOAD_GAIN) {
+      return proposed;
+    }
+    Topology topology = transaction.getTopology();
+    WriteLoad load = transaction.getSamples().getWriteLoad(transaction.getState());
+    String best =
+        topology.getDataNodes().stream()
+            .filter(isEligible)
+            .filter(node -> topology.getZone(node).equals(topology.getZone(proposed)))
+            .filter(node -> topology.getHealth(node) == topology.getHealth(proposed))
+            .min(Comparator.comparingDouble(load::getNodeLoad))
+            .orElse(proposed);
+    load.addLearner(best, rate);
+    return best;
   }
 
   private List<String> selectVoters(List<String> proposed) {

@@ -82,6 +82,10 @@ final class WriteLoad {
     }
   }
 
+  void addLearner(String node, double rate) {
+    loadByNode.merge(node, rate, Double::sum);
+  }
+
   void removeShards(String stream) {
     shardRatesByStream
         .getOrDefault(stream, List.of())

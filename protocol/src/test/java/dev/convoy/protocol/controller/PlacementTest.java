@@ -211,7 +211,7 @@ class PlacementTest {
     return cluster;
   }
 
-  private static void setDraining(ControllerFixture cluster, String node, boolean draining) {
+  static void setDraining(ControllerFixture cluster, String node, boolean draining) {
     cluster.execute(
         Command.newBuilder()
             .setSetNodeDraining(SetNodeDraining.newBuilder().setNode(node).setDraining(draining)));

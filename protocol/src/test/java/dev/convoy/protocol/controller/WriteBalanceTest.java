@@ -52,6 +52,26 @@ class WriteBalanceTest {
   }
 
   @Test
+  void drainSpreadsBusyShardsByLoad() {
+    ControllerFixture home = createCluster(3, STREAM_COUNT, "{}");
+    recordWindow(home, 800_000);
+    home.getState().streams().keySet().forEach(home::rollOver);
+    IntStream.range(3, 18).forEach(home::register);
+
+    for (int node = 0; node < 3; node++) {
+      PlacementTest.setDraining(home, "home-" + node, true);
+    }
+    home.runUntilStable();
+
+    Map<String, Double> rates = new HashMap<>();
+    computeShardRates(home.getState(), 800_000)
+        .forEach(
+            (shard, rate) ->
+                shard.getVotersList().forEach(node -> rates.merge(node, rate, Double::sum)));
+    assertThat(rates.values()).hasSize(15).allMatch(rate -> rate < 1.15 * 3 * 800_000 / 15);
+  }
+
+  @Test
   void steadyLoadKeepsMostGenerationsTogether() {
     ControllerFixture home = createCluster(60, STREAM_COUNT, "{}");
     List<CommandResult> rollovers = List.of();
