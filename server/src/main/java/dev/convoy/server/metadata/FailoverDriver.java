@@ -5,6 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.RoleChanges;
@@ -15,7 +16,9 @@ import dev.convoy.protocol.failover.WriteLease;
 import dev.convoy.transport.Action;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,9 @@ final class FailoverDriver {
   private final FailoverAgent agent = new FailoverAgent(System.nanoTime());
   private volatile WriteLease committedLease = WriteLease.NONE;
   private final List<CompletableFuture<CommandResult>> promotionResults = new ArrayList<>();
+  private final Set<String> respondedClusters = new HashSet<>();
+  private final long startNanos = System.nanoTime();
+  private volatile boolean successorChecked;
   private long loggedEpoch;
 
   FailoverDriver(CommitLoop loop, RemoteClusters remotes, ShardSurveyor surveyor) {
@@ -41,6 +47,14 @@ final class FailoverDriver {
 
   WriteLease getLease() {
     return committedLease;
+  }
+
+  /**
+   * Returns whether every remote cluster has responded, or has had the time to. Without a group,
+   * only their responses tell a restarted leader that it was replaced while it was down.
+   */
+  boolean hasCheckedForSuccessor() {
+    return successorChecked;
   }
 
   CompletableFuture<FailoverMessage> handleRequest(FailoverMessage request, long confirmedAtNanos) {
@@ -73,8 +87,17 @@ final class FailoverDriver {
             System.currentTimeMillis(),
             transaction -> agent.tick(transaction, System.nanoTime(), controller::isBehind));
     ClusterState state = controller.getState();
+    boolean checked =
+        successorChecked
+            || !Leadership.isLeader(state.cluster())
+            || System.nanoTime() - startNanos > WriteLease.DURATION_NANOS
+            || respondedClusters.containsAll(
+                ClusterSettings.getRemoteSeeds(state.cluster()).keySet());
     loop.runAfterCommit(
         () -> {
+          if (checked) {
+            successorChecked = true;
+          }
           committedLease = agent.getLease();
           requests.forEach(this::sendRequest);
           surveyForSwitchover(state);
@@ -90,7 +113,10 @@ final class FailoverDriver {
             .thenApply(bytes -> MetadataCodec.parse(FailoverMessage.parser(), bytes)),
         (controller, response) -> {
           response.ifPresent(
-              message -> client.setControllerAddresses(message.getControllerAddressesList()));
+              message -> {
+                client.setControllerAddresses(message.getControllerAddressesList());
+                respondedClusters.add(message.getCluster());
+              });
           controller.update(
               System.currentTimeMillis(),
               transaction ->

@@ -144,7 +144,7 @@ final class LeaderSession implements Closeable {
               ? OptionalLong.of(lease.expiresAtNanos())
               : OptionalLong.empty();
     } else {
-      limit = confirmedAtNanos;
+      limit = failover.hasCheckedForSuccessor() ? confirmedAtNanos : OptionalLong.empty();
     }
     return confirmedAtNanos.isPresent() && limit.isPresent()
         ? OptionalLong.of(Math.min(confirmedAtNanos.getAsLong(), limit.getAsLong()))

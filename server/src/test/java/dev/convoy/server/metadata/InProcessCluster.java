@@ -161,7 +161,7 @@ final class InProcessCluster implements Closeable {
                             .formatted(leader.name))));
   }
 
-  private void addRemote(InProcessCluster remote) {
+  void addRemote(InProcessCluster remote) {
     execute(
         Command.newBuilder()
             .setUpdateClusterSettings(

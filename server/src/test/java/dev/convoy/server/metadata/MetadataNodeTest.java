@@ -199,6 +199,29 @@ class MetadataNodeTest {
     }
   }
 
+  @Test
+  void restartedLeaderWithoutAGroupAsksItsRemotesBeforeItVouches() throws Exception {
+    try (var home = new InProcessCluster("home", directory, 1);
+        var east = new InProcessCluster("east", directory, 1)) {
+      home.addRemote(east);
+      east.follow(home);
+      waitUntilFresh(east.getNode(0));
+      home.stop(0);
+      east.getNode(0).promote(false).join();
+      east.stop(0);
+      long restartNanos = System.nanoTime();
+      MetadataNode formerLeader = home.start(0);
+      InProcessCluster.register(formerLeader, 0);
+      await()
+          .during(Duration.ofSeconds(1))
+          .until(() -> formerLeader.getCatalogFreshAtNanos() < restartNanos);
+
+      InProcessCluster.register(east.start(0), 0);
+      waitUntilAsserted(
+          () -> assertThat(formerLeader.getState().cluster().getLeader()).isEqualTo("east"));
+    }
+  }
+
   private static void copyFiles(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
