@@ -40,9 +40,44 @@ and nothing is deleted on its word.
 Templates and credentials have no such stamps and are rewound to the new leader's. At first an isolated leader kept
 acknowledging changes to them; now they need the lease too.
 
-## Open: promotion is linear in the number of shards
+The versions in that vector were first state versions. A leader restored from an old disk reuses those, and a follower
+then took its new indices for deleted ones. They now advance with the wall clock, and by at least one.
 
-It rewrites every index and starts a term on every shard, which keeps a role constant within a term and the replication
-code simple. The metadata change alone takes 2.2-3.3 s at 25,200 shards and 5.4-6.7 s at 100,000. That fits the 30 s
-takeover but misses the 2 s switchover at full scale. Deriving an index's role and tail sources from the cluster's epoch
-would make it linear in the number of streams.
+## Promotion was linear in the number of shards
+
+One entry rewrote every index and started a term on every shard, which keeps a role constant within a term and the
+replication code simple. That fit the 30 s takeover but not a 2 s switchover.
+
+| Option | 25,200 shards | 100,000 shards | Verdict |
+|---|---|---|---|
+| One entry | 2.2-3.3 s | 5.4-6.7 s | Replaced |
+| Derive roles and tail sources from the cluster's epoch | Not built | | A role would change within a term, on every node at once |
+| Plain indices and the retry window at once, older generations in batches of 500 shards | 0.35, 0.37 and 1.27 s (the first in a cold JVM); all batches 1.8-3.7 s | 0.46 s; all batches 7.7 s | Chosen |
+
+These are `MetadataScaleBenchmark`'s figures, in which 4,000 shards are in the window; hourly rollovers leave 400 to 800.
+A former leader stays fenced, and no catalog is exchanged, until the last batch. Plain indices and the survey of log ends
+remain linear. So does the work per node: with 12,000 copies on each of three nodes, 4,000 of them in the window, a
+switchover took 6.4, 3.9 and 3.3 s. At the target scale a follower node holds 1,250.
+
+## A restored or rebuilt leader
+
+A leader refused a reader whose catalog version was ahead of its own, because a deposed Raft leader must not move a
+follower backwards. After a restore that refusal could last forever. Committing an empty entry tells the two cases apart,
+and the reader then gets a snapshot.
+
+Following the runbook by hand with a region that was rebuilt empty under its old name exposed three more defects, which no
+test had: the simulator replaces disks, never whole clusters.
+
+| Defect | Fix |
+|---|---|
+| Given the group first, the first member led an empty catalog of its own forever, and ignored an auto-follow pattern | An empty first member joins when another member reports a later epoch |
+| Told to follow before the promotion, it would have copied "home leads" from its follower and led that lineage. Found by reading; with the change above, its followers would have deleted their indices | It stays joining until another cluster leads |
+| If it joined before its first message, its empty catalog passed for a recovered tail, and `incomplete` cleared without `accept_loss` | A source that joined in the current epoch is forgotten instead |
+
+## A late acknowledgement is not a second leader
+
+In simulator seed 5505, the only failure in 30,000, a primary was paused with its backups' replies queued. Its successor
+committed the record, a switchover drained it to both followers and released the lease, and the primary then resumed and
+answered. Waiting for every node would make each switchover with a dead node take 15 s. A limit on a write's age would
+satisfy the simulator but not real processes, which can pause between any check and the send. A client sees only a delayed
+response to a write that every region holds, so the invariant now dates an acknowledgement by its record's commit.

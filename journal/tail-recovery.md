@@ -21,6 +21,13 @@ placement lists its tail sources, and a source gets no upstream, so cannot roll 
 
 One leader writes each epoch, so Raft's log-matching argument applies to epochs. The digest at the fork is still compared.
 
+That argument fails when a leader was restored from an old disk, or when two clusters were promoted to one epoch. The
+digests then differed, the export threw, and it was retried forever. The binary search now runs in that case only, and the
+source's branch gets an epoch number derived from its first digest, so that a second source of it is recognized.
+
+A corrupt only copy was retried forever too. Skipping it at once would discard what a restored file could still deliver,
+so it is skipped only when the index is not `incomplete`, which `accept_loss` brings about.
+
 ## Exactly once
 
 Ids cannot tell whether an operation was already recovered: a client may have deleted the document since, and a second
@@ -55,11 +62,25 @@ A tail of 100,000 freight events is 3.25 MB, and two regions lack it, so the min
 | Fast-forward (two runs) | 6.46 and 6.49 MB | 1.0x |
 | Re-apply, first version | 51.8 MB | 8.0x |
 | Re-apply, operations compressed with zstd | 17.7 MB | 2.7x |
+| The source's records as logged, and no crossing back | 9.1 MB | 1.4x |
 
 The first version assumed that the transport compresses the following connection. It does not, and the test above, whose
-tail is tiny, did not show it. Re-applying still misses the goal of 1.5x: the tail crosses a third time, back to its
-origin, and each operation now carries an explicit id and an origin. Sending raw records with the source's dictionary and
-deriving generated ids from the origin would give about 1.7x (calculated, not built).
+tail is tiny, did not show it.
+
+The 177 B per event were 63 to the new leader and 57 to each other region, where every operation carries an explicit id
+and an origin. Three crossings against two are 1.5x before any overhead, so no encoding could meet the goal: deriving ids
+from the origin would have given 1.7x (calculated).
+
+| Change | Bytes per tail event |
+|---|---|
+| The new leader decodes the source's records itself. It has the dictionary of the shared prefix, and the records carry the rest | 63 to 32 |
+| The tail's origin gets a description of each re-applied record, encodes it again from its own log and compares a checksum. For that, the encoder drops its statistics before such a record | 57 to 0.3; 32 more for each event of the new leader |
+
+The second change costs the returning region the CPU of one more re-apply, and falls back to following if a record differs.
+
+With 100,000 events on the new leader as well, the result was still 1.86x. The guess was a failed replay. In fact the
+forked log ended on one of the leader's record boundaries, and the leader streamed 5.7 MB before the follower had compared
+digests. A follower now sends its digest when it subscribes.
 
 ## One create per id and stream
 
@@ -87,6 +108,7 @@ Two holes in this design were found later by reading, and each stored a create t
 |---|---|---|
 | Every recovered shard rolled the stream over. With 12 shards that pushed the tail's index out of the window of 10 generations, and a retry got 201 | Raise the limit: a stream may have 1,024 shards. One rollover per index: its shards' primaries would have to coordinate | These rollovers do not count. Shards that recover together share one, by naming the write index that they saw after a read barrier |
 | The sweep's start lived only in the leader's placement. A failback that came before the sweep left both copies for good, because the returning leader had nothing to import | Refuse a promotion during recovery: an election cannot wait. Mirror the start position: it does not exist before the import begins | `incomplete` is mirrored already, so a cluster that is promoted with it sweeps those shards from 0. Generations that overlap no other epoch are skipped |
+| `accept_loss` cleared that flag, and with it the sweep after a failback | Leave `incomplete` set: clearing it is the call's purpose | A second mirrored flag stays until every source is recovered. The sweep is a tail source under the leader's own name, so it waits for no other cluster |
 
 ## Evidence
 
