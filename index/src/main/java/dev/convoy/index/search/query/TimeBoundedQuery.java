@@ -42,7 +42,7 @@ public record TimeBoundedQuery(Query remainder, boolean isBounded, long min, lon
         builder.add(clause);
       }
     }
-    return result.wrap(_ -> builder.build());
+    return result.isBounded ? result.wrap(_ -> builder.build()) : createUnbounded(query);
   }
 
   private static TimeBoundedQuery createUnbounded(Query query) {
