@@ -17,6 +17,7 @@ final class ReadExecutor implements Executor, AutoCloseable {
   static final int MAX_ACTIVE_READS = 4_096;
 
   private static final int MAX_INLINE_REQUEST_BYTES = 2_048;
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long PAUSE_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Limits a pause to 5 seconds. */
@@ -48,10 +49,11 @@ final class ReadExecutor implements Executor, AutoCloseable {
 
   /**
    * Like {@link #admit}, but starts a small request on the calling I/O thread, which saves two
-   * thread switches. The read must move to a search thread before it does much work. Because a page
-   * fault can still stall it, each inline read is followed by a pause that grows with the square of
-   * its duration, during which reads start on a search thread. Inline reads thus take at most half
-   * of a thread's time.
+   * thread switches. The read must move to a search thread before it does much work.
+   *
+   * <p>Inline reads take at most two thirds of a thread's time; the excess starts on a search
+   * thread. A page fault can still stall one, so a slow read also causes a pause that grows with
+   * the square of its duration.
    */
   <T> CompletableFuture<T> admitInline(int requestBytes, Supplier<CompletableFuture<T>> read) {
     long[] resumeNanos = inlineResumeNanos.get();
@@ -60,9 +62,13 @@ final class ReadExecutor implements Executor, AutoCloseable {
       return admit(read);
     }
     CompletableFuture<T> result = admit(read, Runnable::run);
-    long endNanos = System.nanoTime();
-    long durationNanos = Math.min(endNanos - startNanos, MAX_PENALIZED_NANOS);
-    resumeNanos[0] = endNanos + durationNanos * (1 + durationNanos / PAUSE_UNIT_NANOS);
+    long durationNanos = Math.min(System.nanoTime() - startNanos, MAX_PENALIZED_NANOS);
+    long creditNanos = Math.min(startNanos - resumeNanos[0], MAX_CREDIT_NANOS);
+    resumeNanos[0] =
+        startNanos
+            - creditNanos
+            + durationNanos * 3 / 2
+            + durationNanos * (durationNanos / PAUSE_UNIT_NANOS);
     return result;
   }
 

@@ -91,13 +91,16 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
   public void gather(int[] indexes, int count, long[] target) {
     // Short loops overlap more cache misses than one whose second load depends on its first.
     for (int index = 0; index < count; index++) {
-      target[index] = buffer.getInt(headersOffset + (indexes[index] >>> BLOCK_SHIFT) * HEADER_BYTES + Long.BYTES);
+      target[index] =
+          buffer.getInt(
+              headersOffset + (indexes[index] >>> BLOCK_SHIFT) * HEADER_BYTES + Long.BYTES);
     }
     for (int index = 0; index < count; index++) {
       target[index] = readDifference((int) target[index], indexes[index] & (BLOCK_SIZE - 1));
     }
     for (int index = 0; index < count; index++) {
-      target[index] += buffer.getLong(headersOffset + (indexes[index] >>> BLOCK_SHIFT) * HEADER_BYTES);
+      target[index] +=
+          buffer.getLong(headersOffset + (indexes[index] >>> BLOCK_SHIFT) * HEADER_BYTES);
     }
   }
 
