@@ -11,6 +11,7 @@ import dev.convoy.cli.bench.load.LatencyRecorder;
 import dev.convoy.cli.bench.load.LoadClient;
 import dev.convoy.cli.bench.load.NodeSelector;
 import dev.convoy.cli.bench.load.RequestScheduler;
+import dev.convoy.cli.bench.load.RequestScheduler.Schedule;
 import dev.convoy.cli.bench.load.SearchClient;
 import dev.convoy.cli.bench.load.SearchLoad;
 import dev.convoy.cli.bench.load.Topology;
@@ -147,18 +148,18 @@ final class BenchmarkRun {
     long warmupStartNanos = System.nanoTime();
     long startNanos = warmupStartNanos + SECONDS.toNanos(options.warmupSeconds);
     long endNanos = startNanos + durationNanos;
+    // Cold JVMs at the full rate would build a backlog that lasts into the measured run.
+    long rampNanos = (startNanos - warmupStartNanos) / 2;
     double bulksPerSecond = (double) options.eventsPerSecond / options.bulkSize;
     CompletableFuture<Long> unsentBulks =
         startThread(
             () ->
                 RequestScheduler.runSchedule(
                     writes::prepareBulk,
-                    bulksPerSecond,
-                    Math.clamp((long) bulksPerSecond, 16, 1024),
-                    warmupStartNanos,
-                    endNanos));
+                    new Schedule(bulksPerSecond, warmupStartNanos, rampNanos, endNanos),
+                    Math.clamp((long) bulksPerSecond, 16, 1024)));
     CompletableFuture<Long> unsentSearches =
-        startThread(() -> runSearchSchedule(warmupStartNanos, endNanos));
+        startThread(() -> runSearchSchedule(warmupStartNanos, rampNanos, endNanos));
     CompletableFuture<Rollover> rollover =
         startThread(() -> rollOverAt(startNanos + durationNanos / 2));
     CompletableFuture<Boolean> isNodeDown =
@@ -218,17 +219,19 @@ final class BenchmarkRun {
     return new Rollover(failureCount, (System.nanoTime() - startNanos) / 1e6);
   }
 
-  private long runSearchSchedule(long startNanos, long endNanos) {
+  private long runSearchSchedule(long startNanos, long rampNanos, long endNanos) {
     int rate = options.getSearchesPerSecond();
     return RequestScheduler.runSchedule(
-        searches::prepareSearch, rate, Math.clamp(rate / 5, 64, 3000), startNanos, endNanos);
+        searches::prepareSearch,
+        new Schedule(rate, startNanos, rampNanos, endNanos),
+        Math.clamp(rate / 5, 64, 3000));
   }
 
   private void runSearchOnlyLoad(Usage measured) {
     System.err.println("Searching without writes");
     Usage before = readUsage();
     long startNanos = System.nanoTime();
-    runSearchSchedule(startNanos, startNanos + SECONDS.toNanos(options.searchOnlySeconds));
+    runSearchSchedule(startNanos, 0, startNanos + SECONDS.toNanos(options.searchOnlySeconds));
     Usage usage = readUsage().subtract(before);
     double cpuMicrosPerSearch = usage.getSystemCpuMicros() / usage.searchCount();
     putFigure("cpu_us_per_search", cpuMicrosPerSearch);
@@ -245,6 +248,8 @@ final class BenchmarkRun {
     System.err.println("Flushing");
     Usage before = readUsage();
     streams.flushStreams();
+    // Logs are trimmed and merged segments are deleted shortly after a flush returns.
+    RequestScheduler.sleepUntil(System.nanoTime() + SECONDS.toNanos(2));
     double regionalEventCount = before.eventCount() * deployment.getTopology().regions().size();
     putFigure(
         "final_flush_cpu_us_per_event",

@@ -18,6 +18,22 @@ public final class RequestScheduler {
     CompletableFuture<?> send(long intendedNanos);
   }
 
+  /** Send times at a rate that rises linearly from zero for {@code rampNanos}, then is constant. */
+  public record Schedule(double requestsPerSecond, long startNanos, long rampNanos, long endNanos) {
+    long countRequests() {
+      return (long) Math.ceil((endNanos - startNanos - rampNanos / 2.0) / 1e9 * requestsPerSecond);
+    }
+
+    long computeSendNanos(long requestNumber) {
+      double offsetNanos = requestNumber * 1e9 / requestsPerSecond;
+      return startNanos
+          + (long)
+              (offsetNanos < rampNanos / 2.0
+                  ? Math.sqrt(2 * offsetNanos * rampNanos)
+                  : offsetNanos + rampNanos / 2.0);
+    }
+  }
+
   private RequestScheduler() {}
 
   /**
@@ -27,17 +43,14 @@ public final class RequestScheduler {
    * @return the number of requests that were still unsent at the end
    */
   public static long runSchedule(
-      Supplier<PreparedRequest> requests,
-      double requestsPerSecond,
-      int maxOutstanding,
-      long startNanos,
-      long endNanos) {
+      Supplier<PreparedRequest> requests, Schedule schedule, int maxOutstanding) {
     var permits = new Semaphore(maxOutstanding);
-    long requestCount = (long) Math.ceil((endNanos - startNanos) / 1e9 * requestsPerSecond);
+    long requestCount = schedule.countRequests();
     long sentCount = 0;
-    for (; sentCount < requestCount && System.nanoTime() - endNanos < GRACE_NANOS; sentCount++) {
-      sendRequest(
-          requests.get(), startNanos + (long) (sentCount * 1e9 / requestsPerSecond), permits);
+    for (;
+        sentCount < requestCount && System.nanoTime() - schedule.endNanos < GRACE_NANOS;
+        sentCount++) {
+      sendRequest(requests.get(), schedule.computeSendNanos(sentCount), permits);
     }
     permits.acquireUninterruptibly(maxOutstanding);
     return requestCount - sentCount;
