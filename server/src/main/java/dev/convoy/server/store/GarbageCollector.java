@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 record GarbageCollector(StoreControl control, CommitRepository repository) {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+  private static final int MAX_SHARDS_PER_DELETION = 200;
   private static final Pattern SHARD_DIRECTORY = Pattern.compile(".*/([0-9a-f]{16}-\\d{1,9})/");
 
   void collectShard(ShardId shardId) throws IOException {
@@ -69,22 +70,30 @@ record GarbageCollector(StoreControl control, CommitRepository repository) {
     Map<ShardId, Set<String>> candidates = new HashMap<>();
     for (String directory :
         store.listDirectories(ObjectKey.formatClusterDirectory(state.cluster()))) {
+      if (candidates.size() == MAX_SHARDS_PER_DELETION) {
+        deleteConfirmedShards(candidates);
+        candidates.clear();
+      }
       Matcher matcher = SHARD_DIRECTORY.matcher(directory);
       ShardId shardId = matcher.matches() ? ShardId.parse(matcher.group(1)) : null;
       if (shardId != null && !state.shards().containsKey(shardId)) {
         candidates.put(shardId, store.listObjects(directory).keySet());
       }
     }
-    if (candidates.isEmpty()) {
-      return;
+    if (!candidates.isEmpty()) {
+      deleteConfirmedShards(candidates);
     }
+  }
+
+  private void deleteConfirmedShards(Map<ShardId, Set<String>> candidates)
+      throws IOException, InterruptedException {
     // A shard may be too new for this node's state. After any command has committed, the state
     // holds every shard that was created before the listing.
     removeExpiredPins(candidates.keySet().iterator().next());
     candidates.keySet().removeIf(control.getState().shards()::containsKey);
     List<String> keys = new ArrayList<>();
     candidates.values().forEach(keys::addAll);
-    store.deleteObjects(keys);
+    repository.getStore().deleteObjects(keys);
   }
 
   /** The controller removes expired pins on every command, so this releases no particular one. */
