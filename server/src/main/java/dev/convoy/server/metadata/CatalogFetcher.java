@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,14 @@ final class CatalogFetcher implements Closeable {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long ERROR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * While the catalog is unchanged, polls overlap at this interval. A rollover would otherwise wait
+   * up to a round trip for the next poll, and so would the new index's events.
+   */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private static final int MAX_OVERLAPPING_POLLS = 4;
 
   private final CommitLoop loop;
   private final RemoteClusters remotes;
@@ -59,9 +68,9 @@ final class CatalogFetcher implements Closeable {
     if (Leadership.isLeader(cluster)) {
       ClusterSettings.getRemoteSeeds(cluster).keySet().stream()
           .filter(controller::isTailPending)
-          .forEach(name -> fetchIfIdle(cluster, name));
+          .forEach(name -> fetchIfDue(cluster, name));
     } else if (!Leadership.isJoining(cluster)) {
-      fetchIfIdle(cluster, cluster.getLeader());
+      fetchIfDue(cluster, cluster.getLeader());
     }
   }
 
@@ -70,7 +79,7 @@ final class CatalogFetcher implements Closeable {
     decoder.close();
   }
 
-  private void fetchIfIdle(ClusterInfo cluster, String name) {
+  private void fetchIfDue(ClusterInfo cluster, String name) {
     Position position = Position.of(cluster);
     Source existing = sources.get(name);
     Source source =
@@ -78,10 +87,18 @@ final class CatalogFetcher implements Closeable {
             ? existing
             : new Source(position, cluster.getCatalog().getAppliedVersionTag());
     sources.put(name, source);
-    if (source.inFlight || System.nanoTime() < source.retryAtNanos) {
+    long nowNanos = System.nanoTime();
+    if (!source.isPollDue(nowNanos)) {
       return;
     }
-    source.inFlight = true;
+    source.inFlightCount++;
+    source.nextPollNanos = nowNanos + POLL_INTERVAL.toNanos();
+    if (source.isUnchanged) {
+      CompletableFuture.delayedExecutor(
+              POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(loop::wakeUp);
+    }
+    long baseVersion = source.knownVersion;
     byte[] request =
         CatalogRequest.newBuilder()
             .setLineage(position.lineage())
@@ -99,19 +116,25 @@ final class CatalogFetcher implements Closeable {
                   .request(Action.CATALOG_FETCH, request, REQUEST_TIMEOUT)
                   .thenApplyAsync(CatalogFetcher::decodeResponse, decoder),
               (controller, response) -> {
-                source.inFlight = false;
+                source.inFlightCount--;
                 if (response.isEmpty()) {
+                  source.isUnchanged = false;
                   source.retryAtNanos = System.nanoTime() + RETRY_DELAY_NANOS;
                 } else if (source.equals(sources.get(name))
-                    && source.position.equals(Position.of(controller.getState().cluster()))) {
-                  applyResponse(controller, source, response.get(), sentAtNanos);
+                    && source.position.equals(Position.of(controller.getState().cluster()))
+                    && !source.isOvertaken(baseVersion, response.get())) {
+                  applyResponse(controller, name, source, response.get(), sentAtNanos);
                 }
               });
         });
   }
 
   private void applyResponse(
-      Controller controller, Source source, CatalogResponse response, long sentAtNanos) {
+      Controller controller,
+      String name,
+      Source source,
+      CatalogResponse response,
+      long sentAtNanos) {
     boolean isLeader = Leadership.isLeader(controller.getState().cluster());
     try {
       controller.update(
@@ -124,9 +147,13 @@ final class CatalogFetcher implements Closeable {
       source.retryAtNanos = System.nanoTime() + ERROR_DELAY_NANOS;
       return;
     }
-    source.position = Position.of(controller.getState().cluster());
-    source.knownVersion = response.getUpdate().getVersion();
-    source.knownVersionTag = response.getVersionTag();
+    source.isUnchanged = !isLeader && !response.getUpdate().hasCluster();
+    // A new source discards the overlapping polls, which would repeat this change.
+    Source next =
+        source.isUnchanged ? source : new Source(Position.of(controller.getState().cluster()), 0);
+    next.knownVersion = response.getUpdate().getVersion();
+    next.knownVersionTag = response.getVersionTag();
+    sources.put(name, next);
     if (!isLeader && response.hasFreshOffsetNanos()) {
       loop.runAfterCommit(
           () ->
@@ -166,19 +193,36 @@ final class CatalogFetcher implements Closeable {
   }
 
   private static final class Source {
-    Position position;
+    final Position position;
 
     /** Runs ahead of the persisted version over updates that change nothing. */
     long knownVersion;
 
     long knownVersionTag;
     long retryAtNanos = Long.MIN_VALUE;
-    boolean inFlight;
+    long nextPollNanos;
+    int inFlightCount;
+
+    /** Whether the latest response changed nothing. */
+    boolean isUnchanged;
 
     Source(Position position, long knownVersionTag) {
       this.position = position;
       this.knownVersion = position.appliedVersion();
       this.knownVersionTag = knownVersionTag;
+    }
+
+    boolean isPollDue(long nowNanos) {
+      boolean mayOverlap =
+          isUnchanged && inFlightCount < MAX_OVERLAPPING_POLLS && nowNanos >= nextPollNanos;
+      return nowNanos >= retryAtNanos && (inFlightCount == 0 || mayOverlap);
+    }
+
+    /**
+     * Returns whether a later version was read after the poll from {@code baseVersion} was sent.
+     */
+    boolean isOvertaken(long baseVersion, CatalogResponse response) {
+      return baseVersion != knownVersion && response.getUpdate().getVersion() < knownVersion;
     }
   }
 }
