@@ -25,7 +25,8 @@ class SlowBackupBenchmark {
   private static final long BULK_INTERVAL_NANOS = 10_000_000;
 
   @RegisterExtension
-  final TestCluster cluster = new TestCluster(1, 3, "-Xmx2g", "-XX:TieredStopAtLevel=4");
+  final TestCluster cluster =
+      new TestCluster(1, 3, "-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch", "-XX:TieredStopAtLevel=4");
 
   private final Workload workload = Workload.createFreight(1, 1, 5000);
   private long eventCount;
