@@ -60,6 +60,39 @@ starting every round with a leader change did.
 - Until a shard has a stored commit, new replicas replay its history from a peer, and a follower of a restored leader
   rebuilds through an empty copy that is marked `stale`. Neither breaks a promise.
 
+## Races in the tests
+
+| Race | Fix |
+|---|---|
+| In-process nodes and MinIO took an ephemeral port that was free again until they bound it | Ports from a reserved block below the ephemeral range |
+| Sleeps stood for "the lease has expired" and "the commit is stored" | `_checkpoints` reports both, and the tests wait for them |
+| A flush was expected on three copies while backups might still be starting; a follower was read before it had the index | Wait for convergence first |
+| Read timeouts of 50 to 200 ms had to outlast a first attempt | 2 s |
+| Requests had 60 s while conditions had 120 s | One limit |
+
+Running on two busy cores also found a bug. Without a failover group, a leader that had been replaced while it was down
+answered `max_staleness` reads for the 7 s between its restart and its first status exchange. It now vouches for its
+catalog only once every remote cluster has responded, or after 15 s, so that a dead follower cannot block it for good.
+
+## The cost of the suite
+
+The CPU time of one node, from its start to the end of a first bulk, search and flush, with only the C1 compiler:
+
+| Class loading | CPU time |
+|---|---|
+| From the jars | 6.0 s |
+| Dynamic CDS archive | 4.3 s |
+| **Ahead-of-time cache** | 3.2 s, and 2.7 s on a quieter machine |
+| That, with five times the compile thresholds, or without the replay of training | No change |
+
+`bin/test` creates one cache each for nodes, stores and the emulator. Stores and emulators now use only C1 too, and the
+recorded load slows down by up to four times when there are more nodes than cores. Limiting Maven itself to C1 cut the
+CPU time of compiling with the linters from 231 to 147 s, but raised its wall time from 121 to 175 s, so it was not kept.
+Fault tests cannot share clusters, because each leaves its own damage.
+
+On two cores that other processes used too, 14 of the heaviest tests (two or three regions of three nodes) took 17 minutes
+and 28 CPU minutes. The whole suite was not timed there. About a third of the nodes' remaining CPU time is compilation.
+
 ## An impaired backup
 
 `SlowBackupBenchmark` sends 100 bulks of 50 events per second, open-loop, to one primary for 10 s per phase. The goal is a

@@ -69,6 +69,35 @@ of four clients, measured just before it, for 25 s. Latency is from the actual s
 | Shared | 178,600 | 3,809 / 788 | 17.1, 26.3 | 18.2, 26.2 |
 | Own | 157,100 | 1,071 / 3,369 | 2.8, 6.1 | 2.2, 4.4 |
 
-In all six the node stayed up, and its count equalled the acknowledged items, also after SIGKILL and a restart. A refusal
-still waits for the admitted bulks on its I/O thread. Moving bulks to another pool would shorten that at the price of a
-thread hand-off for each; it was not tried.
+In all six the node stayed up, and its count equalled the acknowledged items, also after SIGKILL and a restart.
+
+## A budget in bytes does not bound the wait
+
+All the runs above had a small heap, which hid the worst case: with 4 GiB, the budgets admit 490 MB of bulks, about ten
+seconds of work. The first guess was that refusals wait behind parsing on the I/O threads. The queue was in front of the
+shard workers instead. A node now measures that queue's delay and refuses writes on their headers above 250 ms. The floor
+of 20,000 queued items keeps a pause of the collector from causing refusals at low load.
+
+One node on two cores that other processes used too, 16 streams, bulks of 1,000 events. Each run offers three times its
+own closed-loop rate for 20 s, open-loop, and latency counts from the intended send time. The acknowledged items equalled
+the count in every run.
+
+| Admission | Heap | Closed loop, acknowledged at 3x, events/s | Median and p99 of 200, ms | Median and p99 of 429, ms |
+|---|---|---|---|---|
+| Bytes | 4 GiB | 129,000, 96,600 | 7,232, 13,807 | 1,326, 4,203 |
+| Bytes | 4 GiB | 122,800, 93,300 | 7,477, 11,736 | 1,121, 3,554 |
+| Bytes | 4 GiB | 157,200, 90,100 | 10,845, 17,511 | 3,874, 9,540 |
+| Bytes | 4 GiB | 29,600, 63,300 | 4,691, 8,758 | None refused |
+| Bytes | 4 GiB | 7,800, 13,200 | 9,442, 18,992 | None refused |
+| Delay | 4 GiB | 121,400, 134,200 | 417, 1,209 | 6, 87 |
+| Delay | 4 GiB | 115,000, 92,700 | 436, 1,328 | 11, 793 |
+| Delay | 4 GiB | 76,000, 65,800 | 417, 1,940 | 17, 396 |
+| Delay | 4 GiB | 48,000, 37,200 | 708, 2,814 | 150, 1,158 |
+| Delay | 4 GiB | 44,800, 34,900 | 572, 1,812 | 38, 512 |
+| Delay | 256 MiB | 87,800, 95,100 | 317, 841 | 9, 401 |
+
+The machine's load average was between 20 and 94 on 32 cores, which explains the spread of the closed-loop rates.
+
+Forwarded writes are not refused by delay. That would fail a part of a bulk whenever one node's JVM is cold, whereas a
+refusal on the headers can be retried whole. A hot primary behind idle coordinators can therefore still queue its
+`forwarded_writes` budget.

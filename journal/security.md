@@ -50,3 +50,12 @@ The dispatcher refuses such a peer every action that is not listed as enforcing 
 The filtered catalog is marked partial: otherwise a follower that later got a full certificate and was promoted would
 present the indices it never saw as deleted. The bucket is outside Convoy's control; presigned URLs would close that, at
 the price of a round trip to the leader per chunk, and were not built.
+
+## The manual, followed literally
+
+From the release archive and `docs/deployment.md`, with loopback addresses, MinIO, and plain processes instead of systemd:
+two secured clusters of three nodes, and rsyslog writing 1,000 events per second while all six nodes restarted in turn.
+A restart took 8 to 10 s until green. Both clusters counted exactly the 57,200 lines sent, and no log held a warning or a secret.
+
+Of 55 variants of a bulk and 26 of a configuration file, in other encodings, line ends and spellings, none was misread.
+A timestamp with a space instead of `T` is refused with the format's name, as in OpenSearch.
