@@ -32,6 +32,8 @@ final class CopyMaintenance {
   private static final long MIN_UPLOAD_OPERATIONS = 100_000;
   private static final long MAX_UPLOAD_OPERATIONS = 1_000_000;
 
+  private static final long MAX_INITIAL_LAG = 20_000;
+
   private final ShardContext context;
   private final ShardService.LocalCopy copy;
   // Randomized, because a rollover makes hundreds of shards idle at once.
@@ -44,7 +46,8 @@ final class CopyMaintenance {
   private volatile @Nullable Long mergeAtNanos;
   private volatile long requestedUploadEnd;
   private volatile boolean isSearchExpected = true;
-  private volatile boolean isPreloading;
+  private volatile boolean isWarmingUp;
+  private volatile boolean isPreloaded;
   // Confined to the protocol loop.
   private long lastAppliedEnd;
   private long lastWriteNanos = System.nanoTime();
@@ -104,13 +107,21 @@ final class CopyMaintenance {
    * whole columns, which takes seconds on a large shard.
    */
   void startPreload(boolean blocksReads) {
-    isPreloading = blocksReads;
-    var _ =
-        runAsync(this::openColumns, context.mergers).whenComplete((_, _) -> isPreloading = false);
+    isWarmingUp = blocksReads;
+    var _ = runAsync(this::openColumns, context.mergers).whenComplete((_, _) -> isPreloaded = true);
   }
 
-  boolean isPreloading() {
-    return isPreloading;
+  /**
+   * Returns whether a downloaded copy should still leave reads to the others. Replaying the history
+   * of a long download takes so long that the copy is behind again when it has finished.
+   */
+  boolean isWarmingUp() {
+    if (isWarmingUp
+        && isPreloaded
+        && copy.getKnownCommittedEnd() - copy.getIndex().getAppliedEnd() <= MAX_INITIAL_LAG) {
+      isWarmingUp = false;
+    }
+    return isWarmingUp;
   }
 
   void startFlush() {

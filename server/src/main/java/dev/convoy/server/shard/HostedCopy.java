@@ -83,9 +83,9 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   public ShardService.State getState() {
     long appliedEnd = index.getAppliedEnd();
     if (applier.isStopped()
-        || maintenance.isPreloading()
         || appliedEnd < refreshedEnd.get()
-        || !status.isReadable(appliedEnd)) {
+        || !status.isReadable(appliedEnd)
+        || maintenance.isWarmingUp()) {
       return ShardService.State.RECOVERING;
     }
     return status.isStale() ? ShardService.State.STALE : ShardService.State.STARTED;
