@@ -52,7 +52,8 @@ same time (`--events 100000 --streams 2 --event-bytes 2048`); the three best of 
 | After, with a loop of its own for long texts in place of the shared batch (dropped) | 33.3-38.0 | 2,515 |
 
 Resolving long texts without any prefetching was worse still: 22% of the profile was in the probe. The guess that one
-text keeps its hash table in the cache was wrong. Merges did not get cheaper.
+text keeps its hash table in the cache was wrong. Merges did not get cheaper. With 16 streams and a snapshot per 72 events,
+the cost fell from 55-75 to 47-48 us.
 
 ## No gain on freight events
 

@@ -62,8 +62,8 @@ Bytes per freight event in flushed segments of up to 4 MB, 110.8 in all:
 | 35.1 | 31.4 | 11.0 | 10.5 | 7.2 | 6.8 | 6.2 | 2.6 |
 
 An explicit id was stored twice, in history and as a term. Only lookups by id read that term, so it is now five bytes of
-the id's SHA-256, and a match is confirmed in history (`1223cda`). With UUIDs, disk fell from 190 to 154 B; packing the ids
-in the log is a separate gain. A faster hash would let a client choose ids that collide.
+the id's SHA-256, and a match is confirmed in history (`1223cda`). With UUIDs on 16 streams, disk fell from 184 to 154 B. Packing
+the ids in the log is a separate gain. A faster hash would let a client choose ids that collide.
 
 Not built: a value table for floats would save about 4 B per event, omitting the postings of dense terms about 2 B, and
 four bits per hexadecimal digit of a term about 15 B on the logs schema (all calculated). The reference workload meets
