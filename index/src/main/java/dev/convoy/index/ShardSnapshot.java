@@ -24,6 +24,9 @@ public interface ShardSnapshot extends Closeable {
   /** Returns the document that operation {@code seqNo} wrote. */
   StoredDocument readDocument(long seqNo) throws IOException;
 
+  /** Loads the start of each document into the CPU cache, with overlapping misses. */
+  void prefetchDocuments(long[] seqNos) throws IOException;
+
   /** Returns the sequence number of the live document with this id, or -1. */
   long findSeqNo(String id) throws IOException;
 

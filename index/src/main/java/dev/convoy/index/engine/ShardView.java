@@ -14,6 +14,7 @@ import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * and holds one to each segment until none is left.
  */
 final class ShardView {
+  private static final int PREFETCH_BYTES = 40;
+
   private final ShardId shardId;
   private final List<Leaf> leaves;
   private final ShardCapture capture;
@@ -197,6 +200,20 @@ final class ShardView {
           generatedId.term(),
           operation.version(),
           capture.getDecoder().readSource(operation));
+    }
+
+    @Override
+    public void prefetchDocuments(long[] seqNos) {
+      var histories = new History[seqNos.length];
+      Arrays.setAll(histories, i -> getHistory(seqNos[i]));
+      int[] offsets = new int[seqNos.length];
+      for (int i = 0; i < seqNos.length; i++) {
+        offsets[i] = histories[i].getOffset(seqNos[i]);
+      }
+      for (int i = 0; i < seqNos.length; i++) {
+        int to = Math.min(offsets[i] + PREFETCH_BYTES, histories[i].byteCount());
+        var _ = histories[i].bytes().copyRange(offsets[i], to);
+      }
     }
 
     @Override

@@ -289,6 +289,9 @@ final class ShardSearch {
   private boolean collectHits(HitPlan.SegmentCollector hits, int count, boolean isSorted)
       throws IOException {
     boolean isInHitOrder = isSorted && canSkipHits();
+    if (isInHitOrder && queue.getThreshold() == null) {
+      hits.prefetchValues(docs, count);
+    }
     // A sorted segment is newest first and a memory tail oldest first. In the wrong direction,
     // every document would enter the queue.
     boolean reverses = isSorted == request.hits().favorsOldDocuments();

@@ -48,9 +48,9 @@ public final class HttpServer implements Closeable {
   /** Binds {@code address} and starts serving. */
   public HttpServer(InetSocketAddress address, Options options) throws IOException {
     this.options = options;
-    eventLoops =
-        Sockets.createEventLoops(
-            "http", Math.min(MAX_IO_THREADS, Runtime.getRuntime().availableProcessors()));
+    // Fewer threads sleep less often and keep their caches warm.
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_IO_THREADS);
+    eventLoops = Sockets.createEventLoops("http", threadCount);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptor, eventLoops)

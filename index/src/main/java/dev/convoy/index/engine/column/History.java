@@ -43,9 +43,12 @@ public record History(
 
   /** Returns bytes that start with the operation. A record header may follow it. */
   public byte[] copyOperation(long seqNo) {
-    int index = (int) (seqNo - firstSeqNo);
-    long to = index + 1 < operationCount ? operationOffsets.get(index + 1) : byteCount;
-    return bytes.copyRange((int) operationOffsets.get(index), (int) to);
+    return bytes.copyRange(getOffset(seqNo), getOffset(seqNo + 1));
+  }
+
+  /** Returns the offset of an operation, or the byte count for {@link #end}. */
+  public int getOffset(long seqNo) {
+    return seqNo == end() ? byteCount : (int) operationOffsets.get((int) (seqNo - firstSeqNo));
   }
 
   public Origin getOrigin(long seqNo) {

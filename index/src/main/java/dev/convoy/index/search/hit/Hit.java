@@ -70,6 +70,10 @@ public record Hit(
     return new Hit(indexName, shard, seqNo, score, sortValues, collapseKey, fetched, newHighlight);
   }
 
+  boolean isInShardOf(Hit other) {
+    return shard == other.shard && indexName.equals(other.indexName);
+  }
+
   public StoredDocument getFetchedDocument() {
     return Objects.requireNonNull(document, "the hit was not fetched");
   }

@@ -1,6 +1,8 @@
 package dev.convoy.index.search.hit;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
@@ -15,6 +17,7 @@ import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
@@ -160,6 +163,7 @@ public final class HitPlan {
     private final ValueReader collapseReader;
     private final NumericDocValues seqNos;
     private final IntUnaryOperator ranks;
+    private final ColumnSet columns;
 
     // The first sort key keeps every document from this rank on out of this queue.
     private int rejectedRank;
@@ -173,8 +177,18 @@ public final class HitPlan {
         sortReaders[i] = sources.get(i).openReader(searcher, reader, scores);
       }
       collapseReader = openCollapseReader(reader);
+      columns = ((ColumnLeafReader) reader).getColumns();
       ranks = sources.getFirst().openRanks(reader);
       seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
+    }
+
+    /** Loads the likely hits' timestamps and sequence numbers together, so their misses overlap. */
+    public void prefetchValues(int[] docs, int count) {
+      long[] discarded = new long[Math.min(count, request.getWindowSize() + 1)];
+      columns.getSeqNos().gather(docs, discarded.length, discarded);
+      Objects.requireNonNull(columns.findColumn(Mapping.TIMESTAMP_FIELD))
+          .values()
+          .gather(docs, discarded.length, discarded);
     }
 
     /** Returns false if the first sort key alone keeps {@code doc} out of {@code queue}. */

@@ -5,6 +5,7 @@ import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ShardReadException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,9 @@ public final class HitQueue {
       Function<Hit, ShardSnapshot> snapshots,
       Function<Hit, Highlighter> highlighters,
       SearchBudget budget) {
+    if (hits.size() > 1) {
+      prefetchDocuments(snapshots.apply(hits.first()));
+    }
     List<Hit> fetched = new ArrayList<>(hits.size());
     for (Hit hit : hits) {
       ShardSnapshot snapshot = snapshots.apply(hit);
@@ -83,6 +87,24 @@ public final class HitQueue {
 
   public TopHits toTopHits() {
     return new TopHits(List.copyOf(hits), maxScore);
+  }
+
+  /** Covers the shard of the first hit, which usually has most of them. */
+  private void prefetchDocuments(ShardSnapshot snapshot) {
+    Hit first = hits.first();
+    long[] seqNos = new long[hits.size()];
+    int count = 0;
+    for (Hit hit : hits) {
+      seqNos[count] = hit.seqNo();
+      count += hit.isInShardOf(first) ? 1 : 0;
+    }
+    long[] selected = Arrays.copyOf(seqNos, count);
+    ShardReadException.attributeFailure(
+        snapshot.getShardId(),
+        () -> {
+          snapshot.prefetchDocuments(selected);
+          return selected;
+        });
   }
 
   void recordScore(float score) {
