@@ -12,14 +12,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Times acknowledgements with one impaired backup. Runs only when named with {@code -Dtest}. */
+/** Times acknowledgements with one impaired copy. Runs only when named with {@code -Dtest}. */
+@Execution(ExecutionMode.SAME_THREAD)
 class SlowBackupBenchmark {
   private static final int BULK_SIZE = 50;
   private static final long BULK_INTERVAL_NANOS = 10_000_000;
@@ -31,16 +36,20 @@ class SlowBackupBenchmark {
   private final Workload workload = Workload.createFreight(1, 1, 5000);
   private long eventCount;
 
-  @Test
-  void measureAcknowledgements() throws Exception {
+  @BeforeEach
+  void warmUp() throws Exception {
     cluster
         .getClient("home")
         .put(
             "/_index_template/freight",
             workload.formatIndexTemplate(Map.of("index.number_of_shards", "1")));
     cluster.getClient("home").put("/_data_stream/freight-000", null);
-    LocalCluster control = cluster.getControl();
     measureLatency("warm-up", cluster.getClient("home"), 2000);
+  }
+
+  @Test
+  void measureAcknowledgements() throws Exception {
+    LocalCluster control = cluster.getControl();
     for (int round = 0; round < 3; round++) {
       cluster.waitUntilGreen("home");
       cluster.waitUntilConverged("freight-*");
@@ -58,6 +67,31 @@ class SlowBackupBenchmark {
     assertThat(cluster.waitUntilConverged("freight-*"))
         .extracting(ShardCopy::checkpoint)
         .containsOnly(eventCount - 1);
+  }
+
+  /** The maximum latency is the time without acknowledgements. */
+  @Test
+  void measurePrimaryFailures() throws Exception {
+    LocalCluster control = cluster.getControl();
+    for (int round = 0; round < 12; round++) {
+      boolean isKilled = round % 2 == 0;
+      cluster.waitUntilGreen("home");
+      cluster.waitUntilConverged("freight-*");
+      List<String> nodes = cluster.listCopyNodes("home", "freight-*");
+      String primary = nodes.getFirst();
+      var fault =
+          CompletableFuture.runAsync(
+              isKilled ? () -> control.kill(primary) : () -> control.pause(primary),
+              CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS));
+      measureLatency(
+          isKilled ? "killed primary" : "paused primary", cluster.getClient(nodes.get(1)), 600);
+      fault.join();
+      if (isKilled) {
+        control.start(primary);
+      } else {
+        control.resume(primary);
+      }
+    }
   }
 
   /** Sends bulks open-loop and measures from the intended send time. */
