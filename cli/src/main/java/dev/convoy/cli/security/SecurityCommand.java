@@ -49,10 +49,9 @@ public final class SecurityCommand {
           int validityDays,
       @Option(
               names = "--follow",
-              split = ",",
-              paramLabel = "PATTERN",
+              paramLabel = "PATTERN[,PATTERN]",
               description = "Lets these nodes follow only matching indices, and never lead.")
-          String @Nullable [] followPatterns)
+          @Nullable String followPatterns)
       throws GeneralSecurityException {
     if (validityDays < 1) {
       throw new IllegalArgumentException("--days must be positive but was " + validityDays);
@@ -67,7 +66,7 @@ public final class SecurityCommand {
                 node.getKey(),
                 hosts,
                 Duration.ofDays(validityDays),
-                followPatterns == null ? new String[0] : followPatterns);
+                followPatterns == null ? new String[0] : followPatterns.split(",", -1));
         System.out.println(
             "Copy " + nodeDirectory + " to " + node.getKey() + " as its security.directory.");
       }
