@@ -49,4 +49,4 @@ Calculated for a billion events in three regions, at $0.04 per core hour, $5 per
 ## Decision
 
 Every copy indexes. The alternative saved no CPU: the stores used most of the 4 us that the nodes saved. It multiplies
-the requests, and puts the store and the controllers on the path that frees a backup's heap and log..
+the requests, and puts the store and the controllers on the path that frees a backup's heap and log.

@@ -54,8 +54,7 @@ class DataNodeTest {
 
   @Test
   void recordThatNoCopyCanApplyDiscardsNoCopy(@TempDir Path directory) throws IOException {
-    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
-    addShard(SHARD_ID, nodes);
+    List<DataNode> nodes = startShard(directory);
     List<LocalCopy> copies = nodes.stream().map(node -> node.findCopy(SHARD_ID)).toList();
     LocalCopy primary = copies.getFirst();
     commitWrite(primary, WriteItem.Type.CREATE, "{}");
@@ -75,8 +74,7 @@ class DataNodeTest {
   @Test
   void backupWithACorruptFileIsRebuiltWhenItAppliesARecord(@TempDir Path directory)
       throws IOException {
-    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
-    addShard(SHARD_ID, nodes);
+    List<DataNode> nodes = startShard(directory);
     LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
     LocalCopy backup = nodes.getLast().findCopy(SHARD_ID);
     commitWrite(primary, WriteItem.Type.INDEX, "{}");
@@ -96,8 +94,7 @@ class DataNodeTest {
 
   @Test
   void backupAppliesARecordOnceItsFileIsReadableAgain(@TempDir Path directory) throws IOException {
-    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
-    addShard(SHARD_ID, nodes);
+    List<DataNode> nodes = startShard(directory);
     LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
     var backup = (HostedCopy) nodes.getLast().findCopy(SHARD_ID);
     commitWrite(primary, WriteItem.Type.INDEX, "{}");
@@ -119,8 +116,7 @@ class DataNodeTest {
   /** A later primary may have changed or deleted the document. */
   @Test
   void isolatedPrimaryReportsNothingAboutItsDocuments(@TempDir Path directory) throws IOException {
-    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
-    addShard(SHARD_ID, nodes);
+    List<DataNode> nodes = startShard(directory);
     LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
     String update = "{\"doc\":{}}";
     commitWrite(primary, WriteItem.Type.CREATE, "{}");
@@ -155,8 +151,7 @@ class DataNodeTest {
   @Test
   void primaryThatMissedARolloverStoresNoCreateWithoutSource(@TempDir Path directory)
       throws IOException {
-    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
-    addShard(SHARD_ID, nodes);
+    List<DataNode> nodes = startShard(directory);
     commitWrite(nodes.getFirst().findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
     var item = new WriteItem(WriteItem.Type.CREATE, "2", -1, -1, new byte[0], 0, 0).omitSource();
     var write =
@@ -187,6 +182,13 @@ class DataNodeTest {
     return primary
         .runOnWriter(1, (writer, index) -> writer.prepare(RequestId.INTERNAL, List.of(item), index))
         .join();
+  }
+
+  /** Returns the nodes of the primary and of its backup. */
+  private List<DataNode> startShard(Path directory) throws IOException {
+    List<DataNode> nodes = List.of(startNode("a", directory), startNode("b", directory));
+    addShard(SHARD_ID, nodes);
+    return nodes;
   }
 
   private DataNode startNode(String name, Path directory) throws IOException {
