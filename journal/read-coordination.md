@@ -22,3 +22,45 @@ isolated leader rolled over and acknowledged a write, and its successor answered
 The token now carries the epoch. Ends suffice only where one history is certain: in the first epoch, or on the leader of
 the token's epoch. Elsewhere the token asks for `max_staleness=0`. That costs follower reads one freshness round after
 the first failover, and needs no second proof mechanism.
+
+## What searches waited for
+
+The goal is a p99 of 50 ms through a rollover and with a node killed. Part of the earlier 112-2,787 ms was the load driver's own
+delay. The rest had these causes:
+
+| Cause | Change |
+|---|---|
+| The catalog shows a new backing index before the protocol thread has created its copy. A search then failed on all three nodes, and repeated its work on the older generations at each retry | It waits up to 100 ms for the local protocol thread. Found by reading the code; its gain was not measured alone |
+| After a rollover, untaken branches deoptimize the search path, and the compiler takes 0.8 cores per node for 10 s | Less inlining, in `bin/jvm.options` |
+| A restarted node opened its port at once. Clients returned to it while it loaded classes, interpreted and caught up | It first searches its own write indices |
+
+Treating the missing copy as empty would avoid even that wait. It was rejected, because an index that a follower has only just
+begun to follow is not empty, and the rule that tells the two apart belongs to the protocol.
+
+One region of four nodes on six shared cores, 400 streams, 2,400 searches/s through three of the nodes. The worst p99 of a 5 s
+interval, in ms; one run before the warm-up and one with it:
+
+| Event | Before | With the warm-up |
+|---|---|---|
+| The fourth node is paused for 5 s | 3.9 | |
+| It is killed, and restarted | 10.6 | |
+| All streams roll over | 22 | |
+| A node that clients use is killed | 95 | 40, 16 |
+| That node restarts | 1,293 | 6.3, 6.5 |
+
+The warm-up took 2.3 and 2.6 s. Answering 503 meanwhile would have been simpler, but a closed port is what clients and load
+balancers already handle.
+
+## The remote path
+
+A search on a node without a copy took seven thread switches, and its hedging timer woke another thread twice. Short searches now
+run on the transport threads under the rules of `search-execution.md`, and the timer is a wheel with 10 ms ticks. On the cluster above,
+a node's HTTP, transport, search and timer threads went from about 380 to 270 ms of CPU per second. Those were different runs on a
+noisy machine, and the second also skips the placement lookup for local copies.
+
+That lookup was 10% of a search over 50 generations, which cost about 800 us with 100 streams. Term lookups were only 16%. The rest
+is cache misses on each shard's objects, so fewer, larger generations help more than faster segments would.
+
+With six nodes, so that half of the shards are remote, and 1,800 searches/s, one 90 s run held all five events above. Its p99 was 13 ms. The worst
+intervals were 8 ms for the pause, 20 for the other node's restart, 34 for the rollover, and 117 when a node that clients use was killed.
+The cause of that last one was not found; killing a node that clients do not use gave 7.5 ms.

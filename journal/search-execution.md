@@ -65,3 +65,92 @@ Numbers have no index, which looked harmless because a column scan is fast. A `b
 column 1,000 times and timed out after 30 s on a million documents. Such a disjunction now gets one set filter in front.
 On 3.6M events that takes 0.5-1.6 s without scores, but still took 52 s with them, because Lucene advances every clause
 before it verifies any. Scoring only the documents that pass the column filters takes 1.0-1.4 s.
+
+## Second pass: the cost is cache misses and thread switches
+
+On a quiet machine, one hour of 3.6M events cost 487 us per search, and the logs schema 3,534 us. A profile with kernel
+stacks was flat but for four items: thread switches (16%), counting, loads from mapped files, and indexing the tail. A small
+C program explained the rest. On this virtual machine under load, a load that depends on the previous one took 680 ns from a
+mapped file, and independent loads 29 ns each. So the aim became fewer misses, and overlapping ones.
+
+The quiet machine then measured 362 us on that hour and 613 us on logs (commit af40b7e, one run each). That commit lacks the
+`gather` loops, the token bucket, the prefetching and the smaller number of threads below.
+
+The figures below are thread CPU from `SearchBenchmark` unless marked as whole-process. Response checksums were equal
+before and after. The machine was shared, and one version's time varied by 40% within seconds, so only versions that ran
+at the same time are compared.
+
+```sh
+./mvnw -pl cli -am package -DskipTests
+java @bin/jvm.options -cp 'cli/target/test-classes:cli/target/classes:cli/target/lib/*' \
+  dev.convoy.cli.bench.engine.SearchBenchmark --dir /tmp/segments      # or --schema logs, --generations 50, --bodies FILE
+```
+
+One commit held the first five changes, but each search type isolates one or two of them:
+
+| Change | Search | Before, us | After, us |
+|---|---|---|---|
+| Cached counts per segment | Depot exceptions | 263-405 | 105 |
+| | Note search | 461-602 | 143 |
+| The same, and a branch-free lookup in sparse columns | Cold chain | 471-616 | 192 |
+| The same, and geo candidates filtered in batches | Nearby | 473-616 | 300 |
+| Buckets found by column value, not by a decoded key | Dashboard | 1,910-2,537 | 1,366 |
+| A sorted order for wide integers | Logs, `term` on `user_id` (not simultaneous) | 23,508 | 232-336 |
+| | **Reference mix** | 224-307 | 135 |
+| `gather` in three short loops | Cold chain and dashboard, relative to a shipment search | 3.5 and 24.5 | 2.8 and 19.5 |
+
+Whole process, one node and its driver per variant, all at the same time; CPU of the HTTP and search threads:
+
+| Change | Load | Before, us | After, us |
+|---|---|---|---|
+| Short searches run on the HTTP thread | 16 streams, 2,100 searches/s, while writing | 263-275 | 223-232 |
+| | The same without writes | 344-367 | 284-307 |
+| Prefetching the hits' values and sources | 3.6M events, 3,300 searches/s | 263-271 | 257-265 |
+| Three HTTP threads in place of eight (the rule is now half the cores, so four) | The same | 257-265 | 250-257 |
+
+**The count cache** gains only where filters repeat: 300 depots, 100 word pairs and the busy customers. A filter that is never
+repeated costs what it did before. It holds one number per segment and filter, and never a hit. A sliding time window would
+miss it every time, so it counts a prefix that ends at a multiple of 32,768 documents, and the rest is counted directly.
+
+**The integer order** costs about 2.5 B per value (calculated), so only `long` and `integer` fields that span 4,096 values get one.
+The reference schema has none. An index built in the heap by the first search was the alternative; it was not built, because it would
+stall that search on every new segment and could not cover 200 GB per node.
+
+**The HTTP thread** was rejected above, on a 7% gain and the risk of stalls. The gain was hidden by the slower searches, and is 15-17%
+now. Three rules bound the stalls. Only terms and column tests with at most 100 hits qualify. After 5 ms, or at a copy that must
+be loaded or indexed, the search starts over on a search thread. A slow one also suspends inlining for the square of its duration.
+The first version paused after every search for as long as it had run. That sent 45% of them to the search threads, because a
+client's pool reuses its latest connection, so one thread gets most requests. A token bucket replaced the pause.
+
+A wrong guess: the trial's time limit was first a property of the request's budget. A hedge on another thread shares that budget
+and could have been aborted with it. The limit now belongs to the thread.
+
+Not adopted here: files written in aligned 2 MiB calls get huge pages in the page cache. Copies made that way were searched
+7-8% faster in one pair of runs, but one of two such writes of 512 MB took 2.5 s instead of 0.2 s.
+
+## Other searches
+
+Timing 32 other requests on 3.6M events found the worst gap in the plainest one. `{"size": 10}` has equal scores, so ties break on
+the lowest sequence number, and segments are sorted newest first: every match entered the hit queue. Each block of 1,024
+documents already had its minimum and maximum. Once 1,024 matches have proved to be frequent, a search now visits the blocks
+best first. Third execution in a new JVM, so the short times are mostly cold code; ms:
+
+| Request | Before | After |
+|---|---|---|
+| No query and no sort | 324 | 1.9 |
+| `term` on a keyword, no sort | 48 | 1.7 |
+| Sort by ascending `@timestamp` | 172 | 1.7 |
+| Sort by `_doc` | 128 | 1.2 |
+| Sort by a sparse float | 69 | 8.1 |
+| `terms` on 8 values; on 20,000 values | 231; 824 | 72; 195 |
+| `date_histogram`; `stats` | 117; 98 | 49; 45 |
+| `cardinality` of 50,000 values | 570 | 139 |
+| Sort by a keyword, rejecting by ordinal | 805 | 73 |
+| `terms` on a million values, trimmed with a heap | 3,244 | 1,323 |
+
+These runs were not simultaneous; differences under 2x are noise. On 100,000 events the slowest request takes 33 ms, and 27 of the
+32 take under 7 ms.
+
+Still slow on 3.6M events: `terms` (1.3 s) and `cardinality` (0.7 s) on a million values, which decode each distinct term of each
+segment; a leading wildcard (67 ms); and scored text queries (20-28 ms), which have no impacts to skip by. A search over 50 generations
+gained nothing here (145-153 us before and after), because it is one term lookup in each of 150 segments.
