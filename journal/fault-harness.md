@@ -107,3 +107,17 @@ p99 within 1.2 times normal.
 Writes clearly do not wait for the impaired copy, but the goal is not shown. The machine's load average rose from 29 to 76
 on 32 cores during the run. Some increase is inherent: normally the faster of two backups completes the majority, and with
 one impaired, every delay of the other is visible.
+
+Three later runs of three rounds, on 8 cores of the same shared machine. The last two had pre-touched heaps. Values are p99 in ms:
+
+| Load average | Normal | 200 ms slow | Paused |
+|---|---|---|---|
+| 137 | 43, 25, 18 | 25, 23, 18 | 38, 34, 52 |
+| 57 | 7.6, 6.1, 7.4 | 6.4, 8.0, 45 | 6.4, 26, 8.7 |
+| 29 | 17, 16, 33 | 8.1, 7.7, 6.3 | 8.8, 8.1, 5.9 |
+
+The ratio held in 7 of 9 rounds with a slow backup and 6 of 9 with a paused one. A single stall of 100 ms decides a 10 s phase,
+and stalls hit normal phases as often. Medians stayed within 1.15 times normal in all rounds.
+
+The same load through a backup measures how long writes stop when the primary fails, as the longest latency. Six kills gave
+153-361 ms, against a goal of 1 s; six pauses gave 2.2-2.4 s, against 3 s. Whether the node also led the controllers was not recorded.

@@ -38,7 +38,7 @@ CPU of all threads on both ends, for a request and a 20-byte response over loopb
 | 30 KB | 4 | 72-76 | 85-126 |
 
 Waking a thread costs about forty times as much as processing a frame. So any thread appends to a connection's queue,
-and the event loop writes everything queued with one system call; a node has only two to four I/O threads; and handlers
+and the event loop writes everything queued with one system call; a node has only one to four I/O threads; and handlers
 run on those threads. The same figures are the reason for batching per node above the transport. The JDK's TLS adds 0.3
 to 1.7 ns per byte, about 0.1 us per replicated event, so a native TLS library was not tried.
 
