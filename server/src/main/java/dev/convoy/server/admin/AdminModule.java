@@ -51,7 +51,8 @@ public final class AdminModule implements Closeable {
     copies = new CopyClient(metadata, nodes);
     nodeStatistics = new NodeStatisticsService(metadata, nodes, sources);
     metrics = new NodeMetrics(config, metadata, shards, sources);
-    transport.registerRequestHandler(Action.SHARD_ADMIN, new CopyService(shards, blockingExecutor));
+    transport.registerRequestHandler(
+        Action.SHARD_ADMIN, new CopyService(metadata, shards, blockingExecutor));
     transport.registerRequestHandler(
         Action.NODE_STATISTICS,
         (_, _) ->

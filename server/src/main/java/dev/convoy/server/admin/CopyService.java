@@ -9,6 +9,8 @@ import dev.convoy.model.proto.CopyRequest;
 import dev.convoy.model.proto.CopyResponse;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.metadata.CatalogBarrier;
+import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.shard.ShardService;
 import dev.convoy.server.shard.ShardService.LocalCopy;
 import dev.convoy.transport.Peer;
@@ -25,10 +27,12 @@ import java.util.concurrent.TimeUnit;
 final class CopyService implements Transport.RequestHandler {
   static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
 
+  private final MetadataService metadata;
   private final ShardService shards;
   private final Executor blockingExecutor;
 
-  CopyService(ShardService shards, Executor blockingExecutor) {
+  CopyService(MetadataService metadata, ShardService shards, Executor blockingExecutor) {
+    this.metadata = metadata;
     this.shards = shards;
     this.blockingExecutor = blockingExecutor;
   }
@@ -36,12 +40,25 @@ final class CopyService implements Transport.RequestHandler {
   @Override
   public CompletableFuture<byte[]> handle(Peer sender, byte[] payload) {
     return CompletableFuture.completedFuture(NodeClient.parse(CopyRequest.parser(), payload))
+        .thenCompose(this::waitForNewCopies)
         .thenComposeAsync(this::runOnCopies, blockingExecutor)
         .thenApply(copies -> CopyResponse.newBuilder().addAllCopies(copies).build().toByteArray());
   }
 
   static CopyStatus describeFailure(Throwable failure) {
     return CopyStatus.newBuilder().setError(RestErrors.translate(failure).getReason()).build();
+  }
+
+  /** A new shard's copy starts empty and readable, so a refresh must not skip it. */
+  private CompletableFuture<CopyRequest> waitForNewCopies(CopyRequest request) {
+    if (request.getOperation() != CopyRequest.Operation.WAIT_UNTIL_APPLIED
+        || request.getTargetsList().stream()
+            .allMatch(target -> shards.findCopy(ShardId.fromKey(target.getKey())) != null)) {
+      return CompletableFuture.completedFuture(request);
+    }
+    return CatalogBarrier.waitUntilCurrent(metadata, blockingExecutor)
+        .thenCompose(_ -> shards.waitUntilStateIsProcessed())
+        .handle((_, _) -> request);
   }
 
   private CompletableFuture<List<CopyStatus>> runOnCopies(CopyRequest request) {
