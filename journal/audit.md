@@ -42,10 +42,12 @@ Both came from reading the code. No recorded history showed them, because the lo
 | Symptom, on a node 400 ms behind | Cause | Fix |
 |---|---|---|
 | 14 of 15 gets of an acknowledged write answered 404 | The node had not heard of the new index. Deletes and searches took the same path | A missing index waits for the controller's confirmation of the catalog |
-| 2 of 15 counts after `refresh=true` lacked the write | The refresh skipped a recovering copy, which then started below that write | The copy stays recovering until it has the write |
+| 2 of 15 counts after `refresh=true` lacked the write | The refresh skipped a copy that did not exist yet, and a new shard's copy is readable while empty | The refresh waits for the node's catalog. A recovering copy also stays so until it has the write |
 
-Afterwards 45 of 45 of each were right. `OpenSearchClientTest` also had a race: it could pause a follower before its first
-freshness mark, so `lag_millis` stayed null.
+The first fix of the refresh covered only recovering copies, and 45 of 45 sequential attempts passed. That was luck: with
+five concurrent clients 31 of 100 counts were still wrong, and none after the second fix.
+
+`OpenSearchClientTest` had a race too: it could pause a follower before its first freshness mark, so `lag_millis` stayed null.
 
 ## Changed tests
 
