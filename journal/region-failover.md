@@ -1,6 +1,6 @@
 # Electing a region
 
-The figures and their method are in `docs/failover.md`. Alternatives without figures were rejected by argument.
+The current figures and their method are in `docs/failover.md`. Alternatives without figures were rejected by argument.
 
 ## Leases and votes
 
@@ -24,6 +24,11 @@ Details that turned out to matter:
 
 Waiting out the lease would pause writes for 15 s. The leader instead commits a fence, confirms that every shard's primary
 has seen it, and votes for the successor, which releases the other grants. That takes 1.1 s with 400 streams.
+
+Under load, with a writer per region that sends a bulk to every stream about every 0.1 s, the longest gap per stream was
+1.3-2.6 s in nine switchovers, under 2 s in seven. In a trace of three, the call took 0.95-1.0 s and the first bulk to the
+400 new shards was answered 0.4-0.8 s after it. The same code took 5 to 22 s while other work oversubscribed its cores,
+which at first looked like a regression; with fewer competitors, it and an older commit both took 1.9-2.6 s.
 
 The first version called the successor drained when each of its shards was as long as the leader's. The simulator found a
 wrong answer: a former leader's forked log can be long enough without holding those operations. Ends now count only after

@@ -76,11 +76,12 @@ from the origin would have given 1.7x (calculated).
 | The new leader decodes the source's records itself. It has the dictionary of the shared prefix, and the records carry the rest | 63 to 32 |
 | The tail's origin gets a description of each re-applied record, encodes it again from its own log and compares a checksum. For that, the encoder drops its statistics before such a record | 57 to 0.3; 32 more for each event of the new leader |
 
-The second change costs the returning region the CPU of one more re-apply, and falls back to following if a record differs.
+The second change costs the returning region the CPU of one more re-apply: recovery took 17-30 s instead of 12-14 s, on a
+machine whose load varied. It falls back to following if a record differs.
 
 With 100,000 events on the new leader as well, the result was still 1.86x. The guess was a failed replay. In fact the
 forked log ended on one of the leader's record boundaries, and the leader streamed 5.7 MB before the follower had compared
-digests. A follower now sends its digest when it subscribes.
+digests. A follower now sends its digest when it subscribes, which gives 1.27x.
 
 ## One create per id and stream
 
