@@ -90,8 +90,8 @@ recorded load slows down by up to four times when there are more nodes than core
 CPU time of compiling with the linters from 231 to 147 s, but raised its wall time from 121 to 175 s, so it was not kept.
 Fault tests cannot share clusters, because each leaves its own damage.
 
-On two cores that other processes used too, 14 of the heaviest tests (two or three regions of three nodes) took 17 minutes
-and 28 CPU minutes. The whole suite was not timed there. About a third of the nodes' remaining CPU time is compilation.
+On two cores that other processes used too, 64 system tests, nearly all the slow ones, took 45 minutes in four batches.
+The whole suite was not timed there, neither before nor after. About a third of the nodes' remaining CPU time is compilation.
 
 ## An impaired backup
 
