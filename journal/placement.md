@@ -46,6 +46,16 @@ decisions on synthetic samples, not CPU measurements.
 Under the same load, the next two rollovers move 0-11 streams each. The guess that nodes had many replication peers was
 mostly wrong: only the largest cluster had, and the smaller ones now have more than before.
 
+## Moving copies by count
+
+Three paused follower nodes were replaced by fifteen. The rebalancer took shards in name order, which in the benchmark is
+the order of load, so one new node received 27 GB of future data and another 6 GB. It now orders them by a hash of stream
+and shard number. A drain or repair sends a shard of 1,000 operations per second or more to the least loaded node of the
+zone. In `WriteBalanceTest` the busiest of 15 nodes is then 1.08 times the mean. On real machines, with the rebalancer off,
+five sampled nodes had 9-12 GB free near the end of the catch-up, and none ran out. The hash order has not been measured.
+
+With the rebalancer off, that drain left nearly all primaries in one zone, whose five nodes then did every import.
+
 ## What failed
 
 - Rebalancing stopped at 16 against 44 copies per node. A round in which every shard was in a joint configuration moved

@@ -1,6 +1,8 @@
-# From 9 to 329 machines
+# Scale on separate machines
 
 docs/performance.md has the results of the largest runs. This entry has the steps and what went wrong.
+
+## From 9 to 329 machines
 
 **9 nodes of 4 cores.** Writes held 200,000 events/s, while searches saturated at 10,000/s. At 60,000 events/s, power was cut
 on one home node, one follower node and then all nine: the counts held all 5,617,000 acknowledged events. Losing one follower
@@ -8,7 +10,7 @@ node raised p99 search to 1.0 s for one 5 s interval, and to 2.7 s as it rejoine
 
 **30 nodes of 2 cores.** Saturated at about 250,000 events/s and 8,000 searches/s. Sampled Convoy processes used 0.8-1.3 cores
 while the median machine was 93% busy; tunnelled networking is the likely rest. The hottest stream's four new shards all
-landed on the same three of east's nine nodes, which remains unfixed.
+landed on the same three of east's nine nodes; placement.md has the fix.
 
 **An oracle error.** The first region failover reported 19,436 wrong answers. The oracle read `staleness_ms` and ignored
 `incomplete`, which is how a response says that a dark leader's last writes are missing. With that corrected, the failover at 329
@@ -27,3 +29,89 @@ was no higher during either catch-up (about 100 ms) than during the pause (about
 2 Gbit/s. Over the nine-minute run p99 acknowledgement was 55 ms and no answer was wrong, but p99 search was 13 s. The
 per-interval figures were not kept, so the ratio to normal is unknown. The suspect here and on paused followers is the same: a
 copy serves once it has applied its backlog, but applying defers indexing to the first searches. It should index first.
+
+## Twenty replicas on 12 GB
+
+Indexing first (c53783e) did not cure it. Medians of the 5 s search p99, at 20,000 events/s and 400 searches/s:
+
+| Run | Before | While downloading | As the replicas start | Share of the store's 4 Gbit/s |
+|---|---|---|---|---|
+| c53783e, replicas of 2 cores and 8 GB, 8 MB read-ahead | 51 ms | 86 ms | 2 s, rising to 79 s | 84% |
+| 199c971, 4 cores and 16 GB, 128 kB read-ahead | 41 ms | 48 ms | 217 ms | 95% |
+
+The first run showed five faults. The second changed four of them and the machines at once, so no change's own gain is known.
+
+| Observation | Cause | Change |
+|---|---|---|
+| Slower searches throughout the download | The placement lists a replica from the start, so a coordinator tried up to seven in turn | A copy that refuses is avoided for 5 s |
+| GC pauses of 25-63 ms on downloading nodes | `readNBytes` keeps a chunk in thousands of small arrays | One array of the content length |
+| A replica read 19 GB from disk for a 12 GB shard | The first search of a column verifies all of it; read-ahead and a small page cache probably did the rest | A new copy opens its columns before it serves |
+| 418 segments, 260 of them under 17 MB | Under a backlog, the smallest merge lies anywhere, and strands short runs between its results | The oldest merge first |
+| In the second run, answers 30 s stale for half a minute | A replica served once it reached the end that it had seen when subscribing | It waits until it is within 20,000 operations. Not measured |
+
+The remaining 217 ms falls in that half minute and the seconds before it, when twenty JVMs ran their first searches while they replayed history.
+
+## 540 million operations
+
+A follower began as three one-core nodes that took the leases. Fifteen real ones replaced them just before the resume, which
+saves paying for idle machines. Each store was MinIO without parity on four to six machines.
+
+**First run** (c53783e; home 15 x 2 cores, 30 minutes at 300,000 events/s; gaps of 546 and 552 million). With leases kept, the gap was 24 million
+after 234 s. Then two nodes filled their disks and exited, and replacing their copies filled a third. After two were restarted empty, the follower
+was fresh at 14 minutes, with the leader's 744,400,000 events. Three causes:
+
+- Placement by count gave nodes 6 to 20 GB (placement.md).
+- Primaries pulled faster than their backups accepted, and kept up to 64 MB per shard: 6.7 GB of an 8 GB heap. Each log
+  checkpoint repeats the uncommitted records, once per 32 MB, so a log limited to 32 segments reached 7 GB. Credit to the leader
+  now follows the commit, segments grow with their checkpoint, and the limit counts bytes. The largest of five sampled logs in the second run was 2.8 GB.
+- A download took the last free byte. It now leaves 1 GB.
+
+The follower with expired leases imported at 1 Gbit/s from a saturated store. It had 14 of 1,208 shards left after 10 minutes and 3 after 13, and
+the last one never finished, because its disks filled too. The leader's median p99 went from 222 to 538 ms; its
+nodes were 65-95% busy before, and lost more time to other machines on their hosts once the followers worked.
+
+The oracle reported 139 wrong answers in 498,000. Three were the counts of streams that were still stale when its two-minute wait ended. It
+then required every event regardless of reported staleness. The five searches that it printed were on one of those streams and reported
+unbounded staleness. The other 131 were not printed, so their cause is inferred.
+
+**Second run** (77a6e68; home 15 x 4 cores, filled at 780,000 events/s over 800 streams). Leases kept: 594 million in 250 s, with the leader's p99 at 1.13 times.
+Leases expired: stopped after 440 s to save machine time, which also ended the driver before its check. No shard was rebuilt for three
+minutes, and the store was far from busy by the end. What is left, none of it tried:
+
+- Imports and downloads share one first-in, first-out queue per node, so the first download waits for the node's last import, and the
+  backups wait for that download. Separate permits would overlap the three steps.
+- The importing primary could keep the chunks that it copies, and skip its own download.
+- Eight imports per node are too few for thousands of small shards at 140 ms, since each takes several round trips. Only five nodes held primaries here.
+- An index created during a pause has no lease, so a pause across a rollover always bootstraps in part.
+
+## 100,000 shards
+
+Rollovers and controller failover met their goals at once, with 25,000 copies per node, 16 times the density of 200 nodes. Two things were slow.
+The store did not shrink for three minutes after retention deleted 24,000 stored shards, because the sweep listed them all before it deleted any. It now
+deletes 200 at a time; 14,000 were gone after two and a half minutes (834 to 379 MB). And the protocol thread visits every copy
+and feed ten times a second: 0.5-0.8 cores at that density, or 0.04 at 1,500 copies (extrapolated). That remains.
+
+## Throughput per node, like with like
+
+Twelve nodes of 2 cores stored 317,000 events/s with bulks of 1,000, and about 140,000 with bulks of 60, which put five events in each
+forwarded request, as bulks of 1,000 do on 200 nodes. Transport threads went from 14% to 25% of the Java samples, and compression alone to 14%.
+
+Then 12 and 200 nodes of one core ran side by side, with one and three drivers that used under half of their cores:
+
+| Events per bulk | Nodes | Events/s | Mean machine busy | Of that, Convoy | Stolen by the host | Nodes over 95% |
+|---|---|---|---|---|---|---|
+| 1,000 | 12 | 101,000 | 0.67 | 0.38 | 0.07 | 1 |
+| 1,000 | 200 | 586,000 | 0.85 | 0.30 | 0.18 | 17 |
+| 10,000 | 12 | 197,000 | 0.71 | 0.45 | 0.07 | 0 |
+| 10,000 | 200 | 708,000 | 0.47 | 0.20 | 0.04 | 2 |
+
+With bulks of 1,000 the limit is the cost per message. On a sampled node the tunnel and its kernel threads took 0.39 cores, Convoy's
+transport 0.08, and validating, indexing and flushing together 0.06. The guess that larger bulks would restore the ratio was wrong, or at least not shown: half of the
+cluster was then idle, because every bulk waits for the busiest node. The three controllers also held data, and the one refusal examined came from one of
+them. They lost the Raft leadership three times, so the rollover that splits the hot streams mostly failed in the first run and came only at the end
+of the second, after which the rate rose above 1.1 million events/s. A run with dedicated controllers and split streams is still missing.
+
+Two designs were considered and not built. Holding a node pair's requests to merge them needs a delay of about 40 ms to halve their number, at 25 bulks/s
+per node. Relaying through a 14 x 14 grid halves them with 5 ms, but sends each event twice. At the 1,500 events/s per node of the target load, neither is needed.
+
+No node exited at start-up in these runs, with ports 9200 and 9300.
