@@ -70,13 +70,15 @@ None found a violation. Other work kept the machine at a load average of 35 to 1
 
 | Run | Size | Commits |
 |---|---|---|
-| `RandomFaultTest`, regions x nodes 1x5, 2x4, 3x3 and 3x4 | 4, 4, 10 and 2 seeds | 146a00a to cdf763c |
+| `RandomFaultTest`, regions x nodes 1x5, 2x4, 3x3 and 3x4 | 4, 4, 14 and 2 seeds | 146a00a to 9239b73 |
+| The same on the final code, 2x4 and 3x3 | 3 seeds each | 2d71703 |
 | Six leader changes, each interrupting the previous recovery; 3x1 and 3x3 | 8 and 2 seeds | 6bce053 to cdf763c |
 | 25 drains, pauses, partitions and kills of one primary | 4 seeds | 024a614 |
 | 240,000 documents of 800 B while nodes, regions and disks fail | 2 seeds | 870df2a |
-| Simulator | 100,000 seeds, with 599,813 disk losses | 169c792 |
+| Simulator | 100,000 seeds, with 599,813 disk losses | 169c792, whose protocol and simulator are the final ones |
 
-The scenarios of the second to fourth rows were throwaway variants of `RandomFaultTest`.
+The three unnamed scenarios were throwaway variants of `RandomFaultTest`.
 
 The differential test has 1,500 ids, too few for cached counts, value indexes and block skipping. A variant with 160,000
-documents and 2,000 searches differed once, on a sort by `avg`. There OpenSearch had skipped a matching document.
+documents differed in 3 of 4,000 searches, all sorted by `avg`. The generated documents show that OpenSearch had skipped a
+hit each time.
