@@ -119,5 +119,23 @@ Three later runs of three rounds, on 8 cores of the same shared machine. The las
 The ratio held in 7 of 9 rounds with a slow backup and 6 of 9 with a paused one. A single stall of 100 ms decides a 10 s phase,
 and stalls hit normal phases as often. Medians stayed within 1.15 times normal in all rounds.
 
+Three more runs on the otherwise idle machine, commit 2d71703:
+
+| Run | Normal | 200 ms slow | Paused |
+|---|---|---|---|
+| 1 | 8.9, 9.3, 42 | 9.8, 8.7, 6.5 | 12.7, 8.1, 7.0 |
+| 2 | 8.7, 7.6, 8.0 | 7.1, 8.6, 6.2 | 8.5, 65, 7.0 |
+| 3 | 9.9, 7.7, 7.2 | 7.4, 6.7, 59 | 7.7, 7.7, 7.2 |
+| Median | 8.7 | 7.4 | 7.7 |
+
+Each run had one stall of about 150 ms, each time in a different kind of phase, so the impairment does not cause it. Its cause was not found.
+
 The same load through a backup measures how long writes stop when the primary fails, as the longest latency. Six kills gave
 153-361 ms, against a goal of 1 s; six pauses gave 2.2-2.4 s, against 3 s. Whether the node also led the controllers was not recorded.
+
+## A port probe that occupied its port
+
+`FollowingFailureTest` once failed with "port 20767 is in use", for a port that no cluster held. The check bound a listening
+socket and closed it. A process that another thread was spawning at that moment inherited the socket until its `exec`, so
+the next check found a listener. With concurrent spawns, 217 of 50,000 probes failed; with a socket that binds but never
+listens, none did (c3c09ee).
