@@ -11,7 +11,7 @@ bin/convoy bench --system opensearch-segment --opensearch-home DIR --streams 16 
 
 The 400-stream run used `--generations 0`, because one rollover of its streams takes over two minutes.
 
-## Results
+## First runs
 
 Every row is one measured run. No run had a wrong answer or a failed request; 869,295 searches were checked.
 
@@ -53,10 +53,66 @@ Visibility probes time out at 30 s, so values above that are lower bounds.
 - CPU per search includes the background work of all nine nodes, which dominates at 250 searches/s. One saturated shard
   measured 1,100 to 2,000 us; prefer that as the peer's best.
 
-## Not measured
+## All four configurations
 
-The rates were chosen from the summed estimate and were too high, and the time allowed ran out. The third segment run at
-18,000 events/s was stopped at its rollover. Uncompressed document replication and compressed segment replication did not
-run; in single-cluster measurements the former was best on neither figure, and the latter was not tried. With 400 streams
-there is one saturated run and no sustained rate. Document replication may be cheaper there: its summed estimate is 5,200
-us per event.
+Later runs omit the rollover, which favours OpenSearch. Each row is one run of 20 s after 50-70 s of warm-up. None had a
+wrong answer. Latencies are p99 in ms; those of saturated runs (*) measure a backlog.
+
+| Streams | Replication | Offered/s | Events/s | CPU us/event | Zone + region B | Disk B | Ack | Search | Visibility |
+|---|---|---|---|---|---|---|---|---|---|
+| 16 | Segment | 14,000 | 13,958 | 1,384 | 10,790 | 442 | 119 | 22 | 2,411 |
+| 16 | Segment | 14,000 | 14,083 | 1,546 | 11,160 | 439 | 539 | 388 | 3,473 |
+| 16 | Segment | 14,000 | 13,973 | 1,239 | 11,457 | 373 | 77 | 21 | 2,191 |
+| 16 | Segment * | 16,000 | 15,758 | 1,594 | 9,816 | 435 | 707 | 8,626 | 11,289 |
+| 16 | Segment, compressed | 16,000 | 15,999 | 1,622 | 6,234 | 461 | 238 | 135 | 6,668 |
+| 16 | Document | 16,000 | 16,193 | 1,610 | 5,094 | 245 | 666 | 374 | 2,525 |
+| 400 | Segment | 1,000 | 1,002 | 22,649 | 13,405 | 796 | 630 | 60 | over 30,000 |
+| 400 | Document, compressed * | 3,000 | 1,886 | 13,829 | 2,024 | 397 | 46,334 | 64 | 18,448 |
+| 400 | Document * | 4,000 | 1,006 | 28,881 | 5,332 | 563 | 75,104 | 179 | 5,894 |
+
+JIT compilation is 1.2-2.5 of 17-29 cores, so it does not explain the gap to the summed estimate. The guess that document
+replication is cheaper with 400 streams was wrong. One hour of 3.6M events cost 3,847 us per search at 5,500 searches/s, after
+only 30 s of warm-up. With 400 streams each configuration ran once or twice, and compressed segment replication not at all.
+
+## The driver was part of the latency
+
+At 12,500 searches/s, a search backlog from the warm-up took over 80 s to drain at 14,300 searches/s with half of the cores
+idle. CPU by thread showed the driver's one read thread 80% busy. A recording on a loaded machine also showed young
+collections of 61-165 ms in the driver. More threads and ZGC, changed together, took p99 search with 16 streams from 93 ms
+(c53783e) to 10 ms (20e805e, with pretouched heaps as well). Search latencies and the maximum recorded before f675c62 include
+this error. The price is 16 us of driver CPU per event instead of 11; it was not reduced. The emulator takes 3.5 us.
+
+Cold JVMs at 280,000 events/s built a backlog of 10 s that outlasted the warm-up, so its first half is now a ramp.
+
+## Convoy and the baseline
+
+150,000 events/s, seeds 1 to 3. The two commits ran in separate series, not alternately. The baseline's driver got the same
+threads and collector, but no ramp. "Withheld" is the time that the virtual CPUs waited for the host.
+
+| Commit | Streams | CPU us/event | p99 ack | p99 search | p99 visibility | Withheld, % |
+|---|---|---|---|---|---|---|
+| f3e0a85 | 16 | 97.9, 94.8, 101.4 | 55, 58, 79 | 22, 16, 41 | 223, 225, 257 | 7, 6, 10 |
+| f3e0a85 | 400 | 99.5, 92.3, 97.0 | 170, 70, 77 | 51, 15, 21 | 282, 213, 223 | 11, 3, 5 |
+| 4b4eff0 | 16 | 129, 151, 120 | 323, 1,660, 43 | 935, 1,201, 36 | 1,178, 1,518, 324 | 9, 0, 1 |
+| 4b4eff0 | 400 | 122, 161, 122 | 347, 2,078, 170 | 118, 682, 69 | 534, 1,281, 363 | 7, 0, 2 |
+
+The baseline's second runs were slow, like the OpenSearch run that followed them, with no CPU withheld; the cause is unknown.
+Its earlier runs in baseline.md took 110-120 us, so take 120 as its figure.
+
+Before tuning (c53783e), the variants cost: logs 310 us per event; client ids 709 B on the network and 200 B on disk; bulks of
+10, 220 us; 2 KB events 768 us, with 30,000 events/s not sustained. docs/performance.md has the later figures.
+
+## What is left of the missed goals
+
+- **Acknowledgement, 50 ms.** p50 is 17-32 ms. With 400 streams, the interval with the rollover has a p99 of 97-266 ms, and
+  the others 37-137 ms, mostly 37-60 in the two quieter runs. The driver's own wake-ups are 3-7 ms late at p99, so scheduling
+  delay is a likely part. With under 1% withheld, 20e805e reached 34 ms with 16 streams, and af40b7e 68 ms with 400 at 170,000
+  events/s. The final code has no run on so quiet a host.
+- **CPU per search, 300 us.** It fell from 487 (c53783e) to 362 (af40b7e) and 316. Of that, 240 us are on the HTTP threads,
+  which also execute short searches and pay for the sockets, and 40 us on the search pool.
+- **300,000 events/s.** At 260,000 the system takes 91 us per event, or 23.5 cores, and the driver and emulator 3.3. By thread:
+  follower search and HTTP 6.6 cores, shard workers 5.1, flushes 3.6, merges 1.9, GC 1.3, home HTTP 0.9, JIT 0.9, transport 0.9,
+  replication 1.0. The goal would need about 31 cores in all (extrapolated). 280,000 was not sustained in one run on 12ae38c,
+  with 17% of the CPU time withheld.
+- **Client ids** miss the byte goals by 68 B and 18 B. **2 KB events** spend 5.1 of 14 cores in the shard workers; their
+  stalls came with idle cores, probably from the one disk that twelve processes share.
