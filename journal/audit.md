@@ -71,8 +71,8 @@ None found a violation. Other work kept the machine at a load average of 35 to 1
 | Run | Size | Commits |
 |---|---|---|
 | `RandomFaultTest`, regions x nodes 1x5, 2x4, 3x3 and 3x4 | 4, 4, 14 and 2 seeds | 146a00a to 9239b73 |
-| The same on the final code, 2x4 and 3x3 | 3 seeds each | 2d71703 |
-| Six leader changes, each interrupting the previous recovery; 3x1 and 3x3 | 8 and 2 seeds | 6bce053 to cdf763c |
+| The same on the final code: 1x5, 2x4 and 3x3 | 2, 3 and 3 seeds | 2d71703 |
+| Five or six leader changes, each interrupting the previous recovery; 3x1 and 3x3 | 9 and 2 seeds | 6bce053 to 2d71703 |
 | 25 drains, pauses, partitions and kills of one primary | 4 seeds | 024a614 |
 | 240,000 documents of 800 B while nodes, regions and disks fail | 2 seeds | 870df2a |
 | Simulator | 100,000 seeds, with 599,813 disk losses | 169c792, whose protocol and simulator are the final ones |
