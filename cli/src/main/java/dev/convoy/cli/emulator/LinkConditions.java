@@ -29,10 +29,6 @@ public record LinkConditions(
     return new LinkConditions(value, bitsPerSecond, failRate);
   }
 
-  public LinkConditions withBitsPerSecond(long value) {
-    return new LinkConditions(roundTrip, value, failRate);
-  }
-
   public LinkConditions withFailRate(double value) {
     return new LinkConditions(roundTrip, bitsPerSecond, value);
   }

@@ -28,10 +28,6 @@ final class PostingsCursor implements DocumentSource, DocumentFilter {
             : findLowerBound(position, to, range.endDoc());
   }
 
-  int countPostings() {
-    return end - position;
-  }
-
   @Override
   public int countRemaining() {
     return repeatsDocuments ? -1 : end - position;
