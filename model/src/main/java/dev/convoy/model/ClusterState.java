@@ -110,4 +110,9 @@ public record ClusterState(
     }
     return result;
   }
+
+  /** Returns the name that clients and privileges use: the stream of a backing index. */
+  public static String getAccessName(IndexInfo index) {
+    return index.getStream().isEmpty() ? index.getName() : index.getStream();
+  }
 }

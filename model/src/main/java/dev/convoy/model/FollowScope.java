@@ -17,7 +17,7 @@ public record FollowScope(List<String> patterns) {
   }
 
   public boolean includesIndex(IndexInfo index) {
-    return includesName(index.getStream().isEmpty() ? index.getName() : index.getStream());
+    return includesName(ClusterState.getAccessName(index));
   }
 
   /** An index that {@code state} lacks is outside every limited scope. */

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -67,7 +68,7 @@ final class Rebalancer {
 
   private static int computeMoveRank(Transaction transaction, ShardId shardId) {
     IndexInfo index = transaction.getIndex(shardId.indexUuid());
-    String name = index.getStream().isEmpty() ? index.getName() : index.getStream();
+    String name = ClusterState.getAccessName(index);
     return new SplittableRandom(((long) name.hashCode() << Integer.SIZE) + shardId.shard())
         .nextInt();
   }

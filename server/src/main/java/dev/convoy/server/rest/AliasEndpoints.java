@@ -61,7 +61,7 @@ public final class AliasEndpoints {
     List<String> patterns = request.getList("name");
     ObjectNode response = Json.MAPPER.createObjectNode();
     for (IndexInfo index : TargetResolver.resolveIndices(state, request)) {
-      response.putObject(TargetResolver.getAccessName(index)).putObject("aliases");
+      response.putObject(ClusterState.getAccessName(index)).putObject("aliases");
     }
     for (Resource alias :
         listMatchingAliases(state, patterns.isEmpty() ? List.of("*") : patterns)) {
@@ -140,7 +140,7 @@ public final class AliasEndpoints {
           "an alias takes a data stream, not its backing indices");
     }
     TargetResolver.resolveIndices(state, request, String.join(",", expressions)).stream()
-        .map(TargetResolver::getAccessName)
+        .map(ClusterState::getAccessName)
         .distinct()
         .forEach(
             target ->

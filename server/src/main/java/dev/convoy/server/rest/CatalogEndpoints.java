@@ -105,7 +105,7 @@ public final class CatalogEndpoints {
   private BiConsumer<IndexInfo, ObjectNode> describeIndex(RestRequest request) {
     return (index, entry) -> {
       AliasEndpoints.addAliases(
-          metadata.getState(), TargetResolver.getAccessName(index), entry.putObject("aliases"));
+          metadata.getState(), ClusterState.getAccessName(index), entry.putObject("aliases"));
       addMapping(index, entry);
       describeSettings(request).accept(index, entry);
       if (!index.getStream().isEmpty()) {

@@ -90,11 +90,6 @@ public final class TargetResolver {
     return Objects.requireNonNull(state.indices().get(uuid));
   }
 
-  /** Returns the name by which privileges on {@code index} are granted. */
-  public static String getAccessName(IndexInfo index) {
-    return index.getStream().isEmpty() ? index.getName() : index.getStream();
-  }
-
   public static boolean isWildcard(String part) {
     return part.contains("*") || part.equals("_all");
   }
@@ -135,7 +130,7 @@ public final class TargetResolver {
       }
       return listAliasedIndices(state, alias);
     }
-    request.checkAccess(index == null ? part : getAccessName(index));
+    request.checkAccess(index == null ? part : ClusterState.getAccessName(index));
     if (stream != null) {
       return listBackingIndices(state, stream);
     }
@@ -162,7 +157,7 @@ public final class TargetResolver {
         indices.addAll(listAliasedIndices(state, alias));
       }
     }
-    indices.removeIf(index -> !request.permittedNames().test(getAccessName(index)));
+    indices.removeIf(index -> !request.permittedNames().test(ClusterState.getAccessName(index)));
     return indices;
   }
 

@@ -172,7 +172,7 @@ record GetEndpoints(ReadCoordinator coordinator) {
       }
       return indices.getFirst();
     }
-    request.checkAccess(index == null ? name : TargetResolver.getAccessName(index));
+    request.checkAccess(index == null ? name : ClusterState.getAccessName(index));
     if (index != null) {
       return index;
     }

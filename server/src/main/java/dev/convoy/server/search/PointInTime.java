@@ -8,7 +8,6 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.http.RestRequest;
-import dev.convoy.server.rest.TargetResolver;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Collection;
@@ -61,7 +60,7 @@ record PointInTime(UUID id, Map<ShardId, String> nodesByShard) {
       if (index == null) {
         throw ConvoyException.indexNotFound(ShardId.formatUuid(shardId.indexUuid()));
       }
-      request.checkAccess(TargetResolver.getAccessName(index));
+      request.checkAccess(ClusterState.getAccessName(index));
     }
     return nodesByShard.keySet();
   }

@@ -106,7 +106,7 @@ final class ItemRouter {
           stream == null
               ? state.indicesByName().get(name)
               : TargetResolver.getWriteIndex(state, stream);
-      String accessName = index == null ? name : TargetResolver.getAccessName(index);
+      String accessName = index == null ? name : ClusterState.getAccessName(index);
       target = new Target(index, stream, permittedNames.test(accessName));
       targetsByName.put(name, target);
     }
