@@ -27,9 +27,12 @@ public interface InvertedIndex {
    */
   void visitTokens(int[] documentMap, TokenVisitor visitor);
 
-  /** Receives one occurrence of the term {@code id}. */
+  /** Receives tokens in batches, and may overwrite both arrays. */
   interface TokenVisitor {
-    void visitToken(int id, int document, int position);
+    int MAX_BATCH_SIZE = 1024;
+
+    /** A posting has the document in its high half and the position in its low half. */
+    void visitTokens(int[] ids, long[] postings, int count);
   }
 
   /** {@code documentCount} counts the documents with at least one term. */
