@@ -1,7 +1,5 @@
 package dev.convoy.index.document;
 
-import org.apache.lucene.util.BitUtil;
-
 /** Reads what {@link BitWriter} wrote. */
 final class BitReader {
   private byte[] bytes = new byte[0];
@@ -26,16 +24,15 @@ final class BitReader {
     return ((int) (word >>> (width + 1)) & mask) + mask;
   }
 
+  /** Reads a width in {@code widthBits} bits, then that many bits. Sets the bit above those. */
+  int readWithWidth(int widthBits) {
+    long word = peekBits();
+    int width = (int) word & ((1 << widthBits) - 1);
+    bitOffset += widthBits + width;
+    return ((int) (word >>> widthBits) & ((1 << width) - 1)) | (1 << width);
+  }
+
   private long peekBits() {
-    int offset = (int) (bitOffset >>> 3);
-    long word = 0;
-    if (offset <= bytes.length - Long.BYTES) {
-      word = (long) BitUtil.VH_LE_LONG.get(bytes, offset);
-    } else {
-      for (int index = bytes.length - 1; index >= offset; index--) {
-        word = word << 8 | (bytes[index] & 0xFF);
-      }
-    }
-    return word >>> (bitOffset & 7);
+    return ByteSearch.readWord(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
   }
 }

@@ -44,6 +44,13 @@ public final class CompressedBlock {
     output.writeBytes(content, 0, length);
   }
 
+  /** Returns the size of a block that holds the range. */
+  static int measureBytes(byte[] content, int start, int end) {
+    var block = new ByteWriter(end - start);
+    writeTo(block, Arrays.copyOfRange(content, start, end), end - start);
+    return block.length();
+  }
+
   public static ByteReader readFrom(ByteReader input) {
     int blockLength = input.readVarInt();
     var block = new ByteReader(input.array(), input.skip(blockLength), blockLength);

@@ -27,6 +27,9 @@ final class Dictionary {
   /** Followed by the epoch second that timestamps are relative to. Occurs at most once. */
   static final int DEFINE_TIME_BASE = 4;
 
+  /** Followed by the column and a word (see {@link WordSequence}). */
+  static final int DEFINE_WORD = 5;
+
   /** As an edge's text or a template: the operation's literal section holds the bytes. */
   static final byte[] INLINE = new byte[0];
 
@@ -37,12 +40,12 @@ final class Dictionary {
   private final Column root = addColumn(new Binding(Binding.Role.VALUE, false, -1, List.of()));
   private volatile long timeBaseSeconds = IsoTimestamps.INVALID;
   private long heapBytes;
+  private long wordHeapBytes;
 
   /** Applies the definitions that operation {@code seqNo} carries. */
   void applyDefinitions(ByteReader input, long seqNo) {
-    heapBytes += input.remaining();
     while (input.remaining() > 0) {
-      heapBytes += ENTRY_OVERHEAD_BYTES;
+      int start = input.position();
       int tag = input.readByte();
       switch (tag) {
         case DEFINE_COLUMN -> addColumn(BINDINGS.intern(Binding.readFrom(input)));
@@ -50,9 +53,11 @@ final class Dictionary {
             readColumn(input).edges.add(new Edge(readColumn(input), readText(input)), seqNo);
         case DEFINE_TEMPLATE -> readColumn(input).templates.add(readText(input), seqNo);
         case DEFINE_TIME_BASE -> timeBaseSeconds = input.readZigZag();
+        case DEFINE_WORD -> addWord(readColumn(input), input);
         default ->
             throw new CorruptDataException("unknown definition " + tag + " at seqNo " + seqNo);
       }
+      heapBytes += tag == DEFINE_WORD ? 0 : ENTRY_OVERHEAD_BYTES + input.position() - start;
     }
   }
 
@@ -73,9 +78,19 @@ final class Dictionary {
     return timeBaseSeconds;
   }
 
-  /** Returns an estimate of the entries' size in memory. */
+  /** Returns an estimate of the size in memory of all entries but words. */
   long getHeapBytes() {
     return heapBytes;
+  }
+
+  long getWordHeapBytes() {
+    return wordHeapBytes;
+  }
+
+  private void addWord(Column column, ByteReader input) {
+    int length = input.readVarInt();
+    column.vocabulary.addWord(input.array(), input.skip(length), length);
+    wordHeapBytes += Integer.BYTES + length;
   }
 
   private static byte[] readText(ByteReader input) {
@@ -87,12 +102,18 @@ final class Dictionary {
   }
 
   private synchronized Column addColumn(Binding binding) {
-    var column = new Column(columns.size(), binding, new Choices<>(), new Choices<>());
+    var column =
+        new Column(columns.size(), binding, new Choices<>(), new Choices<>(), new Vocabulary());
     columns.add(column);
     return column;
   }
 
-  record Column(int id, Binding binding, Choices<Edge> edges, Choices<byte[]> templates) {
+  record Column(
+      int id,
+      Binding binding,
+      Choices<Edge> edges,
+      Choices<byte[]> templates,
+      Vocabulary vocabulary) {
     boolean isRoot() {
       return id == 0;
     }

@@ -16,8 +16,8 @@ import org.apache.lucene.util.StringHelper;
  * A primary's private dictionary, which runs ahead of the applied one. Finds entries, decides which
  * new ones to admit, and collects their definitions for the current operation.
  *
- * <p>Edges and templates are bounded by count and bytes. Past a bound, the lookup returns the
- * column's inline entry. Columns are bounded by the mapping.
+ * <p>Edges, templates and words are bounded by count and bytes. Past a bound, the lookup returns
+ * the column's inline entry. Columns are bounded by the mapping.
  */
 final class DictionaryBuilder {
   private static final int MAX_HEAP_BYTES = 512 << 10;
@@ -35,6 +35,9 @@ final class DictionaryBuilder {
   static final int EAGER_TEMPLATE_BYTES = 256;
   private static final int CANDIDATE_SLOT_COUNT = 4096;
 
+  private static final int MAX_WORD_HEAP_BYTES = 448 << 10;
+  private static final int WORD_CANDIDATE_SLOT_COUNT = 16_384;
+
   private final Dictionary dictionary;
   private final Map<Binding, Column> columnsByBinding = new HashMap<>();
 
@@ -42,6 +45,7 @@ final class DictionaryBuilder {
   private final LongIntHashMap templateIndexes = new LongIntHashMap();
 
   private final short[] candidateFingerprints = new short[CANDIDATE_SLOT_COUNT];
+  private short[] wordFingerprints = new short[0];
   private final ByteWriter definitions = new ByteWriter(64);
   private long seqNo;
   private int addedSelectorCount;
@@ -128,6 +132,25 @@ final class DictionaryBuilder {
     return index;
   }
 
+  /** Defines a word at its second recent occurrence. Returns whether it did. */
+  boolean admitWord(Column column, byte[] text, int start, int end, int hash) {
+    if (wordFingerprints.length == 0) {
+      wordFingerprints = new short[WORD_CANDIDATE_SLOT_COUNT];
+    }
+    if (dictionary.getWordHeapBytes() >= MAX_WORD_HEAP_BYTES
+        || column.vocabulary().size() == WordSequence.MAX_VOCABULARY_SIZE
+        || !recordCandidate(wordFingerprints, hash)) {
+      return false;
+    }
+    addDefinition(
+        Dictionary.DEFINE_WORD,
+        output -> {
+          output.writeVarLong(column.id());
+          output.writeByteArray(Arrays.copyOfRange(text, start, end));
+        });
+    return true;
+  }
+
   /** Makes the shard's first timestamp the time base. */
   void offerTimeBase(long epochSecond) {
     if (epochSecond != IsoTimestamps.INVALID
@@ -145,11 +168,15 @@ final class DictionaryBuilder {
         || dictionary.getHeapBytes() >= MAX_HEAP_BYTES_FOR_LARGE_COLUMNS) {
       return false;
     }
+    return recordCandidate(candidateFingerprints, hash);
+  }
 
-    int slot = Math.floorMod(hash, CANDIDATE_SLOT_COUNT);
+  /** Returns whether {@code hash} was the last one recorded in its slot. */
+  private static boolean recordCandidate(short[] fingerprints, int hash) {
+    int slot = hash & (fingerprints.length - 1);
     short fingerprint = (short) (hash >>> 16);
-    boolean repeated = candidateFingerprints[slot] == fingerprint;
-    candidateFingerprints[slot] = fingerprint;
+    boolean repeated = fingerprints[slot] == fingerprint;
+    fingerprints[slot] = fingerprint;
     return repeated;
   }
 

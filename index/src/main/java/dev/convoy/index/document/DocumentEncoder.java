@@ -4,6 +4,8 @@ import dev.convoy.index.document.Dictionary.Column;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.model.ByteWriter;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
@@ -12,7 +14,8 @@ import org.apache.lucene.util.BytesRef;
  *
  * <p>For each value, the bit stream holds the edge selector, the template selector and the
  * template's variables; a last edge returns to the root. An inline edge puts its target and text in
- * the literals. An inline value puts its length in the bit stream and its text in the literals.
+ * the literals. An inline value puts its length in the bit stream and its text in the literals,
+ * unless it is long enough to have a further bit that selects a {@link WordSequence}.
  */
 final class DocumentEncoder {
   /**
@@ -24,6 +27,7 @@ final class DocumentEncoder {
   private final Dictionary dictionary;
   private final DictionaryBuilder builder;
   private final TemplateBuilder templateBuilder = new TemplateBuilder();
+  private final Map<Integer, WordEncoder> wordEncoders = new HashMap<>();
 
   /** By column: the template of the previous value, which usually matches the next one. */
   private int[] recentTemplates = new int[0];
@@ -131,12 +135,19 @@ final class DocumentEncoder {
       column.templates().writeChoice(bits, index);
       inlineCounts[column.id()] = inlineCount + 1;
       bits.writeGamma(end - start);
-      literals.writeBytes(text, start, end - start);
+      if (end - start < WordSequence.MIN_TEXT_BYTES
+          || !getWordEncoder(column).tryEncode(text, start, end, bits, literals)) {
+        literals.writeBytes(text, start, end - start);
+      }
     } else if (tryTemplate(column, index, text, start, end, bits)) {
       recentTemplates[column.id()] = index;
     } else {
       throw new IllegalStateException("template " + template + " does not match its own value");
     }
+  }
+
+  private WordEncoder getWordEncoder(Column column) {
+    return wordEncoders.computeIfAbsent(column.id(), _ -> new WordEncoder(column, builder));
   }
 
   private boolean tryTemplate(

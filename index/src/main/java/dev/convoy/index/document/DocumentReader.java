@@ -21,13 +21,14 @@ final class DocumentReader {
   private final ValueConverter converter = new ValueConverter(false);
   private final byte[] valueText = new byte[Templates.MAX_VALUE_BYTES];
   private final BytesRef value = new BytesRef();
+  private final WordSequence words = new WordSequence();
 
   static DocumentReader getForCurrentThread() {
     return INSTANCES.get();
   }
 
   byte[] readSource(Dictionary dictionary, Operation operation) {
-    var source = new ByteWriter(INITIAL_SOURCE_BYTES);
+    var source = new ByteWriter(Math.max(INITIAL_SOURCE_BYTES, operation.largeSourceLength()));
     ByteReader literals = openDocument(operation);
     Column column = dictionary.getRoot();
     while (true) {
@@ -37,8 +38,9 @@ final class DocumentReader {
       if (column.isRoot()) {
         return source.toByteArray();
       }
-      readValue(dictionary, column.templates().readChoice(bits, operation.seqNo()), literals);
-      source.writeBytes(value.bytes, value.offset, value.length);
+      byte[] template = column.templates().readChoice(bits, operation.seqNo());
+      BytesRef text = readValue(dictionary, column, template, literals) ? value : words.readText();
+      source.writeBytes(text.bytes, text.offset, text.length);
     }
   }
 
@@ -53,10 +55,14 @@ final class DocumentReader {
         return;
       }
       byte[] template = column.templates().readChoice(bits, operation.seqNo());
-      if (!visitWithoutText(dictionary, mapping, column.binding(), template, visitor)) {
-        readValue(dictionary, template, literals);
+      if (visitWithoutText(dictionary, mapping, column.binding(), template, visitor)) {
+        continue;
+      }
+      if (readValue(dictionary, column, template, literals)) {
         int end = value.offset + value.length;
         converter.convertValue(mapping, column.binding(), value.bytes, value.offset, end, visitor);
+      } else {
+        converter.convertWords(mapping, column.binding(), words, visitor);
       }
     }
   }
@@ -107,8 +113,9 @@ final class DocumentReader {
         : new Edge(dictionary.getColumn(literals.readVarInt()), literals.readByteArray());
   }
 
-  /** Points {@link #value} at the next value's text. */
-  private void readValue(Dictionary dictionary, byte[] template, ByteReader literals) {
+  /** Reads the next value. Returns true if it is in {@link #value}, false for {@link #words}. */
+  private boolean readValue(
+      Dictionary dictionary, Column column, byte[] template, ByteReader literals) {
     if (template.length > 0) {
       value.bytes = valueText;
       value.offset = 0;
@@ -117,7 +124,12 @@ final class DocumentReader {
     } else {
       value.bytes = literals.array();
       value.length = bits.readGamma();
+      if (value.length >= WordSequence.MIN_TEXT_BYTES && bits.readBits(1) == 1) {
+        words.readFrom(bits, literals, column.vocabulary(), value.length);
+        return false;
+      }
       value.offset = value.length == 0 ? 0 : literals.skip(value.length);
     }
+    return true;
   }
 }

@@ -12,6 +12,11 @@ public interface FieldVisitor {
 
   void visitText(MappedField field, byte[] bytes, int offset, int length);
 
+  /** Receives text that is stored as words. Returns false to receive it in {@link #visitText}. */
+  default boolean visitWords(MappedField field, WordSequence words) {
+    return false;
+  }
+
   /** Receives an integer, epoch milliseconds, 0 or 1, or {@code FieldType.encodeDouble}. */
   void visitLong(MappedField field, long value);
 

@@ -15,7 +15,6 @@ import java.util.List;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class ValueConverter {
   private static final int MAX_PREVIEW_BYTES = 100;
 
   private final boolean validating;
-  private BytesRefBuilder unescaped = new BytesRefBuilder();
+  private final Unescaper unescaper = new Unescaper();
   private double latitude;
   private double longitude;
   private boolean hasFirstCoordinate;
@@ -49,9 +48,7 @@ final class ValueConverter {
   }
 
   void startDocument() {
-    if (unescaped.bytes().length > MAX_RETAINED_BUFFER_BYTES) {
-      unescaped = new BytesRefBuilder();
-    }
+    unescaper.releaseLargeBuffer();
     hasFirstCoordinate = false;
   }
 
@@ -59,27 +56,23 @@ final class ValueConverter {
   void convertValue(
       Mapping mapping, Binding binding, byte[] text, int start, int end, FieldVisitor visitor) {
     List<Target> targets = binding.targets();
-    boolean escaped = binding.quoted() && !targets.isEmpty() && unescape(text, start, end);
+    BytesRef unescaped =
+        binding.quoted() && !targets.isEmpty() ? unescaper.unescape(text, start, end) : null;
     for (int index = 0; index < targets.size(); index++) {
       Target target = targets.get(index);
       MappedField field = mapping.getField(target.ordinal());
-      String nullValue = field.nullValue();
-      try {
-        if (escaped) {
-          convertForField(
-              field, target, binding, unescaped.bytes(), 0, unescaped.length(), visitor);
-        } else if (binding.quoted() || text[start] != 'n') {
-          convertForField(field, target, binding, text, start, end, visitor);
-        } else if (nullValue != null) {
-          byte[] substitute = nullValue.getBytes(UTF_8);
-          convertForField(field, target, binding, substitute, 0, substitute.length, visitor);
-        }
-      } catch (MalformedValueException e) {
-        if (validating && !field.ignoreMalformed()) {
-          String preview = new String(text, start, Math.min(end - start, MAX_PREVIEW_BYTES), UTF_8);
-          throw createError(
-              field, "%.400s. Preview of field's value: '%s'".formatted(e.getMessage(), preview));
-        }
+      convertTarget(field, target, binding, text, start, end, unescaped, visitor);
+    }
+  }
+
+  /** Like {@link #convertValue}. Decodes the text only for targets that do not take words. */
+  void convertWords(Mapping mapping, Binding binding, WordSequence words, FieldVisitor visitor) {
+    for (Target target : binding.targets()) {
+      MappedField field = mapping.getField(target.ordinal());
+      if (field.type() != FieldType.TEXT || !visitor.visitWords(field, words)) {
+        BytesRef text = words.readText();
+        BytesRef unescaped = unescaper.unescape(text.bytes, 0, text.length);
+        convertTarget(field, target, binding, text.bytes, 0, text.length, unescaped, visitor);
       }
     }
   }
@@ -93,6 +86,34 @@ final class ValueConverter {
       visitor.visitLong(field, type.encodeDouble(number));
     } else if (type.isInRange((long) number)) {
       visitor.visitLong(field, (long) number);
+    }
+  }
+
+  private void convertTarget(
+      MappedField field,
+      Target target,
+      Binding binding,
+      byte[] text,
+      int start,
+      int end,
+      @Nullable BytesRef unescaped,
+      FieldVisitor visitor) {
+    String nullValue = field.nullValue();
+    try {
+      if (unescaped != null) {
+        convertForField(field, target, binding, unescaped.bytes, 0, unescaped.length, visitor);
+      } else if (binding.quoted() || text[start] != 'n') {
+        convertForField(field, target, binding, text, start, end, visitor);
+      } else if (nullValue != null) {
+        byte[] substitute = nullValue.getBytes(UTF_8);
+        convertForField(field, target, binding, substitute, 0, substitute.length, visitor);
+      }
+    } catch (MalformedValueException e) {
+      if (validating && !field.ignoreMalformed()) {
+        String preview = new String(text, start, Math.min(end - start, MAX_PREVIEW_BYTES), UTF_8);
+        throw createError(
+            field, "%.400s. Preview of field's value: '%s'".formatted(e.getMessage(), preview));
+      }
     }
   }
 
@@ -248,41 +269,6 @@ final class ValueConverter {
           "Document contains at least one immense term in field=\"%s\": %d bytes exceed the limit of %d"
               .formatted(field.name(), byteCount, IndexWriter.MAX_TERM_LENGTH));
     }
-  }
-
-  /** If the string has escape sequences, stores its value in {@link #unescaped}. */
-  private boolean unescape(byte[] text, int start, int end) {
-    int offset = start;
-    while (offset < end && text[offset] != '\\') {
-      offset++;
-    }
-    if (offset == end) {
-      return false;
-    }
-    unescaped.copyBytes(text, start, offset - start);
-    while (offset < end) {
-      if (text[offset] != '\\') {
-        unescaped.append(text[offset++]);
-      } else if (text[offset + 1] == 'u') {
-        offset = appendUnicodeEscapes(text, offset, end);
-      } else {
-        int index = "bfnrt".indexOf(text[offset + 1]);
-        unescaped.append(index < 0 ? text[offset + 1] : (byte) "\b\f\n\r\t".charAt(index));
-        offset += 2;
-      }
-    }
-    return true;
-  }
-
-  /** Converts a whole run of escapes, which keeps surrogate pairs together. */
-  private int appendUnicodeEscapes(byte[] text, int start, int end) {
-    var characters = new StringBuilder();
-    int offset = start;
-    for (; offset < end && text[offset] == '\\' && text[offset + 1] == 'u'; offset += 6) {
-      characters.append((char) Integer.parseInt(new String(text, offset + 2, 4, UTF_8), 16));
-    }
-    unescaped.append(new BytesRef(characters));
-    return offset;
   }
 
   /** Distinguishes a bad value from an exception that the visitor throws. */

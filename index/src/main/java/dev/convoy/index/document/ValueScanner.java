@@ -15,19 +15,15 @@ final class ValueScanner {
 
   /** Given the offset after an opening quote, returns the offset of the closing one, or -1. */
   static int findStringEnd(byte[] text, int start, int limit) {
-    int offset = start;
-    while (offset < limit) {
-      byte character = text[offset];
-      if (character == '"') {
-        return offset;
-      }
-      int length = character == '\\' ? measureEscape(text, offset, limit) : 1;
-      if (length == 0 || (character & 0xE0) == 0) {
+    int offset = ByteSearch.findStringDelimiter(text, start, limit);
+    while (offset < limit && text[offset] != '"') {
+      int length = text[offset] == '\\' ? measureEscape(text, offset, limit) : 0;
+      if (length == 0) {
         return -1;
       }
-      offset += length;
+      offset = ByteSearch.findStringDelimiter(text, offset + length, limit);
     }
-    return -1;
+    return offset < limit ? offset : -1;
   }
 
   /** Returns the offset after the number or boolean at {@code start}, or -1 if there is none. */

@@ -12,7 +12,7 @@ import java.util.List;
 record VersionedMapping(long version, Mapping mapping) {
   static final VersionedMapping NONE = new VersionedMapping(0, Mapping.EMPTY);
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** Reads a mapping in which {@code fieldNames} keep their ordinals. */
   static VersionedMapping readFrom(ByteReader input, List<String> fieldNames) {

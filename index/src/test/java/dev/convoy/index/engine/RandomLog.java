@@ -42,7 +42,20 @@ final class RandomLog implements Closeable {
               """)
           .build();
   private static final String[] WORDS = {
-    "the", "Pallets", "pallet", "of", "Zürich", "3.5", "e-mail", "...", "dock", "it's", "港"
+    "the",
+    "Pallets",
+    "pallet",
+    "of",
+    "Zürich",
+    "3.5",
+    "e-mail",
+    "...",
+    "dock",
+    "it's",
+    "港口",
+    "",
+    "a\n\tb",
+    "\"Q\"\\n"
   };
   private static final String[] KEY_PREFIXES = {
     "", "a", "a\0", "é", "a-prefix-of-more-than-15-bytes/", "x".repeat(200)

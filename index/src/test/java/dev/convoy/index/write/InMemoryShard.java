@@ -9,6 +9,7 @@ import dev.convoy.index.ShardWriter.Prepared;
 import dev.convoy.index.document.FieldVisitor;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.document.WordSequence;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.RecordBatch;
@@ -129,6 +130,23 @@ public final class InMemoryShard implements DocumentLookup {
     return values;
   }
 
+  /** Returns the words of the text values that are stored as words. */
+  public List<String> readWords(long seqNo) {
+    var result = new ArrayList<String>();
+    decoder.visitValues(
+        operations.get((int) seqNo),
+        new FormattingVisitor(new ArrayList<>()) {
+          @Override
+          public boolean visitWords(MappedField field, WordSequence words) {
+            for (int word = 0; word < words.getWordCount(); word++) {
+              result.add(words.readWord(word).utf8ToString());
+            }
+            return true;
+          }
+        });
+    return result;
+  }
+
   @Override
   public long getAppliedEnd() {
     return operations.size();
@@ -173,7 +191,13 @@ public final class InMemoryShard implements DocumentLookup {
     Assertions.assertEquals(replaced == null ? -1 : replaced.seqNo(), operation.replacedSeqNo());
   }
 
-  private record FormattingVisitor(List<String> values) implements FieldVisitor {
+  private static class FormattingVisitor implements FieldVisitor {
+    private final List<String> values;
+
+    FormattingVisitor(List<String> values) {
+      this.values = values;
+    }
+
     @Override
     public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {
       values.add(field.name() + "=" + new String(bytes, offset, length, UTF_8));

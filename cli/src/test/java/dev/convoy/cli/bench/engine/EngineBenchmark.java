@@ -1,8 +1,11 @@
 package dev.convoy.cli.bench.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.convoy.cli.bench.workload.Schema;
 import dev.convoy.cli.bench.workload.Workload;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.model.Json;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteItem;
@@ -50,6 +53,9 @@ public final class EngineBenchmark implements Callable<Integer> {
   @Option(names = "--event-bytes")
   int minEventBytes;
 
+  @Option(names = "--text-file", description = "extend events with this text, read cyclically")
+  Path textFile;
+
   @Option(names = "--events-per-snapshot", description = "0 for a copy that is never searched")
   int eventsPerSnapshot;
 
@@ -58,6 +64,9 @@ public final class EngineBenchmark implements Callable<Integer> {
 
   @Option(names = "--idle-shards", description = "then open this many clones of the first stream")
   int idleShardCount;
+
+  private String text;
+  private int textOffset;
 
   private record ShardRecord(int stream, RecordBatch record) {}
 
@@ -106,7 +115,8 @@ public final class EngineBenchmark implements Callable<Integer> {
                 0,
                 0,
                 false,
-                minEventBytes));
+                textFile == null ? minEventBytes : 0));
+    text = textFile == null ? null : new String(Files.readAllBytes(textFile), UTF_8);
     IndexInfo index =
         IndexInfo.newBuilder()
             .setShardCount(1)
@@ -149,6 +159,7 @@ public final class EngineBenchmark implements Callable<Integer> {
         number < Math.min(eventCount, firstEventNumber + BULK_SIZE);
         number++) {
       byte[] source = workload.encodeSource(number);
+      source = text == null ? source : appendText(source);
       String id = hasClientIds ? new UUID(random.nextLong(), random.nextLong()).toString() : null;
       items
           .computeIfAbsent(workload.getStreamIndex(number), _ -> new ArrayList<>())
@@ -157,6 +168,15 @@ public final class EngineBenchmark implements Callable<Integer> {
                   WriteItem.Type.CREATE, id, WriteItem.UNCONDITIONAL, 0, source, 0, source.length));
     }
     return items;
+  }
+
+  private byte[] appendText(byte[] source) {
+    int length = minEventBytes - source.length;
+    int start = textOffset + length > text.length() ? 0 : textOffset;
+    textOffset = start + length;
+    String details = Json.MAPPER.writeValueAsString(text.substring(start, textOffset));
+    return (new String(source, 0, source.length - 1, UTF_8) + ",\"details\":" + details + "}")
+        .getBytes(UTF_8);
   }
 
   private void runRound(List<ShardRecord> log, Path directory) throws IOException {

@@ -1,6 +1,7 @@
 package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.CompressedBlock;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
@@ -10,6 +11,7 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,7 +141,11 @@ public final class Segment implements ColumnSet {
   }
 
   public DecoderState readDecoderState() {
-    return new DecoderState(mapping, input.copyRange(decoderStateStart, decoderStateEnd));
+    ByteReader state =
+        CompressedBlock.readFrom(
+            new ByteReader(input.copyRange(decoderStateStart, decoderStateEnd)));
+    return new DecoderState(
+        mapping, Arrays.copyOfRange(state.array(), state.position(), state.array().length));
   }
 
   public long[] readReplacedSeqNos() {

@@ -1,6 +1,7 @@
 package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.CompressedBlock;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.model.ByteWriter;
@@ -88,8 +89,10 @@ public final class SegmentWriter {
     metadata.writeVarLong(mapping.version());
     metadata.writeString(mapping.json());
     byte[] decoderState = sources.getLast().decoderState().bytes();
+    var block = new ByteWriter(decoderState.length);
+    CompressedBlock.writeTo(block, decoderState, decoderState.length);
     metadata.writeVarLong(output.getPosition());
-    output.writeBytes(decoderState, 0, decoderState.length);
+    output.writeBytes(block.array(), 0, block.length());
     metadata.writeVarLong(output.getPosition());
     long[] replaced =
         sources.stream()

@@ -5,6 +5,7 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.FieldVisitor;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.document.WordSequence;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.ColumnType;
@@ -162,6 +163,12 @@ public final class TailIndexer {
         ((TextColumnBuilder) getBuilder(field))
             .addValue(documentCount, bytes, offset, length, batch);
       }
+    }
+
+    @Override
+    public boolean visitWords(MappedField field, WordSequence words) {
+      return !field.indexed()
+          || ((TextColumnBuilder) getBuilder(field)).addWords(documentCount, words, batch);
     }
 
     @Override

@@ -66,7 +66,7 @@ final class TermBatch {
     builders = new TermColumnBuilder[0];
   }
 
-  private void resolveTerms() {
+  void resolveTerms() {
     prefetchEntries();
     for (int index = 0; index < count; index++) {
       TermColumnBuilder builder = builders[index];

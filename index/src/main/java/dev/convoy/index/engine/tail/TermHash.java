@@ -27,6 +27,12 @@ final class TermHash {
     return id >= 0 ? id : insertTerm(~id, low, high, hash, source);
   }
 
+  int addTerm(byte[] source, int offset, int length) {
+    long low = TermKeys.encodeLow(source, offset, length);
+    long high = TermKeys.encodeHigh(source, offset, length);
+    return addTerm(low, high, TermKeys.computeHash(low, high), source);
+  }
+
   /** Returns the first slot that {@link #addTerm} will read. */
   int loadSlot(int hash) {
     return slots[hash & (slots.length - 1)];
@@ -35,6 +41,10 @@ final class TermHash {
   /** Returns a word of the key that {@code slot} refers to, or of any key if the slot is free. */
   long loadKey(int slot) {
     return keys[2 * Math.max(0, (slot & (slots.length - 1)) - 1)];
+  }
+
+  int getTermCount() {
+    return termCount;
   }
 
   View createView() {

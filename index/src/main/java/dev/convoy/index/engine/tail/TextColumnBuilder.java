@@ -1,5 +1,6 @@
 package dev.convoy.index.engine.tail;
 
+import dev.convoy.index.document.WordSequence;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.DocumentIndex;
@@ -9,12 +10,15 @@ import dev.convoy.index.mapping.MappedField;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.SmallFloat;
+import org.jspecify.annotations.Nullable;
 
 /** Analyzes a text field and builds its column: one norm per document, and the tokens. */
 final class TextColumnBuilder extends TermColumnBuilder {
@@ -31,6 +35,7 @@ final class TextColumnBuilder extends TermColumnBuilder {
   /** By term id: one more than the last document that contains the term. */
   private int[] termDocumentEnds = new int[0];
 
+  private @Nullable WordTerms wordTerms;
   private int sumDocFreq;
   private int documentLength;
   private int position;
@@ -42,6 +47,55 @@ final class TextColumnBuilder extends TermColumnBuilder {
   }
 
   void addValue(int document, byte[] bytes, int offset, int length, TermBatch batch) {
+    startValue(document);
+    AsciiTokenizer tokenizer = batch.getTokenizer();
+    int asciiTokenCount = hasStandardAnalyzer ? tokenizer.tokenize(bytes, offset, length) : -1;
+    if (asciiTokenCount < 0) {
+      int finalIncrement =
+          analyzeText(
+              new BytesRef(bytes, offset, length),
+              (term, increment) -> {
+                position += increment - 1;
+                addPositions(document, 1);
+                batch.addTerm(this, document, term.bytes, term.offset, term.length);
+              });
+      position += finalIncrement;
+    } else {
+      addAsciiTokens(document, asciiTokenCount, batch);
+    }
+    norms.set(normIndex, SmallFloat.intToByte4(documentLength));
+  }
+
+  /** Returns false, and adds nothing, if the analyzer needs the whole text. */
+  boolean addWords(int document, WordSequence words, TermBatch batch) {
+    if (!hasStandardAnalyzer) {
+      return false;
+    }
+    if (tokenCount < runs.getTokenCount()) {
+      batch.resolveTerms();
+    }
+    wordTerms = wordTerms == null ? new WordTerms() : wordTerms;
+    IntsRefBuilder termIds =
+        wordTerms.resolveTermIds(
+            words, (word, target) -> analyzeWord(word, batch.getTokenizer(), target));
+    startValue(document);
+    addPositions(document, termIds.length());
+    termDocumentEnds = GrowableArrays.ensureIndex(termDocumentEnds, terms.getTermCount());
+    int[] values = termIds.ints();
+    int newTermCount = 0;
+    for (int index = 0; index < termIds.length(); index++) {
+      newTermCount += markTerm(document, values[index]);
+    }
+    sumDocFreq += newTermCount;
+    for (int index = 0; index < termIds.length(); index++) {
+      ids.set(tokenCount + index, values[index]);
+    }
+    tokenCount += termIds.length();
+    norms.set(normIndex, SmallFloat.intToByte4(documentLength));
+    return true;
+  }
+
+  private void startValue(int document) {
     if (document == getLastDocument()) {
       position += Analyzers.POSITION_INCREMENT_GAP;
     } else {
@@ -51,20 +105,32 @@ final class TextColumnBuilder extends TermColumnBuilder {
     }
     // Applying must not fail, so the gaps of a huge array saturate where Lucene would reject it.
     position = Math.min(position, Integer.MAX_VALUE / 2);
-    AsciiTokenizer tokenizer = batch.getTokenizer();
-    int asciiTokenCount = hasStandardAnalyzer ? tokenizer.tokenize(bytes, offset, length) : -1;
-    if (asciiTokenCount < 0) {
-      analyzeText(new String(bytes, offset, length, StandardCharsets.UTF_8), batch);
-    } else if (asciiTokenCount > 0) {
-      addAsciiTokens(document, asciiTokenCount, batch);
+  }
+
+  private void addPositions(int document, int count) {
+    if (count > 0) {
+      runs.addTokens(document, position + 1, count);
+      position += count;
+      documentLength += count;
     }
-    norms.set(normIndex, SmallFloat.intToByte4(documentLength));
+  }
+
+  /** The standard analyzer removes no token, so their positions are consecutive. */
+  private void analyzeWord(BytesRef word, AsciiTokenizer tokenizer, IntsRefBuilder termIds) {
+    int count = tokenizer.tokenize(word.bytes, word.offset, word.length);
+    if (count < 0) {
+      analyzeText(
+          word, (term, _) -> termIds.append(terms.addTerm(term.bytes, term.offset, term.length)));
+    }
+    for (int token = 0; token < count; token++) {
+      termIds.append(
+          terms.addTerm(
+              tokenizer.getBytes(), tokenizer.getOffset(token), tokenizer.getLength(token)));
+    }
   }
 
   private void addAsciiTokens(int document, int count, TermBatch batch) {
-    runs.addTokens(document, position + 1, count);
-    position += count;
-    documentLength += count;
+    addPositions(document, count);
     AsciiTokenizer tokenizer = batch.getTokenizer();
     for (int token = 0; token < count; token++) {
       batch.addTerm(
@@ -82,6 +148,7 @@ final class TextColumnBuilder extends TermColumnBuilder {
         + norms.getHeapBytes()
         + ids.getHeapBytes()
         + runs.getHeapBytes()
+        + (wordTerms == null ? 0 : wordTerms.getHeapBytes())
         + (long) Integer.BYTES * termDocumentEnds.length;
   }
 
@@ -101,20 +168,18 @@ final class TextColumnBuilder extends TermColumnBuilder {
         name, ColumnType.TEXT, documentIndex, norms.createView(), null, index, null, null);
   }
 
-  private void analyzeText(String text, TermBatch batch) {
-    try (TokenStream stream = analyzer.tokenStream(name, text)) {
+  /** Passes each term with its position increment, and returns the increment after the last. */
+  private int analyzeText(BytesRef text, ObjIntConsumer<BytesRef> consumer) {
+    String characters = new String(text.bytes, text.offset, text.length, StandardCharsets.UTF_8);
+    try (TokenStream stream = analyzer.tokenStream(name, characters)) {
       TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
       PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
       stream.reset();
       while (stream.incrementToken()) {
-        position += increment.getPositionIncrement();
-        BytesRef bytes = term.getBytesRef();
-        documentLength++;
-        runs.addTokens(getLastDocument(), position, 1);
-        batch.addTerm(this, getLastDocument(), bytes.bytes, bytes.offset, bytes.length);
+        consumer.accept(term.getBytesRef(), increment.getPositionIncrement());
       }
       stream.end();
-      position += increment.getPositionIncrement();
+      return increment.getPositionIncrement();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -125,8 +190,14 @@ final class TextColumnBuilder extends TermColumnBuilder {
     if (id == termDocumentEnds.length) {
       termDocumentEnds = GrowableArrays.ensureIndex(termDocumentEnds, id);
     }
-    sumDocFreq += termDocumentEnds[id] <= document ? 1 : 0;
-    termDocumentEnds[id] = document + 1;
+    sumDocFreq += markTerm(document, id);
     ids.set(tokenCount++, id);
+  }
+
+  /** Returns 1 for the term's first token in the document, else 0. A branch would mispredict. */
+  private int markTerm(int document, int id) {
+    int previousEnd = termDocumentEnds[id];
+    termDocumentEnds[id] = document + 1;
+    return (previousEnd - document - 1) >>> (Integer.SIZE - 1);
   }
 }

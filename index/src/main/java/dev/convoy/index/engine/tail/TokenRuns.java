@@ -49,6 +49,10 @@ record TokenRuns(int count, LongArray firstTokens, LongArray documents, LongArra
       tokenCount += count;
     }
 
+    int getTokenCount() {
+      return tokenCount;
+    }
+
     int getDocumentCount() {
       return documentCount;
     }
