@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the copy that a shard is read from: responsive first, then nearest. Thread-safe. */
 final class CopySelector {
   private static final int OTHER_NODE_PENALTY = 1;
+
+  /** Search replicas join in groups, so after one failure another of them is a poor choice. */
+  private static final int FAILOVER_TO_REPLICA_PENALTY = 1;
+
   private static final int OTHER_ZONE_PENALTY = 2;
   private static final int LEARNER_PENALTY = 4;
   private static final int OVERDUE_PENALTY = 8;
@@ -61,6 +65,9 @@ final class CopySelector {
         int tiebreak = BitMixer.mix32(name.hashCode() ^ preference.seed());
         int penalty = computePenalty(node, placement, preference);
         penalty += isUnavailable(target.shardId(), name) ? UNAVAILABLE_PENALTY : 0;
+        if (!excludedNodes.isEmpty() && placement.getSearchReplicasList().contains(name)) {
+          penalty += FAILOVER_TO_REPLICA_PENALTY;
+        }
         long rank = ((long) penalty << Integer.SIZE) + tiebreak;
         if (rank < bestRank) {
           bestRank = rank;

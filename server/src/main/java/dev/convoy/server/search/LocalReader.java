@@ -1,7 +1,10 @@
 package dev.convoy.server.search;
 
+import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
@@ -24,7 +27,8 @@ record LocalReader(
     MetadataService metadata,
     ShardService shards,
     PinnedSnapshots pins,
-    ReadExecutor executor) {
+    ReadExecutor executor,
+    SlowStart slowStart) {
   /** After this time another copy is tried, and then this one again. */
   private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
 
@@ -37,6 +41,16 @@ record LocalReader(
    * Runs on the calling thread, unless a copy has to catch up or an I/O thread would be held up.
    */
   <R> CompletableFuture<ReadOutcome<R>> read(NodeRequest<R> request, SearchBudget budget) {
+    if (request.mayBeDeclined()
+        && !slowStart.isFinished()
+        && request.read() instanceof SearchRead
+        && slowStart.tryDecline(countOperations(request), () -> replaySearch(request))) {
+      return CompletableFuture.completedFuture(
+          ReadOutcome.ofFailures(
+              request.targets().stream()
+                  .map(target -> createStaleFailure(target, "is warming up", true))
+                  .toList()));
+    }
     Map<ShardTarget, CompletableFuture<?>> waits = new HashMap<>();
     for (ShardTarget target : request.targets()) {
       if (target.minEnd() > 0 || target.requiresPrimary()) {
@@ -63,6 +77,31 @@ record LocalReader(
   boolean hasStartedCopy(ShardId shardId) {
     LocalCopy copy = shards.findCopy(shardId);
     return copy != null && copy.getState() == ShardService.State.STARTED;
+  }
+
+  private long countOperations(NodeRequest<?> request) {
+    long operationCount = 0;
+    for (ShardTarget target : request.targets()) {
+      LocalCopy copy = shards.findCopy(target.shardId());
+      if (copy != null && copy.getState() == ShardService.State.STARTED) {
+        operationCount += copy.getKnownCommittedEnd();
+      }
+    }
+    return operationCount;
+  }
+
+  /** Goes through the wire format, which a search from another node also needs. */
+  private boolean replaySearch(NodeRequest<?> request) {
+    var output = new ByteWriter(1_024);
+    request.read().writeTo(output);
+    var read = new SearchRead(SearchRequest.readFrom(new ByteReader(output.toByteArray())));
+    try (var budget = new SearchBudget(System.nanoTime() + SlowStart.MAX_DURATION.toNanos())) {
+      var outcome =
+          readSnapshots(
+              new NodeRequest<>(read, request.targets(), request.requirements(), false), budget);
+      outcome.writeTo(output, read);
+      return !outcome.results().isEmpty();
+    }
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> readWithoutWaiting(
@@ -121,7 +160,7 @@ record LocalReader(
     List<ShardFailure> failures = new ArrayList<>();
     try {
       for (ShardTarget target : request.targets()) {
-        ShardFailure failure = openShard(target, request.requirements(), budget, opened);
+        ShardFailure failure = openShard(target, request, budget, opened);
         if (failure != null) {
           failures.add(failure);
         }
@@ -165,10 +204,8 @@ record LocalReader(
 
   /** Adds the shard to {@code opened}, or returns why its copy on this node may not answer. */
   private @Nullable ShardFailure openShard(
-      ShardTarget target,
-      ReadRequirements requirements,
-      SearchBudget budget,
-      List<OpenShard> opened) {
+      ShardTarget target, NodeRequest<?> request, SearchBudget budget, List<OpenShard> opened) {
+    ReadRequirements requirements = request.requirements();
     ShardId shardId = target.shardId();
     if (requirements.pin() != null) {
       opened.add(pins.acquireShard(requirements.pin(), shardId));
@@ -179,6 +216,9 @@ record LocalReader(
     ShardService.State state = copy == null ? ShardService.State.RECOVERING : copy.getState();
     if (index == null || copy == null || state == ShardService.State.RECOVERING) {
       return createUnavailableFailure(target, "has not started");
+    }
+    if (request.mayBeDeclined() && state == ShardService.State.STARTED && copy.isSettling()) {
+      return createStaleFailure(target, "is catching up", true);
     }
     // The staleness bound holds only for a snapshot that is acquired after it was read.
     var freshness =

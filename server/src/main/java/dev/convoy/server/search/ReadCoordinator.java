@@ -49,11 +49,11 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       Function<CompletedRead<R>, T> finisher) {
     SearchBudget budget = options.createBudget();
     return CompletableFuture.completedFuture(budget)
-        .thenCompose(_ -> runAttempt(options, planner, budget))
+        .thenCompose(_ -> runAttempt(options, planner, budget, true))
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof ConvoyException error && error.isIndexNotFound()
-                    ? waitForCatalog().thenCompose(_ -> runAttempt(options, planner, budget))
+                    ? waitForCatalog().thenCompose(_ -> runAttempt(options, planner, budget, false))
                     : CompletableFuture.failedFuture(failure))
         .thenApply(finisher)
         .whenComplete((_, _) -> budget.close());
@@ -64,7 +64,10 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
   }
 
   private <R> CompletableFuture<CompletedRead<R>> runAttempt(
-      ReadOptions options, Function<ClusterState, Plan<R>> planner, SearchBudget budget) {
+      ReadOptions options,
+      Function<ClusterState, Plan<R>> planner,
+      SearchBudget budget,
+      boolean isFirst) {
     // The catalog's freshness holds only for a state that is read afterwards.
     long freshAtNanos = metadata.getCatalogFreshAtNanos();
     ClusterState state = metadata.getState();
@@ -89,7 +92,15 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       throw Freshness.createError("the catalog " + violation);
     }
     Plan<R> plan = planner.apply(state);
-    var request = new NodeRequest<>(plan.read, listTargets(state, plan, options), requirements);
+    // If every copy declines, the next attempt takes any of them.
+    boolean mayBeDeclined =
+        isFirst
+            && options.preference().prefersLocalCopy()
+            && !options.isRealtime()
+            && mayRetry(options, budget);
+    var request =
+        new NodeRequest<>(
+            plan.read, listTargets(state, plan, options), requirements, mayBeDeclined);
     return dispatcher
         .dispatch(state, request, options.preference(), budget)
         .thenCompose(
@@ -165,6 +176,6 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       ReadOptions options, Function<ClusterState, Plan<R>> planner, SearchBudget budget) {
     var delay = new CompletableFuture<SearchBudget>();
     var _ = executor.schedule(() -> delay.complete(budget), computeRetryDelayNanos(options));
-    return delay.thenCompose(_ -> runAttempt(options, planner, budget));
+    return delay.thenCompose(_ -> runAttempt(options, planner, budget, false));
   }
 }

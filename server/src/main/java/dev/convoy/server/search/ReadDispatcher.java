@@ -35,7 +35,7 @@ record ReadDispatcher(
   /** Fails only if the request itself is invalid. */
   <R> CompletableFuture<ReadOutcome<R>> dispatch(
       ClusterState state, NodeRequest<R> request, Preference preference, SearchBudget budget) {
-    return dispatch(new Attempt(state, preference, budget, Set.of()), request);
+    return dispatch(new Attempt(state, preference, budget, Set.of(), false), request);
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> dispatch(Attempt attempt, NodeRequest<R> request) {
@@ -95,7 +95,7 @@ record ReadDispatcher(
         () -> {
           selector.recordOverdueRequest(node, response);
           var _ =
-              dispatch(attempt.exclude(node), request)
+              dispatch(attempt.exclude(node, true), request)
                   .thenAccept(
                       alternative -> {
                         if (alternative.failures().isEmpty()) {
@@ -103,8 +103,7 @@ record ReadDispatcher(
                         }
                       });
         };
-    long delayNanos =
-        attempt.triedNodes.isEmpty() ? FIRST_HEDGE_DELAY_NANOS : LATER_HEDGE_DELAY_NANOS;
+    long delayNanos = attempt.isHedge ? LATER_HEDGE_DELAY_NANOS : FIRST_HEDGE_DELAY_NANOS;
     Timeout timer = executor.scheduleCoarsely(hedge, delayNanos);
     var _ = response.whenComplete((_, _) -> timer.cancel());
     return outcome;
@@ -133,7 +132,7 @@ record ReadDispatcher(
                       failure -> selector.recordUnavailableCopy(failure.target().shardId(), node));
               List<ShardTarget> failed =
                   outcome.failures().stream().map(ShardFailure::target).toList();
-              return dispatch(attempt.exclude(node), request.withTargets(failed))
+              return dispatch(attempt.exclude(node, false), request.withTargets(failed))
                   .thenApply(outcome::applyFailover);
             });
   }
@@ -158,11 +157,15 @@ record ReadDispatcher(
 
   /** The context of one attempt to read some shards. */
   private record Attempt(
-      ClusterState state, Preference preference, SearchBudget budget, Set<String> triedNodes) {
-    Attempt exclude(String node) {
+      ClusterState state,
+      Preference preference,
+      SearchBudget budget,
+      Set<String> triedNodes,
+      boolean isHedge) {
+    Attempt exclude(String node, boolean isSlow) {
       Set<String> nodes = new HashSet<>(triedNodes);
       nodes.add(node);
-      return new Attempt(state, preference, budget, nodes);
+      return new Attempt(state, preference, budget, nodes, isHedge || isSlow);
     }
   }
 }

@@ -14,11 +14,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Both ends of a read on another node. A request is: version, the read, timeout, targets and
- * requirements. A response is a {@link ReadOutcome}.
+ * Both ends of a read on another node. A request is: version, the read, timeout, targets,
+ * requirements and whether it may be declined. A response is a {@link ReadOutcome}.
  */
 record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor executor) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int INITIAL_BUFFER_BYTES = 1_024;
   private static final int MAX_INLINE_RESPONSE_BYTES = 64 << 10;
 
@@ -60,6 +60,7 @@ record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor e
           output.writeVarLong(timeoutNanos);
           WireLists.writeList(output, request.targets(), ShardTarget::writeTo);
           request.requirements().writeTo(output);
+          output.writeBoolean(request.mayBeDeclined());
         };
     boolean isInline = request.read().isShort() && !executor.isSearchThread();
     return sendRequest(
@@ -91,7 +92,8 @@ record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor e
         new NodeRequest<>(
             read,
             WireLists.readList(input, ShardTarget::readFrom),
-            ReadRequirements.readFrom(input));
+            ReadRequirements.readFrom(input),
+            input.readBoolean());
     return localReader
         .read(request, budget)
         .thenApply(

@@ -14,6 +14,7 @@ import java.io.Closeable;
 public final class SearchModule implements Closeable {
   private final ReadExecutor executor = new ReadExecutor();
   private final PinnedSnapshots pins = new PinnedSnapshots();
+  private final SlowStart slowStart = new SlowStart();
   private final ReadCoordinator coordinator;
   private final SearchService searches;
   private final PointInTimeService pointsInTime;
@@ -26,7 +27,7 @@ public final class SearchModule implements Closeable {
       Transport transport,
       MetadataService metadata,
       ShardService shards) {
-    var localReader = new LocalReader(nodeName, metadata, shards, pins, executor);
+    var localReader = new LocalReader(nodeName, metadata, shards, pins, executor, slowStart);
     var remoteReader = new RemoteReader(transport, localReader, executor);
     var dispatcher =
         new ReadDispatcher(new CopySelector(nodeName, zone), localReader, remoteReader, executor);
@@ -60,6 +61,7 @@ public final class SearchModule implements Closeable {
 
   @Override
   public void close() {
+    slowStart.close();
     executor.close();
     pins.close();
   }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -33,11 +34,7 @@ public record SearchWarmUp(
     String nodeName, Router router, MetadataService metadata, ShardService shards) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SearchWarmUp.class);
 
-  /** A node with fewer operations in the object store is unlikely to be under load. */
-  private static final long MIN_OPERATION_COUNT = 100_000;
-
   private static final int MIN_SEARCH_COUNT = 3_000;
-  private static final Duration MAX_DURATION = Duration.ofSeconds(10);
 
   /** Blocks until the copies have caught up and enough searches have run, or one fails. */
   public void runSearches() {
@@ -56,14 +53,14 @@ public record SearchWarmUp(
             .map(shardId -> state.indices().get(shardId.indexUuid()))
             .filter(index -> index != null && isCurrent(state, index))
             .toList();
-    if (operationCount < MIN_OPERATION_COUNT || indices.isEmpty()) {
+    if (operationCount < SlowStart.MIN_OPERATION_COUNT || indices.isEmpty()) {
       return;
     }
     long startNanos = System.nanoTime();
     int searchCount = 0;
     try {
       for (int round = 0;
-          System.nanoTime() - startNanos < MAX_DURATION.toNanos()
+          System.nanoTime() - startNanos < SlowStart.MAX_DURATION.toNanos()
               && (searchCount < MIN_SEARCH_COUNT || !shardIds.stream().allMatch(this::isStarted));
           round++) {
         searchCount += searchIndex(indices.get(round % indices.size()));
@@ -119,10 +116,12 @@ public record SearchWarmUp(
 
   private JsonNode sendSearch(IndexInfo index, ObjectNode body) {
     Route route = router.findRoute("POST", "/_search").route();
+    // A random preference also reaches other nodes, as the searches of the slow start will.
+    String preference = Integer.toString(ThreadLocalRandom.current().nextInt());
     var request =
         new RestRequest(
             route,
-            Map.of("target", index.getName(), "timeout", "3s"),
+            Map.of("target", index.getName(), "timeout", "3s", "preference", preference),
             Json.MAPPER.writeValueAsBytes(body),
             _ -> true,
             System.nanoTime());

@@ -32,6 +32,8 @@ import org.slf4j.LoggerFactory;
 final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedCopy.class);
   private static final int MIN_CATCH_UP_BATCH_BYTES = 128 << 10;
+  private static final long SETTLED_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_SETTLING_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   final RecordApplier applier;
   final CopyMaintenance maintenance;
@@ -47,6 +49,8 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   private final AtomicLong refreshedEnd = new AtomicLong();
   private volatile @Nullable PrimaryWrites writes;
   private volatile boolean deleted;
+  private volatile boolean isSettled;
+  private volatile @Nullable Long settlingSinceNanos;
   private @Nullable CopyRebuild rebuild;
 
   /** Creates a copy and publishes it in place of the shard's previous one. */
@@ -130,6 +134,21 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
     }
     long freshAtNanos = status.getFreshAtNanos(index.getAppliedEnd());
     return freshAtNanos == CopyStatus.NEVER ? Long.MAX_VALUE : System.nanoTime() - freshAtNanos;
+  }
+
+  @Override
+  public boolean isSettling() {
+    if (isSettled) {
+      return false;
+    }
+    long nowNanos = System.nanoTime();
+    long sinceNanos = Objects.requireNonNullElse(settlingSinceNanos, nowNanos);
+    settlingSinceNanos = sinceNanos;
+    if (getStalenessNanos() <= SETTLED_STALENESS_NANOS
+        || nowNanos - sinceNanos > MAX_SETTLING_NANOS) {
+      isSettled = true;
+    }
+    return !isSettled;
   }
 
   @Override

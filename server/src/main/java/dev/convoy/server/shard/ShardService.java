@@ -53,6 +53,12 @@ public interface ShardService {
      */
     long getStalenessNanos();
 
+    /**
+     * Returns whether this copy has not been fresh since it was created or opened, so that readers
+     * should prefer another. Ends 30 s after the first call, because the leader may be unreachable.
+     */
+    boolean isSettling();
+
     /** Returns the highest committed end that this copy or its source has reported. */
     long getKnownCommittedEnd();
 

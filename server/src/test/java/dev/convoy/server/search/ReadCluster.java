@@ -74,7 +74,9 @@ final class ReadCluster implements AutoCloseable {
     volatile ShardIndex index;
     volatile State state = State.STARTED;
     volatile long stalenessNanos;
+    volatile long knownCommittedEnd;
     volatile boolean isPrimary;
+    volatile boolean isSettling;
 
     private Object answerCall(String method, Object[] arguments) {
       accessCount.incrementAndGet();
@@ -82,6 +84,8 @@ final class ReadCluster implements AutoCloseable {
         case "getIndex" -> index;
         case "getState" -> state;
         case "getStalenessNanos" -> stalenessNanos;
+        case "isSettling" -> isSettling;
+        case "getKnownCommittedEnd" -> knownCommittedEnd;
         case "confirmCommittedEnd" ->
             isPrimary && stalenessNanos == 0
                 ? CompletableFuture.completedFuture(index.getAppliedEnd())

@@ -157,6 +157,46 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   }
 
   @Test
+  void settlingCopyAnswersOnlyIfNoOtherDoes() {
+    Copy local = cluster.getCopy("a", 1);
+    local.isSettling = true;
+    local.stalenessNanos = Long.MAX_VALUE;
+    Response response = cluster.sendRequest("a", "GET /events/_search", "");
+    assertThat(response.body().at("/_freshness/staleness_ms").asLong()).isLessThan(3_600_000);
+    assertThat(local.index.pollSearched()).isFalse();
+
+    cluster.listCopies(1).forEach(copy -> copy.isSettling = true);
+    assertThat(cluster.sendRequest("a", "GET /events/_search", "").listHitIds())
+        .containsExactly("first");
+  }
+
+  @Test
+  void coldNodeLeavesLargeShardToOtherCopyAndReplaysTheSearch() throws IOException {
+    cluster.indexDocument(1, "second", 1, List.of("a"));
+    ShardIndex index = cluster.getCopy("a", 1).index;
+    cluster.getCopy("a", 1).knownCommittedEnd = SlowStart.MIN_OPERATION_COUNT;
+
+    assertThat(cluster.sendRequest("a", "GET /events/_search", "").listHitIds())
+        .containsExactly("first");
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(index::pollSearched);
+
+    List.of("b", "c").forEach(node -> cluster.getCopy(node, 1).state = State.RECOVERING);
+    assertThat(cluster.sendRequest("a", "GET /events/_search", "").listHitIds())
+        .containsExactly("first", "second");
+  }
+
+  @Test
+  void slowStartEndsAfterEnoughSearchesOfSmallShards() {
+    try (var slowStart = new SlowStart()) {
+      for (int count = 0; count < SlowStart.WARM_SEARCH_COUNT; count++) {
+        assertThat(slowStart.tryDecline(1, () -> true)).isFalse();
+      }
+      assertThat(slowStart.tryDecline(SlowStart.MIN_OPERATION_COUNT, () -> true)).isFalse();
+      assertThat(slowStart.isFinished()).isTrue();
+    }
+  }
+
+  @Test
   void prunedShardCountsTowardFreshness() throws IOException {
     cluster.rollOver(2);
     cluster.indexDocument(2, "second", 1_000, DATA_NODES);
