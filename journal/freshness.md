@@ -35,3 +35,27 @@ older than that.
 
 The probe is also the pull: followers get committed records only in answer to one, which batches 100 ms
 of every shard into one frame and one fsync.
+
+## Idle copies
+
+An idle shard caused no traffic, but each tick and probe still visited its copy, feeds and subscription. That is
+negligible at 375 copies per node, and took a fifth of a core at 10,000.
+
+A copy with nothing left to send, apply, flush, merge, upload or report now joins a group of copies whose freshness has
+the same evidence: one source session, or the same voters' sessions. A VOUCH or tick updates one value per group, and
+readers take it from there. Any message or placement change first makes the copy active again, which fixes its
+freshness at the value reached. A copy may join only if it is already as fresh as the group.
+
+Two regions of three nodes with 9,900 empty shards; cores per node in three intervals of 10 s:
+
+| | No shards | Leader | Follower | Per copy, us/s |
+|---|---|---|---|---|
+| Before | 0.07-0.09 | 0.24-0.27 | 0.20-0.23 | 13-20 |
+| After | 0.06-0.08 | 0.07-0.08 | 0.07-0.09 | About 1, within the noise |
+
+The first version passed 3,000 simulator seeds, and so did a mutant whose idle primaries vouch without a majority: the
+simulated clients never stopped writing. With writes in bursts that mutant still survived until seed 2,440, so a scripted
+fault now covers it. A new check, that all copies become idle in the end, failed in 158 of 3,000 seeds: a former leader keeps
+its successor's lease until it expires. Lease expiry is now a sorted queue per node.
+
+A paused follower's copies stay active, because they have no session. The controller's survey still reads each copy's end once a second.

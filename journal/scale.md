@@ -89,7 +89,7 @@ minutes, and the store was far from busy by the end. What is left, none of it tr
 Rollovers and controller failover met their goals at once, with 25,000 copies per node, 16 times the density of 200 nodes. Two things were slow.
 The store did not shrink for three minutes after retention deleted 24,000 stored shards, because the sweep listed them all before it deleted any. It now
 deletes 200 at a time; 14,000 were gone after two and a half minutes (834 to 379 MB). And the protocol thread visits every copy
-and feed ten times a second: 0.5-0.8 cores at that density, or 0.04 at 1,500 copies (extrapolated). That remains.
+and feed ten times a second: 0.5-0.8 cores at that density, or 0.04 at 1,500 copies (extrapolated). [freshness.md](freshness.md#idle-copies) has the later fix.
 
 ## Throughput per node, like with like
 

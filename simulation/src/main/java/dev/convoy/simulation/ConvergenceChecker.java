@@ -10,6 +10,7 @@ import dev.convoy.protocol.controller.IndexSettings;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes what keeps the regions from being available and equal. */
 record ConvergenceChecker(World world) {
@@ -26,6 +27,15 @@ record ConvergenceChecker(World world) {
                     && !world.histories.hasAcknowledgedSince(shardId, sinceNanos))
         .findFirst()
         .map(shardId -> "no write is acknowledged by " + world.findLeader() + "/" + shardId);
+  }
+
+  /** Returns a node that still visits some of its copies in every tick. */
+  Optional<String> findActiveNode() {
+    return world.regions.stream()
+        .flatMap(region -> region.machines.stream())
+        .filter(machine -> !isIdle(machine.getProcess()))
+        .findFirst()
+        .map(machine -> "copies do not become idle on " + machine);
   }
 
   /**
@@ -116,6 +126,10 @@ record ConvergenceChecker(World world) {
     Region leader = world.findLeader();
     return Optional.ofNullable(leader.getState().shards().get(shardId))
         .map(placement -> leader.findCopy(placement.getPrimary(), shardId));
+  }
+
+  private static boolean isIdle(@Nullable NodeProcess process) {
+    return process != null && process.isIdle();
   }
 
   private static boolean isWriteIndex(ClusterState state, long uuid) {

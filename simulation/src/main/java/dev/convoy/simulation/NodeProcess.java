@@ -103,6 +103,10 @@ final class NodeProcess implements ReplicationHost {
     return replication != null && replication.listReliableCopies().containsKey(copy.getCopyId());
   }
 
+  boolean isIdle() {
+    return replication != null && replication.listActiveShards().isEmpty();
+  }
+
   /** Hands primaries over, for a random time, and then stops cleanly. */
   void startShutdown(Runnable exitListener) {
     long delayNanos = world.scheduler.sampleNanos(MILLISECOND, HANDOVER_TIMEOUT_NANOS);

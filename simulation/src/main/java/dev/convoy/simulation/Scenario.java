@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
  *
  * @param nodeCounts the data nodes of each region, home first
  * @param hasFailoverGroup whether the regions elect their leader; otherwise home always leads
+ * @param pausesWrites whether clients write in bursts, between which the copies become idle
  * @param faults a random subset per run, because one kind of fault often masks another
  */
 record Scenario(
@@ -23,6 +24,7 @@ record Scenario(
     ReplicationSettings settings,
     long retentionLeaseMillis,
     long writeIntervalNanos,
+    boolean pausesWrites,
     long uploadIntervalNanos,
     List<Fault> faults,
     long faultIntervalNanos,
@@ -82,6 +84,7 @@ record Scenario(
         random.nextBoolean() ? smallLimits : ReplicationSettings.DEFAULT,
         scheduler.sampleElement(List.of(1L, 2_000L, 3_600_000L)),
         scheduler.sampleNanos(15 * MILLISECOND, 500 * MILLISECOND),
+        scheduler.sampleBoolean(0.3),
         scheduler.sampleNanos(SECOND / 2, 30 * SECOND),
         faults,
         faultIntervalNanos,
@@ -115,6 +118,7 @@ record Scenario(
         settings,
         2_000,
         scheduler.sampleNanos(10 * MILLISECOND, 100 * MILLISECOND),
+        false,
         scheduler.sampleNanos(SECOND / 2, 100 * SECOND),
         faults,
         faultIntervalNanos,
@@ -132,6 +136,7 @@ record Scenario(
         ReplicationSettings.DEFAULT,
         3_600_000,
         MILLISECOND,
+        false,
         10 * SECOND,
         List.of(Fault.values()),
         SECOND / 2,

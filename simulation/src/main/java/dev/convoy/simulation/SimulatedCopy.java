@@ -121,6 +121,11 @@ final class SimulatedCopy implements CopyHost {
   }
 
   @Override
+  public boolean isIdle() {
+    return true;
+  }
+
+  @Override
   public void apply(RecordBatch batch) {
     History target = world.histories.recordApplied(this, delivered, batch);
     delivered = target;

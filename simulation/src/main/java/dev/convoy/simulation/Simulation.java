@@ -13,10 +13,13 @@ public final class Simulation {
   /** Allows for a pending manual promotion, a write lease and an election. */
   private static final long LIVENESS_TIMEOUT_NANOS = 90 * SECOND;
 
+  private static final long BURST_NANOS = 2 * SECOND;
+  private static final long BURST_INTERVAL_NANOS = 7 * SECOND;
+
   private final World world;
   private final Scheduler scheduler;
   final Operator operator;
-  private boolean writing = true;
+  boolean writing = true;
 
   /**
    * The outcome of a run.
@@ -80,6 +83,7 @@ public final class Simulation {
     faultPhase.run();
     waitUntilEmpty(convergence::findUnwritableShard);
     writing = false;
+    waitUntilEmpty(_ -> convergence.findActiveNode());
     waitUntilEmpty(convergence::findDifference);
     convergence.checkAcknowledgedWrites();
   }
@@ -88,10 +92,11 @@ public final class Simulation {
     scheduler.schedule(
         (long) (scheduler.random.nextExponential() * world.scenario.writeIntervalNanos()),
         () -> {
-          if (writing) {
+          boolean inBurst = scheduler.getNowNanos() % BURST_INTERVAL_NANOS < BURST_NANOS;
+          if (writing && (inBurst || !world.scenario.pausesWrites())) {
             operator.sendWrite();
-            scheduleWrite();
           }
+          scheduleWrite();
         });
   }
 

@@ -73,6 +73,11 @@ class MutationTest {
             "freshAtNanos, sourceCommittedEnd,",
             "freshAtNanos, 0,"),
         new Mutation(
+            "a copy stays idle while records arrive",
+            "replication.CopyActivity",
+            "copy.setIdleGroup(null);",
+            "copy.setIdleGroup(null); copy.status.setIdleGroup(group);"),
+        new Mutation(
             "a restarted primary keeps its term",
             "controller.Nodes",
             "shard.getPrimary().equals(restartedNode)",

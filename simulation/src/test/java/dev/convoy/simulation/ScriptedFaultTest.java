@@ -33,7 +33,9 @@ class ScriptedFaultTest {
 
   private final Scheduler scheduler;
   private boolean hasFailoverGroup;
+  private long leaseMillis = 2_000;
   private World world;
+  private Simulation simulation;
   private Region home;
   private Region east;
   private Operator operator;
@@ -149,6 +151,52 @@ class ScriptedFaultTest {
         });
   }
 
+  @Test
+  void idlePrimaryThatIsCutOffClaimsNoFreshnessForItsSuccessorsWrites() {
+    runScript(
+        3,
+        () -> {
+          simulation.writing = false;
+          waitUntil(() -> new ConvergenceChecker(world).findActiveNode().isEmpty());
+          Machine primary = home.getMachine(getPlainShard().getPrimary());
+          Runnable heal =
+              world.network.addDisruption(
+                  new Disruption(
+                      (source, destination) ->
+                          source.equals(primary.host) != destination.equals(primary.host),
+                      Effect.DROP,
+                      1));
+          long cutAtNanos = scheduler.getNowNanos();
+          waitUntil(() -> !getPlainShard().getPrimary().equals(primary.host.name));
+
+          simulation.writing = true;
+          ShardId shardId = ShardId.fromKey(getPlainShard().getKey());
+          waitUntil(() -> world.histories.hasAcknowledgedSince(shardId, cutAtNanos));
+          scheduler.runFor(SECOND);
+          assertThat(home.findCopy(primary.host.name, shardId).getFreshAtTrueNanos())
+              .isBetween(cutAtNanos - SECOND, cutAtNanos);
+          heal.run();
+        });
+  }
+
+  @Test
+  void retentionLeasesOfIdleShardsExpire() {
+    leaseMillis = 20_000;
+    runScript(
+        3,
+        () -> {
+          simulation.writing = false;
+          waitUntil(() -> listShards().allMatch(shard -> shard.getLeasesCount() == 2));
+          operator.setFollowPaused(east, true);
+          scheduler.runFor(15 * SECOND);
+          assertThat(home.machines).allMatch(machine -> machine.getProcess().isIdle());
+          assertThat(listShards()).allMatch(shard -> shard.getLeasesCount() == 2);
+
+          waitUntil(() -> listShards().allMatch(shard -> shard.getLeasesCount() == 1));
+          simulation.writing = true;
+        });
+  }
+
   private void runScript(int homeNodeCount, Runnable faultPhase) {
     var scenario =
         new Scenario(
@@ -156,8 +204,9 @@ class ScriptedFaultTest {
             2,
             hasFailoverGroup,
             SETTINGS,
-            2_000,
+            leaseMillis,
             50 * MILLISECOND,
+            false,
             SECOND,
             List.of(),
             0,
@@ -166,7 +215,7 @@ class ScriptedFaultTest {
     world = new World(scheduler, scenario);
     home = world.getRegion("home");
     east = world.getRegion("east");
-    var simulation = new Simulation(world);
+    simulation = new Simulation(world);
     operator = simulation.operator;
     simulation.runPhases(faultPhase);
   }

@@ -21,6 +21,9 @@ public interface CopyHost {
 
   long getAppliedEnd();
 
+  /** Returns whether this copy can be left out of {@link ReplicationNode#listActiveShards}. */
+  boolean isIdle();
+
   /** Queues the next records, which are committed and locally durable. */
   void apply(RecordBatch batch);
 

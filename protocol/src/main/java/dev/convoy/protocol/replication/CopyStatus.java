@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import org.jspecify.annotations.Nullable;
+
 /** What readers may know about one copy. The protocol thread writes; any thread reads. */
 public final class CopyStatus {
   /** The freshness of a copy that nobody has vouched for. */
@@ -21,6 +23,7 @@ public final class CopyStatus {
   private long pendingAtNanos = NEVER;
   private long pendingEnd;
   private long minFreshAtNanos = NEVER;
+  private @Nullable IdleGroup idleGroup;
 
   /** Returns whether a copy that has applied up to {@code appliedEnd} has caught up once. */
   public boolean isReadable(long appliedEnd) {
@@ -69,7 +72,18 @@ public final class CopyStatus {
    */
   public synchronized long getFreshAtNanos(long end) {
     long atNanos = end >= pendingEnd ? Math.max(freshAtNanos, pendingAtNanos) : freshAtNanos;
+    if (idleGroup != null) {
+      atNanos = Math.max(atNanos, idleGroup.getFreshAtNanos());
+    }
     return atNanos >= minFreshAtNanos ? atNanos : NEVER;
+  }
+
+  /** Shares the freshness of {@code group}, and keeps what the previous group had reached. */
+  synchronized void setIdleGroup(@Nullable IdleGroup group) {
+    if (idleGroup != null) {
+      freshAtNanos = Math.max(freshAtNanos, idleGroup.getFreshAtNanos());
+    }
+    idleGroup = group;
   }
 
   /** Voids every mark dated before {@code nanos}, including those that have yet to arrive. */

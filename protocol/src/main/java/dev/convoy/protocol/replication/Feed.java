@@ -94,7 +94,23 @@ final class Feed {
     }
   }
 
+  /** Returns whether a probe would send nothing for this feed while its copy stays fresh. */
+  boolean isIdle() {
+    return state == State.STARTED
+        && coverage == Wire.Coverage.VOUCHED
+        && !getSource().status.isStale()
+        && sentEnd == getSource().log.getEnd()
+        && sentCommittedEnd == sentEnd;
+  }
+
+  void activateCopy() {
+    if (source != null) {
+      source.activate();
+    }
+  }
+
   void close() {
+    activateCopy();
     state = State.CLOSED;
     finishHistoryRead();
     session.removeFeed(handle);
@@ -138,6 +154,7 @@ final class Feed {
 
   void onAcknowledged(long end) {
     if (state == State.STARTED) {
+      activateCopy();
       acknowledgedEnd = end;
       getSource().updateCommittedEnd();
     }

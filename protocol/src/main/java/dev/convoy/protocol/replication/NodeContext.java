@@ -15,6 +15,7 @@ final class NodeContext {
   final ReplicationHost host;
   final LogWriter logWriter;
   final Confirmations confirmations;
+  final CopyActivity activity = new CopyActivity();
   final Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   final Map<String, ReceiverSession> receiverSessions = new LinkedHashMap<>();
   final Map<String, SourceSession> sourceSessions = new LinkedHashMap<>();

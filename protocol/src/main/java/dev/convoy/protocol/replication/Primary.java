@@ -55,6 +55,30 @@ final class Primary {
     return phase == Phase.ACTIVE;
   }
 
+  /** Returns whether all voters are subscribed, and no handover is pending. */
+  boolean isIdle() {
+    ShardPlacement placement = copy.getPlacement();
+    String preferred = placement.getPreferredPrimary();
+    return isActive()
+        && !isHandingOver()
+        && (preferred.isEmpty() || preferred.equals(node.nodeName))
+        && placement.getOutgoingVotersCount() == 0
+        && placement.getVotersList().contains(node.nodeName)
+        && listVoterSessions().size() == placement.getVotersCount() - 1;
+  }
+
+  /** Returns the sessions that determine {@link #findConfirmedAtNanos}. */
+  Set<SourceSession> listVoterSessions() {
+    Set<SourceSession> sessions = new HashSet<>();
+    for (String voter : copy.getPlacement().getVotersList()) {
+      Feed feed = findFeed(voter);
+      if (feed != null) {
+        sessions.add(feed.session);
+      }
+    }
+    return sessions;
+  }
+
   void countVotes() {
     if (phase != Phase.CANDIDATE || copy.isRebuilding()) {
       return;

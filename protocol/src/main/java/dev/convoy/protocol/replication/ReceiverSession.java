@@ -7,8 +7,10 @@ import dev.convoy.model.proto.StoredCommit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** This node's subscriptions at one source node. The counterpart is {@link SourceSession}. */
 final class ReceiverSession {
@@ -20,6 +22,7 @@ final class ReceiverSession {
   private final boolean crossCluster;
   private final long id;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+  private final Set<Subscription> activeSubscriptions = new LinkedHashSet<>();
   private final List<PulledBatch> uncommittedBatches = new ArrayList<>();
   private final ByteWriter output = new ByteWriter(64);
   private long sourceId;
@@ -43,6 +46,7 @@ final class ReceiverSession {
   /** Returns the handle. Handles are not reused, so late messages of a closed one are ignored. */
   long subscribe(Subscription subscription, ShardId shardId, SourceTarget target, LogSummary log) {
     subscriptions.put(++lastHandle, subscription);
+    activeSubscriptions.add(subscription);
     Wire.writeTag(output, Wire.ReceiverMessage.SUBSCRIBE, lastHandle);
     output.writeShardId(shardId);
     Wire.writeEnum(output, target.mode());
@@ -53,8 +57,16 @@ final class ReceiverSession {
 
   /** The message precedes every later DURABLE and PROBE, which is what fences an old primary. */
   void unsubscribe(long handle) {
-    subscriptions.remove(handle);
+    activeSubscriptions.remove(subscriptions.remove(handle));
     Wire.writeTag(output, Wire.ReceiverMessage.UNSUBSCRIBE, handle);
+  }
+
+  void setIdle(Subscription subscription, boolean idle) {
+    if (idle) {
+      activeSubscriptions.remove(subscription);
+    } else {
+      activeSubscriptions.add(subscription);
+    }
   }
 
   void reportProgress(long handle, long committedEnd) {
@@ -137,6 +149,9 @@ final class ReceiverSession {
     long tag = input.readVarLong();
     long handle = Wire.decodeHandle(tag);
     Subscription subscription = subscriptions.get(handle);
+    if (subscription != null) {
+      subscription.activateCopy();
+    }
     switch (Wire.decodeType(tag, Wire.SOURCE_MESSAGES)) {
       case START -> {
         FeedStart start = FeedStart.read(input);
@@ -186,9 +201,10 @@ final class ReceiverSession {
       case VOUCH -> {
         long freshAtNanos = input.readLong();
         lastVouchNanos = input.readLong();
-        for (Subscription covered : subscriptions.values()) {
+        for (Subscription covered : activeSubscriptions) {
           covered.onVouch(freshAtNanos);
         }
+        node.activity.onVouch(this, freshAtNanos);
       }
     }
   }

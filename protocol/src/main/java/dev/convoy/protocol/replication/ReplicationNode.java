@@ -119,8 +119,8 @@ public final class ReplicationNode {
    */
   public void confirmPrimary(ShardId shardId, Consumer<OptionalLong> callback) {
     ShardCopy copy = node.copies.get(shardId);
-    Primary primary = copy == null ? null : copy.findActivePrimary();
-    if (copy == null || primary == null || copy.getIndex().hasFollow()) {
+    Primary primary = copy == null ? null : copy.findLeaderPrimary();
+    if (copy == null || primary == null) {
       callback.accept(OptionalLong.empty());
     } else {
       node.confirmations.addRequest(copy, primary, callback);
@@ -160,7 +160,11 @@ public final class ReplicationNode {
     }
     node.confirmations.completeRequests();
     List<ShardReport> reports = new ArrayList<>();
-    for (ShardCopy copy : node.copies.values()) {
+    node.activity.activateExpiredLeases(node.host.getWallTimeMillis(), node.copies);
+    if (hasWriteLease) {
+      node.activity.confirmIdlePrimaries(nowNanos);
+    }
+    for (ShardCopy copy : List.copyOf(node.activity.activeCopies)) {
       copy.tick(nowNanos, hasWriteLease, maintenance, reports);
     }
     if (!reports.isEmpty()) {
@@ -169,6 +173,11 @@ public final class ReplicationNode {
     for (ReceiverSession session : node.receiverSessions.values()) {
       session.sendProbe(nowNanos);
     }
+  }
+
+  /** Lists the copies that had a recent event, or whose host is not {@link CopyHost#isIdle}. */
+  public List<ShardId> listActiveShards() {
+    return node.activity.activeCopies.stream().map(copy -> copy.shardId).toList();
   }
 
   /** Emits the log entries and messages that the events since the last call produced. */
@@ -198,7 +207,10 @@ public final class ReplicationNode {
   /** Stops writes and pulls on this node's primaries and passes each to a level voter. */
   public void startHandover() {
     node.shuttingDown = true;
-    node.copies.values().forEach(ShardCopy::advance);
+    for (ShardCopy copy : node.copies.values()) {
+      copy.activate();
+      copy.advance();
+    }
   }
 
   public boolean isHandoverPending() {

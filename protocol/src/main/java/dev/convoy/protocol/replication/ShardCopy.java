@@ -3,6 +3,7 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import java.util.List;
@@ -30,6 +31,8 @@ final class ShardCopy {
   private long catchUpEnd = UNKNOWN_END;
   private boolean writable;
   private boolean preferOwnZone = true;
+  private @Nullable IdleGroup idleGroup;
+  private boolean hadRecentEvent = true;
 
   // The epoch whose leader lists the index as complete, or 0.
   private long completeEpoch;
@@ -43,6 +46,7 @@ final class ShardCopy {
     this.feeds = node.getFeeds(shardId);
     this.abstaining = abstaining;
     status.setKnownCommittedEnd(log.getCommittedEnd());
+    node.activity.activeCopies.add(this);
   }
 
   ShardPlacement getPlacement() {
@@ -59,6 +63,29 @@ final class ShardCopy {
 
   @Nullable Primary findActivePrimary() {
     return status.isActivePrimary() ? primary : null;
+  }
+
+  @Nullable Primary findLeaderPrimary() {
+    return index.hasFollow() ? null : findActivePrimary();
+  }
+
+  /** Keeps this copy active for at least one maintenance interval. */
+  void activate() {
+    hadRecentEvent = true;
+    if (idleGroup != null) {
+      node.activity.activate(this, idleGroup);
+    }
+  }
+
+  void setIdleGroup(@Nullable IdleGroup group) {
+    for (Feed feed : feeds) {
+      feed.session.moveFeed(feed, idleGroup, group);
+    }
+    if (subscription != null) {
+      subscription.setIdle(group != null);
+    }
+    status.setIdleGroup(group);
+    idleGroup = group;
   }
 
   boolean grantBootstrapAttempt(String subscriber) {
@@ -82,6 +109,7 @@ final class ShardCopy {
   }
 
   void updatePlacement(ShardPlacement newPlacement, IndexInfo newIndex) {
+    activate();
     boolean termChanged = newPlacement.getTerm() != placement.getTerm();
     placement = newPlacement;
     index = newIndex;
@@ -166,6 +194,7 @@ final class ShardCopy {
 
   /** Unless the caller reopens it, the subscription is retried in the next maintenance tick. */
   void closeSubscription() {
+    activate();
     if (subscription != null) {
       subscription.close();
       subscription = null;
@@ -189,6 +218,7 @@ final class ShardCopy {
   }
 
   void append(RecordBatch batch) {
+    activate();
     log.append(batch, durableListener);
     for (Feed feed : feeds) {
       // Other feeds are pulled by their probes, which batches them.
@@ -257,18 +287,27 @@ final class ShardCopy {
         subscription.reportProgress();
       }
     }
-    if (primary == null) {
-      return;
+    int reportCount = reports.size();
+    if (primary != null) {
+      if (findLeaderPrimary() != null && hasWriteLease) {
+        status.recordFreshness(
+            primary.findConfirmedAtNanos(nowNanos), log.getCommittedEnd(), host.getAppliedEnd());
+      }
+      primary.collectReports(maintenance, reports);
     }
-    if (primary.isActive() && !index.hasFollow() && hasWriteLease) {
-      status.recordFreshness(
-          primary.findConfirmedAtNanos(nowNanos), log.getCommittedEnd(), host.getAppliedEnd());
+    if (maintenance) {
+      // A report is repeated until the controller has recorded it.
+      if (!hadRecentEvent && reports.size() == reportCount) {
+        tryDeactivate();
+      }
+      hadRecentEvent = false;
     }
-    primary.collectReports(maintenance, reports);
   }
 
   /** Withdraws this copy from the protocol. */
   void close() {
+    activate();
+    node.activity.activeCopies.remove(this);
     cancelRebuild();
     closeSubscription();
     detachFeeds();
@@ -286,6 +325,28 @@ final class ShardCopy {
     if (completeEpoch != previousEpoch
         && completeEpoch > Math.max(1, index.getOrigin().getEpoch())) {
       status.discardFreshnessBefore(node.host.getNanoTime());
+    }
+  }
+
+  private void tryDeactivate() {
+    if (rebuild != null
+        || log.getWindow().getByteCount() > 0
+        || !feeds.stream().allMatch(Feed::isIdle)
+        || (primary != null && !primary.isIdle())
+        || !host.isIdle()) {
+      return;
+    }
+    for (RetentionLease lease : placement.getLeasesList()) {
+      if (primary != null && lease.getIdleSinceMillis() != 0) {
+        node.activity.addLeaseExpiry(
+            shardId, lease.getIdleSinceMillis() + node.host.getLeasePeriodMillis(index));
+      }
+    }
+    Primary leaderPrimary = findLeaderPrimary();
+    if (leaderPrimary != null) {
+      node.activity.tryDeactivate(this, leaderPrimary.listVoterSessions());
+    } else if (subscription != null && subscription.isIdle()) {
+      node.activity.tryDeactivate(this, subscription.getSession());
     }
   }
 

@@ -8,8 +8,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The feeds that this node serves to one receiver. The counterpart is {@link ReceiverSession}. */
 final class SourceSession {
@@ -27,6 +30,8 @@ final class SourceSession {
   private final NodeContext node;
   private final long id;
   private final Map<Long, Feed> feeds = new LinkedHashMap<>();
+  private final Set<Feed> activeFeeds = new LinkedHashSet<>();
+  private final Map<IdleGroup, Set<Feed>> idleFeeds = new LinkedHashMap<>();
   // Feeds whose next records are in memory, and feeds that wait to read them from disk.
   private final Deque<Feed> memoryQueue = new ArrayDeque<>();
   private final Deque<Feed> historyQueue = new ArrayDeque<>();
@@ -91,7 +96,17 @@ final class SourceSession {
   }
 
   void removeFeed(long handle) {
-    feeds.remove(handle);
+    activeFeeds.remove(feeds.remove(handle));
+  }
+
+  /** Moves a feed between idle groups. Null stands for the active feeds. */
+  void moveFeed(Feed feed, @Nullable IdleGroup from, @Nullable IdleGroup to) {
+    Set<Feed> previousFeeds = getFeedsOf(from);
+    previousFeeds.remove(feed);
+    if (previousFeeds.isEmpty()) {
+      idleFeeds.remove(from);
+    }
+    getFeedsOf(to).add(feed);
   }
 
   void enqueue(Feed feed) {
@@ -128,6 +143,12 @@ final class SourceSession {
     if (output.length() > 0) {
       sendFrame();
     }
+  }
+
+  private Set<Feed> getFeedsOf(@Nullable IdleGroup group) {
+    return group == null
+        ? activeFeeds
+        : idleFeeds.computeIfAbsent(group, _ -> new LinkedHashSet<>());
   }
 
   private void serveQueues() {
@@ -196,9 +217,13 @@ final class SourceSession {
     }
     var feed =
         new Feed(node, this, handle, shardId, mode, input.readVarLong(), LogSummary.read(input));
-    feeds.put(handle, feed);
-    node.getFeeds(shardId).add(feed);
     ShardCopy copy = node.copies.get(shardId);
+    if (copy != null) {
+      copy.activate();
+    }
+    feeds.put(handle, feed);
+    activeFeeds.add(feed);
+    node.getFeeds(shardId).add(feed);
     if (copy != null) {
       copy.onFeedAdded(feed);
     }
@@ -206,16 +231,25 @@ final class SourceSession {
 
   private void answerProbe(long probeNanos) {
     long newestNanos = CopyStatus.NEVER;
-    for (Feed feed : feeds.values()) {
+    for (Feed feed : activeFeeds) {
       feed.schedule();
       newestNanos = Math.max(newestNanos, feed.getFreshAtNanos());
     }
+    for (IdleGroup group : idleFeeds.keySet()) {
+      newestNanos = Math.max(newestNanos, group.getFreshAtNanos());
+    }
     serveQueues();
     long oldestNanos = lastFrameNanos;
-    for (Feed feed : feeds.values()) {
+    for (IdleGroup group : List.copyOf(idleFeeds.keySet())) {
+      if (canVouch(group.getFreshAtNanos(), newestNanos)) {
+        oldestNanos = Math.min(oldestNanos, group.getFreshAtNanos());
+      } else {
+        List.copyOf(idleFeeds.getOrDefault(group, Set.of())).forEach(Feed::activateCopy);
+      }
+    }
+    for (Feed feed : activeFeeds) {
       long freshAtNanos = feed.getFreshAtNanos();
-      boolean vouched =
-          freshAtNanos != CopyStatus.NEVER && newestNanos - freshAtNanos <= MAX_VOUCH_SPREAD_NANOS;
+      boolean vouched = canVouch(freshAtNanos, newestNanos);
       feed.sendStatus(vouched);
       if (vouched) {
         oldestNanos = Math.min(oldestNanos, freshAtNanos);
@@ -225,5 +259,9 @@ final class SourceSession {
     Wire.writeTag(output, Wire.SourceMessage.VOUCH, 0);
     output.writeLong(probeNanos - (lastFrameNanos - oldestNanos));
     output.writeLong(lastFrameNanos);
+  }
+
+  private static boolean canVouch(long freshAtNanos, long newestNanos) {
+    return freshAtNanos != CopyStatus.NEVER && newestNanos - freshAtNanos <= MAX_VOUCH_SPREAD_NANOS;
   }
 }

@@ -39,6 +39,23 @@ final class Subscription {
     return target;
   }
 
+  ReceiverSession getSession() {
+    return session;
+  }
+
+  /** Returns whether each further VOUCH holds for this copy until the source says otherwise. */
+  boolean isIdle() {
+    return vouched && sourceCommittedEnd <= copy.host.getAppliedEnd();
+  }
+
+  void setIdle(boolean idle) {
+    session.setIdle(this, idle);
+  }
+
+  void activateCopy() {
+    copy.activate();
+  }
+
   long getLogEnd() {
     return copy.log.getEnd();
   }

@@ -97,6 +97,16 @@ final class CopyMaintenance {
     }
   }
 
+  /** Returns whether nothing becomes due until the next write or change of placement. */
+  boolean isIdle() {
+    ShardIndex index = copy.getIndex();
+    return index.getFlushedEnd() == index.getAppliedEnd()
+        && !flushing.get()
+        && mergeAtNanos == null
+        && !merging.get()
+        && !(context.commitStore != null && copy.isActivePrimary() && isUploadDue(true));
+  }
+
   /** Other copies defer indexing to the flush, which saves CPU and keeps columns off the heap. */
   boolean isSearchExpected() {
     return isSearchExpected;

@@ -65,7 +65,9 @@ final class FlushScheduler {
     boolean slowTick = ++tickCount % TICKS_PER_UPLOAD_CHECK == 0;
     long nowNanos = System.nanoTime();
     long tailBytes = 0;
-    for (HostedCopy copy : context.copies.values()) {
+    List<HostedCopy> activeCopies =
+        context.getReplication().listActiveShards().stream().map(context.copies::get).toList();
+    for (HostedCopy copy : activeCopies) {
       copy.maintenance.poll(nowNanos, slowTick);
       tailBytes += copy.getIndex().getUnflushedBytes();
       if (copy.applier.hasQueuedRecords()) {
@@ -74,7 +76,7 @@ final class FlushScheduler {
     }
     context.tailBytes.set(tailBytes);
     if (tailBytes > ShardContext.TAIL_BUDGET_BYTES) {
-      flushLargestTails(tailBytes - ShardContext.TAIL_BUDGET_BYTES);
+      flushLargestTails(activeCopies, tailBytes - ShardContext.TAIL_BUDGET_BYTES);
     }
     if (writtenBytes >= segmentLimit) {
       context.getReplication().flush();
@@ -82,14 +84,14 @@ final class FlushScheduler {
       writeCheckpoint();
     }
     if (slowTick) {
-      trimLog();
+      trimLog(activeCopies);
     }
   }
 
-  private void flushLargestTails(long excessBytes) {
+  private void flushLargestTails(List<HostedCopy> activeCopies, long excessBytes) {
     record Tail(HostedCopy copy, long byteCount) {}
     List<Tail> tails =
-        context.copies.values().stream()
+        activeCopies.stream()
             .map(copy -> new Tail(copy, copy.getIndex().getUnflushedBytes()))
             .sorted(Comparator.comparingLong(Tail::byteCount).reversed())
             .toList();
@@ -100,11 +102,11 @@ final class FlushScheduler {
     }
   }
 
-  private void trimLog() {
+  private void trimLog(List<HostedCopy> activeCopies) {
     while (!checkpoints.isEmpty() && checkpoints.getFirst().ticket <= durableTicket) {
       Map<Long, Long> requiredEnds = checkpoints.getFirst().requiredEnds;
       List<HostedCopy> unflushed =
-          context.copies.values().stream()
+          activeCopies.stream()
               .filter(
                   copy ->
                       copy.getIndex().getFlushedEnd()

@@ -216,6 +216,11 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   }
 
   @Override
+  public boolean isIdle() {
+    return maintenance.isIdle();
+  }
+
+  @Override
   public void apply(RecordBatch batch) {
     applier.enqueue(batch);
     context.scheduleApply(this);
