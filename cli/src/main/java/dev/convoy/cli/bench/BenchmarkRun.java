@@ -24,14 +24,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** One run on one deployment. docs/benchmark.md describes the phases and the reported figures. */
 final class BenchmarkRun {
-  private static final long PROGRESS_INTERVAL_NANOS = SECONDS.toNanos(5);
+  static final long PROGRESS_INTERVAL_NANOS = SECONDS.toNanos(5);
   private static final String KILLED_NODE = "east-1";
 
   private final LoadOptions options;
@@ -43,6 +45,7 @@ final class BenchmarkRun {
   private final VisibilityProbes probes;
   private final WriteLoad writes;
   private final SearchLoad searches;
+  private final @Nullable PausedFollower pausedFollower;
   private final NodeSelector selector = new NodeSelector(System::nanoTime);
   private final ObjectNode report = Json.MAPPER.createObjectNode();
 
@@ -68,6 +71,7 @@ final class BenchmarkRun {
         new WriteLoad(
             writeClient, topology, workload, options.bulkSize, options.getMaxBulkCount(), probes);
     searches = new SearchLoad(searchClient, writes);
+    pausedFollower = options.pausesFollower ? new PausedFollower(streams, writes) : null;
   }
 
   ObjectNode runPhases() throws IOException {
@@ -82,7 +86,14 @@ final class BenchmarkRun {
     System.err.println("Waiting for every region to count the acknowledged events");
     var oracle = new Oracle(workload, writes.getGeneratedEventCount());
     long wrongCountCount = streams.waitUntilCountsMatch(oracle, writes);
-    searches.markConverged();
+    // A region that still lags may answer with the staleness that it reports.
+    if (wrongCountCount == 0) {
+      searches.markConverged();
+    }
+    if (pausedFollower != null) {
+      report.put("compared_copies", pausedFollower.compareDigests());
+      wrongCountCount += pausedFollower.getWrongAnswerCount();
+    }
     if (options.searchOnlySeconds > 0) {
       runSearchOnlyLoad(measured);
     }
@@ -115,11 +126,19 @@ final class BenchmarkRun {
     settings.putAll(options.indexSettings);
     streams.createStreams(settings);
     System.err.println("Preloading " + workload.getParameters().preloadCount() + " events");
+    StreamAdministration activeStreams = streams;
     for (int generation = 0; generation < options.generationCount; generation++) {
-      RequestScheduler.runClosedLoop(
-          _ -> writes.prepareBulk(),
-          options.getBulksPerGeneration(),
-          Math.clamp(12_000 / options.bulkSize, 4, 256));
+      int bulkCount = options.getBulksPerGeneration();
+      if (pausedFollower != null && generation == 0) {
+        // The follower keeps a prefix of this generation, and has nothing of the later ones.
+        int prefixBulkCount = bulkCount / 4;
+        preloadBulks(prefixBulkCount);
+        waitUntilPreloadIsCounted(streams);
+        searches.markConverged();
+        activeStreams = pausedFollower.pauseFollowing();
+        bulkCount -= prefixBulkCount;
+      }
+      preloadBulks(bulkCount);
       boolean isWriteIndex =
           options.preloadsWriteIndex && generation == options.generationCount - 1;
       if (!isWriteIndex && streams.rollOverStreams() > 0) {
@@ -127,12 +146,26 @@ final class BenchmarkRun {
       }
       streams.waitUntilGreen();
     }
-    if (streams.waitUntilCountsMatch(new Oracle(workload, writes.getGeneratedEventCount()), writes)
-        > 0) {
+    waitUntilPreloadIsCounted(activeStreams);
+    writes.getLatency().finishInterval(false);
+    if (pausedFollower == null) {
+      searches.markConverged();
+    } else {
+      // After a pause of real length, every shard has a stored commit that the follower lacks.
+      activeStreams.flushStreams();
+    }
+  }
+
+  private void preloadBulks(int bulkCount) {
+    RequestScheduler.runClosedLoop(
+        _ -> writes.prepareBulk(), bulkCount, Math.clamp(12_000 / options.bulkSize, 4, 256));
+  }
+
+  private void waitUntilPreloadIsCounted(StreamAdministration countedStreams) {
+    var oracle = new Oracle(workload, writes.getGeneratedEventCount());
+    if (countedStreams.waitUntilCountsMatch(oracle, writes) > 0) {
       throw new IllegalStateException("counts are wrong after the preload");
     }
-    writes.getLatency().finishInterval(false);
-    searches.markConverged();
   }
 
   private Usage runMixedLoad() throws IOException {
@@ -164,9 +197,19 @@ final class BenchmarkRun {
         startThread(() -> rollOverAt(startNanos + durationNanos / 2));
     CompletableFuture<Boolean> isNodeDown =
         startThread(() -> runNodeOutage(startNanos + durationNanos / 4));
+    CompletableFuture<Map<String, Double>> catchUpFigures =
+        startThread(
+            () ->
+                pausedFollower == null
+                    ? Map.of()
+                    : pausedFollower.measureCatchUp(startNanos - rampNanos, startNanos, endNanos));
+
     monitorUntil(startNanos, false);
-    probes.start();
+    if (pausedFollower == null) {
+      probes.start();
+    }
     Usage measured = monitorUntil(endNanos, true);
+    catchUpFigures.join().forEach(this::putFigure);
     report
         .put("unsent_events", unsentBulks.join() * options.bulkSize)
         .put("unsent_searches", unsentSearches.join());
@@ -275,6 +318,10 @@ final class BenchmarkRun {
       latest = deadlineNanos == endNanos ? readUsage() : readUsage(NetworkBytes.UNKNOWN);
       Usage interval = latest.subtract(previous);
       searches.getSendDelay().finishInterval(isMeasured);
+      double ackP99Millis = writes.getLatency().finishInterval(isMeasured);
+      if (pausedFollower != null) {
+        pausedFollower.recordInterval(ackP99Millis);
+      }
       System.err.printf(
           Locale.ROOT,
           "%s %3.0f s: %,8.0f events/s %,7.0f searches/s %5.1f cores; p99 ms: ack %.0f, search %.1f, staleness %.0f%n",
@@ -283,7 +330,7 @@ final class BenchmarkRun {
           interval.eventCount() / interval.seconds(),
           interval.searchCount() / interval.seconds(),
           interval.getSystemCpuMicros() / 1e6 / interval.seconds(),
-          writes.getLatency().finishInterval(isMeasured),
+          ackP99Millis,
           searches.getLatency().finishInterval(isMeasured),
           searches.getStaleness().finishInterval(isMeasured));
     }

@@ -68,6 +68,11 @@ final class LoadOptions {
       description = "Restart the killed node under load. Default: after the measured run.")
   @Nullable Integer restartDelaySeconds;
 
+  @Option(
+      names = "--pause-follower",
+      description = "Pause the last region during the preload, and resume it after the warm-up.")
+  boolean pausesFollower;
+
   @Option(names = "--client-ids", description = "Give each event a random UUID as its _id.")
   boolean hasClientIds;
 
@@ -102,6 +107,9 @@ final class LoadOptions {
     requireRange("--preload", preloadCount, 0, Integer.MAX_VALUE);
     requireRange("--generations", generationCount, 0, 1000);
     requireRange("--event-bytes", minEventBytes, 0, 65_536);
+    if (pausesFollower && generationCount == 0) {
+      throw new IllegalArgumentException("--pause-follower requires --generations 1 or more");
+    }
     if (restartDelaySeconds != null) {
       requireRange("--restart-after-seconds", restartDelaySeconds, 0, measuredSeconds * 3 / 4);
       if (!killsNode) {

@@ -143,7 +143,7 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
             });
   }
 
-  private String getWildcardPath() {
+  String getWildcardPath() {
     return "/" + workload.getParameters().streamPrefix() + "-*";
   }
 
@@ -174,8 +174,7 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
             .toList());
   }
 
-  private CompletableFuture<JsonNode> send(
-      URI server, HttpMethod method, String path, String body) {
+  CompletableFuture<JsonNode> send(URI server, HttpMethod method, String path, String body) {
     return client
         .send(server, LoadClient.Request.ofJson(method, path, body, REQUEST_TIMEOUT))
         .thenApply(Json.MAPPER::readTree);
