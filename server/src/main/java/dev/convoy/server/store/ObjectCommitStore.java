@@ -1,5 +1,7 @@
 package dev.convoy.server.store;
 
+import static dev.convoy.server.store.CommitUploader.CHUNK_BYTES;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.CommitFiles;
@@ -28,7 +30,16 @@ import org.slf4j.LoggerFactory;
 final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectCommitStore.class);
   private static final int MAX_CONCURRENT_UPLOADS = 4;
-  private static final int MAX_CONCURRENT_CHUNK_READS = 8;
+  private static final int MAX_CONCURRENT_DOWNLOADS = 8;
+  private static final int MAX_CONCURRENT_IMPORTS = 32;
+
+  /**
+   * The chunks that imports hold in memory, and again those that downloads hold. The maximum lets
+   * one node fill 1 Gbit/s over a round trip of 140 ms.
+   */
+  private static final int MAX_CHUNK_BYTES_IN_FLIGHT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * CHUNK_BYTES, 8 * CHUNK_BYTES);
+
   private static final int MAX_UNFINISHED_IMPORTS = 10_000;
 
   private record ShardTerm(ShardId shardId, long term) {}
@@ -40,8 +51,14 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final CommitDownloader downloader;
   private final GarbageCollector collector;
   private final RecoveryQueue recoveries;
-  private final TransferPool recoveryPool =
-      new TransferPool("store-recovery", MAX_CONCURRENT_CHUNK_READS);
+
+  // Imports wait for another region, and share no limit with the downloads that follow them. An
+  // import spends round trips on its pin and manifest, so twice the chunks in flight are admitted.
+  // Admitting more large ones would make them all finish, and start their downloads, at the end.
+  private final ByteSemaphore importPermits =
+      new ByteSemaphore(2 * MAX_CHUNK_BYTES_IN_FLIGHT, 2, MAX_CONCURRENT_IMPORTS);
+  private final TransferPool importPool = createPool("store-import", MAX_CONCURRENT_IMPORTS);
+  private final ByteSemaphore downloadPermits = ByteSemaphore.ofCount(MAX_CONCURRENT_DOWNLOADS);
   private final Semaphore uploadPermits = new Semaphore(MAX_CONCURRENT_UPLOADS, true);
   private final ShardLocks commitLocks = new ShardLocks();
   private final ShardLocks directoryLocks = new ShardLocks();
@@ -61,8 +78,14 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     stores.forEach((cluster, store) -> repositories.put(cluster, new CommitRepository(store)));
     localRepository = getRepository(control.getLocalCluster());
     uploader =
-        new CommitUploader(nodeName, new TransferPool("store-upload", MAX_CONCURRENT_UPLOADS));
-    downloader = new CommitDownloader(localRepository, recoveryPool, reservedDiskBytes);
+        new CommitUploader(
+            nodeName,
+            new TransferPool("store-upload", ByteSemaphore.ofCount(MAX_CONCURRENT_UPLOADS)));
+    downloader =
+        new CommitDownloader(
+            localRepository,
+            createPool("store-download", MAX_CONCURRENT_DOWNLOADS),
+            reservedDiskBytes);
     collector = new GarbageCollector(control, localRepository);
     recoveries = new RecoveryQueue(control);
   }
@@ -94,7 +117,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             return commit;
           }
         };
-    return startOperation(() -> recoveries.runRecovery(recovery, attempt));
+    return startOperation(() -> recoveries.runRecovery(recovery, downloadPermits, 0, attempt));
   }
 
   @Override
@@ -117,7 +140,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             return imported;
           }
         };
-    return startOperation(() -> recoveries.runRecovery(recovery, attempt));
+    return startOperation(
+        () -> recoveries.runRecovery(recovery, importPermits, commit.getSizeBytes(), attempt));
   }
 
   @Override
@@ -136,6 +160,11 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+  }
+
+  private static TransferPool createPool(String threadName, int maxChunkCount) {
+    return new TransferPool(
+        threadName, new ByteSemaphore(MAX_CHUNK_BYTES_IN_FLIGHT, 1, maxChunkCount));
   }
 
   private StoredCommit uploadCommit(ShardId shardId, long term, ShardIndex index)
@@ -163,7 +192,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
         writer.writeCommit(
             remoteCommit,
             manifest,
-            recoveryPool,
+            importPool,
             chunk -> {
               byte[] content = source.readObject(chunk.getKey(manifestKey));
               recovery.recordChunk(chunk);

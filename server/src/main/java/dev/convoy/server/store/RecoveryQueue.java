@@ -8,15 +8,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a bounded number of downloads and imports at a time, and retries them with backoff. */
+/** Runs downloads and imports as their permits allow, and retries them with backoff. */
 final class RecoveryQueue {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryQueue.class);
-  private static final int MAX_CONCURRENT_RECOVERIES = 8;
   private static final int MAX_COMPLETED_RECOVERIES = 256;
   private static final long MIN_BACKOFF_MILLIS = 100;
 
@@ -30,7 +28,6 @@ final class RecoveryQueue {
   }
 
   private final StoreControl control;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_RECOVERIES, true);
   private final Queue<Recovery> running = new ConcurrentLinkedQueue<>();
   private final Queue<Recovery> completed = new ConcurrentLinkedQueue<>();
 
@@ -41,16 +38,17 @@ final class RecoveryQueue {
   /**
    * Blocks until an attempt succeeds or the last one fails. The pin is kept between attempts unless
    * it finds damage.
+   *
+   * @param sizeBytes the expected size of the commit, which each attempt takes from {@code permits}
    */
-  StoredCommit runRecovery(Recovery recovery, Attempt attempt)
+  StoredCommit runRecovery(
+      Recovery recovery, ByteSemaphore permits, long sizeBytes, Attempt attempt)
       throws IOException, InterruptedException {
     PinHolder pin = new PinHolder(control, recovery.getSourceCluster(), recovery.getShardId());
     running.add(recovery);
     try {
       for (int failureCount = 0; ; failureCount++) {
-
-        permits.acquire();
-        try {
+        try (var _ = permits.acquire(sizeBytes)) {
           StoredCommit commit = attempt.run(pin);
           recordCompletion(recovery);
           return commit;
@@ -63,8 +61,6 @@ final class RecoveryQueue {
             throw e;
           }
           LOG.debug("Retrying the recovery of shard {}: {}", recovery.getShardId(), e.getMessage());
-        } finally {
-          permits.release();
         }
         Thread.sleep(MIN_BACKOFF_MILLIS << failureCount);
       }

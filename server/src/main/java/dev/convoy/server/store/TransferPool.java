@@ -18,12 +18,12 @@ final class TransferPool {
     void run(Chunk chunk) throws IOException;
   }
 
-  private final Semaphore permits;
+  private final ByteSemaphore permits;
   // Platform threads: hashing and file I/O would occupy the carriers of virtual threads.
   private final ExecutorService executor;
 
-  TransferPool(String threadName, int parallelism) {
-    permits = new Semaphore(parallelism, true);
+  TransferPool(String threadName, ByteSemaphore permits) {
+    this.permits = permits;
     executor =
         Executors.newCachedThreadPool(Thread.ofPlatform().name(threadName).daemon().factory());
   }
@@ -36,7 +36,7 @@ final class TransferPool {
     try {
       for (int index = 0; index < chunks.size() && !failed.get(); index++) {
         Chunk chunk = chunks.get(index);
-        permits.acquire();
+        ByteSemaphore.Permit permit = permits.acquire(chunk.length());
         results.add(
             executor.submit(
                 () -> {
@@ -47,7 +47,7 @@ final class TransferPool {
                     failed.set(true);
                     throw e;
                   } finally {
-                    permits.release();
+                    permit.close();
                     completions.release();
                   }
                 }));
