@@ -13,51 +13,67 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
-/**
- * Writes a stored commit into a directory, fetching only the chunks that differ on disk.
- *
- * @param reservedBytes free disk space that a download leaves, because a node exits when its log
- *     cannot grow
- */
-record CommitDownloader(CommitRepository repository, TransferPool pool, long reservedBytes) {
+/** Writes a stored commit into a directory, fetching only the chunks that differ on disk. */
+record CommitDownloader(CommitRepository repository, TransferPool pool, DownloadSpace space) {
 
   void download(StoredCommit commit, Path directory, Recovery recovery)
       throws IOException, InterruptedException {
     ObjectKey manifestKey = ObjectKey.parse(commit.getManifestKey());
     CommitManifest manifest = repository.readManifest(manifestKey);
     recovery.startAttempt(manifest);
-    Set<String> createdFiles = prepareFiles(directory, manifest);
-    pool.runForEach(
-        Chunk.splitFiles(manifest),
-        chunk -> {
-          ObjectKey key = chunk.getKey(manifestKey);
-          Path path = directory.resolve(chunk.file().getName());
-          if (createdFiles.contains(chunk.file().getName())
-              || !Sha256.computeHex(chunk.readFromFile(path)).equals(key.contentHash())) {
-            checkFreeSpace(directory);
-            writeChunk(path, chunk, repository.readObject(key));
-          }
-          recovery.recordChunk(chunk);
-        });
+    List<Chunk> missingChunks = findMissingChunks(manifestKey, manifest, directory, recovery);
+    var unwrittenBytes = new AtomicLong(missingChunks.stream().mapToLong(Chunk::length).sum());
+    space.reserve(directory, unwrittenBytes.get());
+    try {
+      pool.runForEach(
+          missingChunks,
+          chunk -> {
+            // The log and other copies grow without a reservation.
+            space.checkFreeSpace(directory, chunk.length());
+            writeChunk(directory, chunk, repository.readObject(chunk.getKey(manifestKey)));
+            space.release(chunk.length());
+            unwrittenBytes.addAndGet(-chunk.length());
+            recovery.recordChunk(chunk);
+          });
+    } finally {
+      space.release(unwrittenBytes.get());
+    }
     for (StoredFile file : manifest.getFilesList()) {
       IOUtils.fsync(directory.resolve(file.getName()), false);
     }
     DurableFiles.syncDirectory(directory);
   }
 
-  private void checkFreeSpace(Path directory) throws IOException {
-    long freeBytes = directory.toFile().getUsableSpace();
-    if (freeBytes < reservedBytes) {
-      throw new IOException(
-          "%s has %d free bytes, but a download must leave %d"
-              .formatted(directory, freeBytes, reservedBytes));
+  private List<Chunk> findMissingChunks(
+      ObjectKey manifestKey, CommitManifest manifest, Path directory, Recovery recovery)
+      throws IOException, InterruptedException {
+    Set<String> createdFiles = prepareFiles(directory, manifest);
+    List<Chunk> missingChunks = Collections.synchronizedList(new ArrayList<>());
+    List<Chunk> existingChunks = new ArrayList<>();
+    for (Chunk chunk : Chunk.splitFiles(manifest)) {
+      (createdFiles.contains(chunk.file().getName()) ? missingChunks : existingChunks).add(chunk);
     }
+    pool.runForEach(
+        existingChunks,
+        chunk -> {
+          byte[] content = chunk.readFromFile(directory.resolve(chunk.file().getName()));
+          if (Sha256.computeHex(content).equals(chunk.getKey(manifestKey).contentHash())) {
+            recovery.recordChunk(chunk);
+          } else {
+            missingChunks.add(chunk);
+          }
+        });
+    return missingChunks;
   }
 
   /** Leaves exactly the manifest's files, at their final sizes. Returns the names of new ones. */
@@ -81,8 +97,8 @@ record CommitDownloader(CommitRepository repository, TransferPool pool, long res
     return missingSizes.keySet();
   }
 
-  private static void writeChunk(Path path, Chunk chunk, byte[] content) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, WRITE)) {
+  private static void writeChunk(Path directory, Chunk chunk, byte[] content) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve(chunk.file().getName()), WRITE)) {
       DurableFiles.writeFully(channel, ByteBuffer.wrap(content), chunk.offset());
       // Bounds the dirty pages, whose write-back would otherwise delay the write-ahead log's syncs.
       channel.force(false);

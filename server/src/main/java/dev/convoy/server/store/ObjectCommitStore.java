@@ -73,7 +73,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       String nodeName,
       StoreControl control,
       Map<String, ? extends ObjectStore> stores,
-      long reservedDiskBytes) {
+      DownloadSpace downloadSpace) {
     this.control = control;
     stores.forEach((cluster, store) -> repositories.put(cluster, new CommitRepository(store)));
     localRepository = getRepository(control.getLocalCluster());
@@ -83,9 +83,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             new TransferPool("store-upload", ByteSemaphore.ofCount(MAX_CONCURRENT_UPLOADS)));
     downloader =
         new CommitDownloader(
-            localRepository,
-            createPool("store-download", MAX_CONCURRENT_DOWNLOADS),
-            reservedDiskBytes);
+            localRepository, createPool("store-download", MAX_CONCURRENT_DOWNLOADS), downloadSpace);
     collector = new GarbageCollector(control, localRepository);
     recoveries = new RecoveryQueue(control);
   }

@@ -38,8 +38,10 @@ public final class StoreModule implements Closeable {
       Map<String, ObjectStoreConfig> stores = new TreeMap<>(config.remoteStores());
       stores.put(config.clusterName(), localStore);
       stores.forEach((cluster, store) -> clients.put(cluster, createClient(store)));
-      commitStore =
-          new ObjectCommitStore(nodeName, control, clients, 2 * config.limits().minFreeDisk());
+      var downloadSpace =
+          new DownloadSpace(
+              2 * config.limits().minFreeDisk(), path -> path.toFile().getUsableSpace());
+      commitStore = new ObjectCommitStore(nodeName, control, clients, downloadSpace);
     }
   }
 

@@ -24,6 +24,8 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,9 +36,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class ObjectCommitStoreTest {
+  private static final int MIN_FREE_BYTES = 1000;
+
   @TempDir Path source;
   @TempDir Path target;
   private final Random random = new Random(5);
+  private final AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
+  private final DownloadSpace space = new DownloadSpace(MIN_FREE_BYTES, _ -> freeBytes.get());
   private TestRegion home;
   private TestRegion east;
   private ObjectCommitStore primary;
@@ -60,9 +66,9 @@ class ObjectCommitStoreTest {
     home = new TestRegion("home");
     east = new TestRegion("east");
     Map<String, InMemoryObjectStore> stores = Map.of("home", home.store, "east", east.store);
-    primary = new ObjectCommitStore("primary", home.control, stores, 0);
-    backup = new ObjectCommitStore("backup", home.control, stores, 0);
-    follower = new ObjectCommitStore("follower", east.control, stores, 0);
+    primary = new ObjectCommitStore("primary", home.control, stores, space);
+    backup = new ObjectCommitStore("backup", home.control, stores, space);
+    follower = new ObjectCommitStore("follower", east.control, stores, space);
     String address = home.transport.getLocalPeer().address();
     east.updatePlacement(
         shard -> shard.getUpstreamBuilder().setCluster("home").setTransportAddress(address));
@@ -98,11 +104,49 @@ class ObjectCommitStoreTest {
   @Test
   void downloadLeavesTheReservedDiskSpace() throws Exception {
     uploadCommit(primary, createCommit(1));
-    try (var full =
-        new ObjectCommitStore("full", home.control, Map.of("home", home.store), Long.MAX_VALUE)) {
-      assertThatThrownBy(() -> full.download(SHARD, target).get())
-          .hasMessageContaining("a download must leave");
-    }
+    freeBytes.set(MIN_FREE_BYTES + 99);
+
+    assertThatThrownBy(() -> backup.download(SHARD, target).get())
+        .hasMessageContaining("downloads need 100 and must leave 1000");
+  }
+
+  @Test
+  void downloadStartsOnlyIfItFitsBesideTheRunningOnes() throws Exception {
+    TestCommit commit = createCommit(1);
+    uploadCommit(primary, commit);
+    freeBytes.set(MIN_FREE_BYTES + 199);
+    BlockingHook read = new BlockingHook();
+    home.store.beforeGet = read;
+    CompletableFuture<StoredCommit> first = primary.download(SHARD, target.resolve("first"));
+    read.reached.get();
+    home.store.beforeGet = () -> {};
+
+    assertThatThrownBy(backup.download(SHARD, target.resolve("second"))::get)
+        .hasMessageContaining("downloads need 200");
+    read.released.complete(null);
+    first.get();
+
+    backup.download(SHARD, target.resolve("second")).get();
+    commit.assertCopiedTo(target.resolve("second"));
+  }
+
+  @Test
+  void downloadDoesNotWaitForImports() throws Exception {
+    TestCommit local = createCommit(1);
+    follower.upload(SHARD, 1, local.toIndex()).get();
+    StoredCommit remote = uploadCommit(primary, createCommit(2));
+    BlockingHook read = new BlockingHook();
+    home.store.beforeGet = read;
+    List<CompletableFuture<StoredCommit>> imports =
+        Stream.generate(() -> follower.importCommit(SHARD, 1, "home", remote)).limit(100).toList();
+    read.reached.get();
+    waitUntil(() -> follower.listRecoveries().size() == imports.size());
+
+    follower.download(SHARD, target).get();
+
+    local.assertCopiedTo(target);
+    read.released.complete(null);
+    assertThat(imports).allSatisfy(result -> assertThat(result.get().getEnd()).isEqualTo(2));
   }
 
   @Test
