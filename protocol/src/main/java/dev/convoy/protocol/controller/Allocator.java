@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.ShardPlacement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,7 +26,8 @@ final class Allocator {
   /**
    * Places the shards of a new index.
    *
-   * @param previous the stream's previous generation, whose nodes are reused while they are healthy
+   * @param previous the stream's previous generation, whose nodes are reused while they are
+   *     healthy, and whose retention leases extend to the new index
    */
   static void placeShards(Transaction transaction, IndexInfo index, @Nullable IndexInfo previous) {
     Topology topology = transaction.getTopology();
@@ -44,6 +46,13 @@ final class Allocator {
             transaction.getShard(new ShardId(previous.getUuid(), number)),
             shard,
             voterCount);
+      }
+      if (previous != null) {
+        // A follower that is absent during a rollover cannot take its own lease on the new index.
+        for (RetentionLease lease :
+            transaction.getShard(new ShardId(previous.getUuid(), 0)).getLeasesList()) {
+          shard.addLeases(lease.toBuilder().clearRetainedFrom());
+        }
       }
       while (shard.getVotersCount() < voterCount) {
         String node = selectVoter(transaction, shard.getVotersList(), voterCount, _ -> true);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.RetentionLease;
+import dev.convoy.model.proto.RetentionLeases;
 import dev.convoy.model.proto.SetNodeDraining;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
@@ -44,6 +46,19 @@ class PlacementTest {
 
     assertThat(home.getShard(result.getNewIndex()).toBuilder().clearKey().build())
         .isEqualTo(home.getShard(result.getOldIndex()).toBuilder().clearKey().build());
+  }
+
+  @Test
+  void rolloverExtendsARetentionLeaseToTheWholeNewIndexWithoutRenewingIt() {
+    ControllerFixture home = createCluster(3, 1);
+    var lease = RetentionLease.newBuilder().setClusterUuid("east").setIdleSinceMillis(7);
+    home.report(
+        home.getShard(".ds-events-0-000001"),
+        ShardReport.newBuilder()
+            .setLeases(RetentionLeases.newBuilder().addLeases(lease.clone().setRetainedFrom(500))));
+
+    assertThat(home.getShard(home.rollOver("events-0").getNewIndex()).getLeasesList())
+        .containsExactly(lease.build());
   }
 
   @Test
