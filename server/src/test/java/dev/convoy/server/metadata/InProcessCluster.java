@@ -12,6 +12,7 @@ import dev.convoy.server.config.NodeConfig;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TrafficCounters;
+import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,11 +33,19 @@ import java.util.stream.IntStream;
 final class InProcessCluster implements Closeable {
   private final String name;
   private final Path directory;
+  private final UnaryOperator<Transport> transportDecorator;
   private final List<Integer> ports = new ArrayList<>();
   private final Map<Integer, MetadataNode> nodes = new TreeMap<>();
   private final Map<Integer, NettyTransport> transports = new TreeMap<>();
 
   InProcessCluster(String name, Path directory, int nodeCount) throws Exception {
+    this(name, directory, nodeCount, UnaryOperator.identity());
+  }
+
+  InProcessCluster(
+      String name, Path directory, int nodeCount, UnaryOperator<Transport> transportDecorator)
+      throws Exception {
+    this.transportDecorator = transportDecorator;
     this.name = name;
     this.directory = directory;
     while (ports.size() < nodeCount) {
@@ -72,7 +82,7 @@ final class InProcessCluster implements Closeable {
             new TransportSettings(
                 name, nodeName, config.zone(), "127.0.0.1", ports.get(index), null, null, null));
     transports.put(index, transport);
-    nodes.put(index, MetadataNode.start(config, transport));
+    nodes.put(index, MetadataNode.start(config, transportDecorator.apply(transport)));
     return getNode(index);
   }
 
