@@ -7,6 +7,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,19 +18,36 @@ final class Lifecycle {
   private static final long STREAM_INTERVAL_MILLIS = 1_000;
   private static final long PLAIN_INDEX_INTERVAL_MILLIS = 30_000;
 
+  /** A bulk waits for each new shard that it writes to, so hundreds at once hold all writes. */
+  static final int MAX_ROLLOVERS_PER_TICK = 32;
+
   private final Interval streamInterval = new Interval(STREAM_INTERVAL_MILLIS);
   private final Interval plainIndexInterval = new Interval(PLAIN_INDEX_INTERVAL_MILLIS);
   private final Map<String, LifecyclePolicy> policies = new HashMap<>();
 
+  /** The first stream of the next tick, or empty if the last pass over the streams is complete. */
+  private String resumeStream = "";
+
+  private int rolloverCount;
+
   void runIfDue(Transaction transaction, long nowMillis) {
-    if (!streamInterval.isDue(nowMillis) || transaction.isCatalogBlocked()) {
+    if ((resumeStream.isEmpty() && !streamInterval.isDue(nowMillis))
+        || transaction.isCatalogBlocked()) {
       return;
     }
     policies.clear();
     for (Resource resource : transaction.getState().listResources(Resource.Kind.LIFECYCLE_POLICY)) {
       policies.put(resource.getName(), LifecyclePolicy.parse(resource.getJson()));
     }
-    for (StreamInfo stream : transaction.getState().streams().values()) {
+    Collection<StreamInfo> streams =
+        transaction.getState().streams().tailMap(resumeStream).values();
+    resumeStream = "";
+    rolloverCount = 0;
+    for (StreamInfo stream : streams) {
+      if (rolloverCount == MAX_ROLLOVERS_PER_TICK) {
+        resumeStream = stream.getName();
+        break;
+      }
       try {
         transaction.runAtomically(nowMillis, _ -> manageStream(transaction, stream));
       } catch (ConvoyException failure) {
@@ -53,10 +71,12 @@ final class Lifecycle {
     List<ShardPlacement> shards = transaction.listShards(writeIndex);
     List<ShardSample> samples =
         shards.stream().map(shard -> transaction.getSamples().getSample(shard.getKey())).toList();
-    if (getPolicy(writeIndex)
-            .isRolloverDue(transaction.getNowMillis() - writeIndex.getCreatedMillis(), samples)
-        || needsHealthyNodes(transaction, writeIndex, shards)) {
+    if (needsHealthyNodes(transaction, writeIndex, shards)) {
       Streams.appendWriteIndex(transaction, stream);
+    } else if (getPolicy(writeIndex)
+        .isRolloverDue(transaction.getNowMillis() - writeIndex.getCreatedMillis(), samples)) {
+      Streams.appendWriteIndex(transaction, stream);
+      rolloverCount++;
     }
     for (long uuid :
         stream

@@ -142,6 +142,21 @@ class CatalogTest {
   }
 
   @Test
+  void policyDividesManyRolloversAmongConsecutiveTicks() {
+    putPolicy("'hot':{'actions':{'rollover':{'max_age':'1h'}}}");
+    home.putStreamTemplate("{'lifecycle.name':'policy','number_of_shards':1}");
+    int streamCount = Lifecycle.MAX_ROLLOVERS_PER_TICK + 5;
+    for (int stream = 0; stream < streamCount; stream++) {
+      home.create("events-" + stream);
+      home.recordSample(".ds-events-" + stream + "-000001", 10);
+    }
+    home.advance(Duration.ofHours(1));
+    assertThat(home.getState().indices()).hasSize(streamCount + Lifecycle.MAX_ROLLOVERS_PER_TICK);
+    home.advance(Duration.ofMillis(100));
+    assertThat(home.getState().indices()).hasSize(2 * streamCount);
+  }
+
+  @Test
   void rolloverTakesTheShardCountFromTheMeasuredRate() {
     home.putStreamTemplate("{}");
     home.create("events-0");

@@ -33,6 +33,7 @@ final class LeaderSession implements Closeable {
   private final CatalogFetcher catalogFetcher;
   private final FailoverDriver failover;
   private final Map<String, Long> confirmationsByPeer = new ConcurrentHashMap<>();
+  private final RolloverPacer rolloverPacer = new RolloverPacer(System.nanoTime());
   private long lastMaintenanceNanos = System.nanoTime();
 
   LeaderSession(LeaderContext context) {
@@ -53,6 +54,16 @@ final class LeaderSession implements Closeable {
     if (request.hasPromotion()) {
       return failover.promote(request.getPromotion().getForce());
     }
+    long delayNanos =
+        request.getCommand().hasRollover() ? rolloverPacer.reserveDelayNanos(System.nanoTime()) : 0;
+    return delayNanos == 0
+        ? submitCommand(request)
+        : new CompletableFuture<CommandRequest>()
+            .completeOnTimeout(request, delayNanos, TimeUnit.NANOSECONDS)
+            .thenCompose(this::submitCommand);
+  }
+
+  private CompletableFuture<CommandResult> submitCommand(CommandRequest request) {
     Command command = request.getCommand();
     return loop.submit(
         controller -> {
