@@ -24,6 +24,7 @@ final class CopyMaintenance {
   private static final long MAX_IDLE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long MAX_MERGE_DELAY_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long SEARCH_IDLE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long MAX_UPLOAD_CHECK_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration EXPLICIT_UPLOAD_TIMEOUT = Duration.ofSeconds(20);
 
@@ -52,6 +53,7 @@ final class CopyMaintenance {
   private long lastAppliedEnd;
   private long lastWriteNanos = System.nanoTime();
   private long searchIdleAtNanos = lastWriteNanos;
+  private long uploadCheckAtNanos = lastWriteNanos;
 
   @FunctionalInterface
   private interface IndexOperation {
@@ -64,7 +66,7 @@ final class CopyMaintenance {
   }
 
   /** Starts whatever is due. Called on the protocol loop. */
-  void poll(long nowNanos, boolean checkUpload) {
+  void poll(long nowNanos) {
     ShardIndex index = copy.getIndex();
     if (index.pollSearched()) {
       searchIdleAtNanos = nowNanos + SEARCH_IDLE_NANOS;
@@ -92,8 +94,12 @@ final class CopyMaintenance {
             return runAsync(index::merge, context.mergers);
           });
     }
-    if (checkUpload && copy.isActivePrimary() && isUploadDue(idle)) {
-      startExclusively(uploading, this::upload);
+    if (nowNanos - uploadCheckAtNanos >= 0) {
+      // Randomized: uploads that start in the same tick take every core and delay acknowledgements.
+      uploadCheckAtNanos = nowNanos + ThreadLocalRandom.current().nextLong(MAX_UPLOAD_CHECK_NANOS);
+      if (copy.isActivePrimary() && isUploadDue(idle)) {
+        startExclusively(uploading, this::upload);
+      }
     }
   }
 

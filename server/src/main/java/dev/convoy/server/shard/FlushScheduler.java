@@ -15,7 +15,7 @@ final class FlushScheduler {
   private static final long MAX_LOG_BYTES =
       Math.clamp(4 * ShardContext.TAIL_BUDGET_BYTES, 2 * SEGMENT_BYTES, 32 * SEGMENT_BYTES);
 
-  private static final int TICKS_PER_UPLOAD_CHECK = 10;
+  private static final int TICKS_PER_TRIM = 10;
 
   private final ShardContext context;
   private final WriteAheadLog log;
@@ -62,13 +62,12 @@ final class FlushScheduler {
   }
 
   void tick() {
-    boolean slowTick = ++tickCount % TICKS_PER_UPLOAD_CHECK == 0;
     long nowNanos = System.nanoTime();
     long tailBytes = 0;
     List<HostedCopy> activeCopies =
         context.getReplication().listActiveShards().stream().map(context.copies::get).toList();
     for (HostedCopy copy : activeCopies) {
-      copy.maintenance.poll(nowNanos, slowTick);
+      copy.maintenance.poll(nowNanos);
       tailBytes += copy.getIndex().getUnflushedBytes();
       if (copy.applier.hasQueuedRecords()) {
         context.scheduleApply(copy);
@@ -83,7 +82,7 @@ final class FlushScheduler {
       log.startSegment();
       writeCheckpoint();
     }
-    if (slowTick) {
+    if (++tickCount % TICKS_PER_TRIM == 0) {
       trimLog(activeCopies);
     }
   }
