@@ -200,14 +200,6 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public long getUnflushedBytes() {
-    // The protocol loop polls this, and must not wait for an apply or a load.
-    if (stateLock.tryLock()) {
-      try {
-        unflushedBytes = loadedShard == null ? 0 : loadedShard.getUnflushedBytes();
-      } finally {
-        stateLock.unlock();
-      }
-    }
     return unflushedBytes;
   }
 
@@ -307,6 +299,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       loadedShard.getSegments().forEach(Segment::release);
     }
     loadedShard = null;
+    unflushedBytes = 0;
     invalidateViews();
   }
 
@@ -330,7 +323,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
         // Until the applied end advances, searches take this view and leave the indexers alone.
         acquireScopedSnapshot(searchViews).close();
         appendBatch(batch);
-        searchViews.createSnapshot(captureState(searchViews)).close();
+        createSnapshot(searchViews).close();
       } else {
         appendBatch(batch);
       }
@@ -383,6 +376,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     try {
       LoadedShard shard = loadShard();
       action.accept(shard);
+      unflushedBytes = shard.getUnflushedBytes();
       if (shouldFlush != shard.shouldFlush()) {
         shouldFlush = shard.shouldFlush();
       }
@@ -423,12 +417,21 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
     synchronized (cache) {
       snapshot = cache.findSnapshot(minEnd);
-      return snapshot != null ? snapshot : cache.createSnapshot(captureState(cache));
+      return snapshot != null ? snapshot : createSnapshot(cache);
     }
   }
 
-  private ViewCache.Capture captureState(ViewCache cache) throws IOException {
-    return readShard(shard -> cache.captureState(shard, appliedCost));
+  private ShardSnapshot createSnapshot(ViewCache cache) throws IOException {
+    ShardSnapshot snapshot =
+        cache.createSnapshot(readShard(shard -> cache.captureState(shard, appliedCost)));
+    // The new columns may exceed the tail's estimate.
+    stateLock.lock();
+    try {
+      unflushedBytes = loadedShard == null ? 0 : loadedShard.getUnflushedBytes();
+    } finally {
+      stateLock.unlock();
+    }
+    return snapshot;
   }
 
   private static RetainedHistory retainHistory(LoadedShard shard, long seqNo) {
