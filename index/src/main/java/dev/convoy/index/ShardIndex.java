@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One copy's committed history and its search index: a function of a prefix of the shard's log.
  *
- * <p>Both apply methods, {@link #openWriter} and the writer's methods are called by one thread at a
- * time. Every other method may be called by any thread. An idle instance holds no thread, timer or
- * open Lucene writer.
+ * <p>Both apply methods are called by one thread at a time, and so are the writer's methods, which
+ * may overlap with an apply. Every other method may be called by any thread. An idle instance holds
+ * no thread, timer or open Lucene writer.
  */
 public interface ShardIndex extends Closeable {
   /** Returns the sequence number after the last applied operation. */

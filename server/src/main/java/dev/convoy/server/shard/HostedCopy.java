@@ -22,6 +22,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,10 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   final RecordApplier applier;
   final CopyMaintenance maintenance;
 
-  /** See {@link RetryDetector}. Guarded by the applier's lock. */
+  /** Serializes validation. Not the applier's lock, which may be held to index a whole tail. */
+  final ReentrantLock writerLock = new ReentrantLock();
+
+  /** See {@link RetryDetector}. Guarded by {@link #writerLock}. */
   final SequencedSet<RequestId> retriedRequests = new LinkedHashSet<>();
 
   private final ShardContext context;

@@ -38,7 +38,7 @@ final class PrimaryWrites {
   private final AtomicLong uncommittedBytes = new AtomicLong();
   private volatile boolean stopped;
 
-  // Guarded by the applier's lock.
+  // Guarded by the copy's writer lock.
   private final RetryDetector retryDetector;
   private @Nullable ShardWriter writer;
 
@@ -81,18 +81,19 @@ final class PrimaryWrites {
                       "node [" + context.nodeName + "] has too many writes in memory"))
               : new ShardWriteResponse.Retry(false));
     } else {
-      copy.applier.lock.lock();
+      copy.writerLock.lock();
       try {
         prepare(write, task, responder, mappingUpdateCount);
       } catch (ConvoyException refusal) {
-        responder.accept(new ShardWriteResponse.Failed(refusal));
+        responder.accept(
+            stopped ? new ShardWriteResponse.Retry(true) : new ShardWriteResponse.Failed(refusal));
       } catch (IOException | RuntimeException failure) {
         copy.reportFailure(failure);
         responder.accept(
             new ShardWriteResponse.Failed(
                 ConvoyException.shardUnavailable("the primary failed: " + failure)));
       } finally {
-        copy.applier.lock.unlock();
+        copy.writerLock.unlock();
       }
     }
   }
@@ -125,7 +126,8 @@ final class PrimaryWrites {
       Consumer<ShardWriteResponse> responder,
       int mappingUpdateCount)
       throws IOException {
-    // Checked under the lock: once stopped, the index may apply another primary's records.
+    // After a later stop, the index may apply another primary's records during the validation.
+    // The loop then discards its results.
     if (stopped || copy.applier.isStopped() || retryDetector.isOvertakenByRetry(write)) {
       responder.accept(new ShardWriteResponse.Retry(true));
       return;

@@ -24,7 +24,7 @@ final class RecordApplier {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_RETRY_COUNT = 60;
 
-  /** Serializes applying with the primary's validation, as {@link ShardIndex} requires. */
+  /** Serializes applying, as {@link ShardIndex} requires. */
   final ReentrantLock lock = new ReentrantLock();
 
   private final ShardContext context;
