@@ -61,6 +61,10 @@ final class RandomLog implements Closeable {
     "", "a", "a\0", "é", "a-prefix-of-more-than-15-bytes/", "x".repeat(200)
   };
 
+  private static final String[] IDENTIFIER_ALPHABETS = {
+    "0f", "09af", "09AF", "9fF-/", "0zZ_", "0z~"
+  };
+
   private final ShardEngine primary;
   private final SplittableRandom random;
   private final boolean hasArrays;
@@ -194,6 +198,7 @@ final class RandomLog implements Closeable {
                 + (random.nextInt(20) == 0 ? "" : random.nextInt(3000)));
     addField(
         fields, "key", 1, () -> "y".repeat(random.nextInt(random.nextBoolean() ? 20 : 20_000)));
+    addField(fields, "key", 10, this::createIdentifier);
     addField(fields, "number", 60, () -> random.nextLong(-20, 20) * 1_000_003);
     addField(fields, "rare", 5, () -> random.nextLong() >> random.nextInt(64));
     addField(fields, "text", 50, this::createText);
@@ -218,6 +223,13 @@ final class RandomLog implements Closeable {
       int count = hasArrays && random.nextInt(5) == 0 ? random.nextInt(2, 6) : 1;
       fields.put(name, Stream.generate(values).limit(count).toList());
     }
+  }
+
+  private String createIdentifier() {
+    String alphabet = IDENTIFIER_ALPHABETS[random.nextInt(IDENTIFIER_ALPHABETS.length)];
+    int[] characters =
+        random.ints(random.nextInt(10, 40), 0, alphabet.length()).map(alphabet::charAt).toArray();
+    return new String(characters, 0, characters.length);
   }
 
   private String createText() {

@@ -50,7 +50,10 @@ final class ColumnFormat {
               TermDictionary.read(input, metadata), type == ColumnType.TEXT, input, metadata);
     }
     DocumentIndex documents = readDocumentIndex(input, metadata);
-    LongArray values = PackedArray.read(input, metadata);
+    LongArray values =
+        type == ColumnType.NUMERIC
+            ? PackedArray.readNumbers(input, metadata)
+            : PackedArray.read(input, metadata);
     ValueBounds bounds =
         terms == null && type != ColumnType.GEO_POINT ? readBounds(input, metadata) : null;
     GeoPoints points =
@@ -82,7 +85,11 @@ final class ColumnFormat {
     }
     boolean sortsValues = type == ColumnType.INTEGRAL && SortedValues.isWorthWriting(buffer);
     writeDocumentIndex(type != ColumnType.GEO_POINT && !sortsValues);
-    PackedArray.write(buffer.values, buffer.count, output, metadata);
+    if (type == ColumnType.NUMERIC) {
+      PackedArray.writeNumbers(buffer.values, buffer.count, buffer.scratchValues, output, metadata);
+    } else {
+      PackedArray.write(buffer.values, buffer.count, output, metadata);
+    }
     switch (type) {
       case NUMERIC, SEQ_NO -> writeBounds();
       case INTEGRAL -> {

@@ -7,26 +7,65 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bit-packed integers with constant-time random access. Every array in a segment uses this format.
  *
  * <p>Each block of 128 values stores differences from its minimum, so sorted and clustered values
- * take few bits. The blocks are followed by one header each: the minimum (8 bytes), then the
- * block's offset in words and its bit width (4 bytes).
+ * take few bits. A block that ascends evenly stores differences from a line instead. The blocks are
+ * followed by one header each: the minimum, or the line's start above its rise (8 bytes), then the
+ * block's offset in words, whether it has a line, and its bit width (4 bytes).
+ *
+ * @param hasLines whether any block has a line
+ * @param scale present if the stored integers are the codes of decimal numbers
  */
-record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) implements LongArray {
+record PackedArray(
+    ByteBuffer buffer,
+    int dataOffset,
+    int headersOffset,
+    boolean hasLines,
+    @Nullable DecimalScale scale)
+    implements LongArray {
   private static final int BLOCK_SHIFT = 7;
   private static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
-  private static final int WIDTH_BITS = 7;
-  private static final int WIDTH_MASK = (1 << WIDTH_BITS) - 1;
+  private static final int WIDTH_MASK = 63;
+  private static final int HAS_LINE = 64;
+  private static final int OFFSET_SHIFT = 7;
+  private static final int RISE_BITS = 20;
+  private static final int MIN_LINE_SPAN = 4;
 
-  /** A wider value could span nine bytes, so it is stored with 64 bits. */
+  /** A wider value could span nine bytes, so it is stored with 64 bits, and 63 as its width. */
   private static final int MAX_UNALIGNED_WIDTH = 56;
 
   static PackedArray read(SegmentInput input, ByteReader metadata) {
-    return new PackedArray(input.getBuffer(), metadata.readVarInt(), metadata.readVarInt());
+    return new PackedArray(
+        input.getBuffer(),
+        metadata.readVarInt(),
+        metadata.readVarInt(),
+        metadata.readBoolean(),
+        null);
+  }
+
+  /** Reads what {@link #writeNumbers} wrote. */
+  static PackedArray readNumbers(SegmentInput input, ByteReader metadata) {
+    PackedArray codes = read(input, metadata);
+    return new PackedArray(
+        codes.buffer,
+        codes.dataOffset,
+        codes.headersOffset,
+        codes.hasLines,
+        DecimalScale.readFrom(metadata));
+  }
+
+  /** Writes values that may be sortable floats or doubles. Overwrites {@code scratch}. */
+  static void writeNumbers(
+      long[] values, int count, long[] scratch, SegmentOutput output, ByteWriter metadata)
+      throws IOException {
+    DecimalScale scale = DecimalScale.encodeValues(values, count, scratch);
+    write(scale == null ? values : scratch, count, output, metadata);
+    DecimalScale.writeTo(metadata, scale);
   }
 
   static void write(long[] values, int count, SegmentOutput output, ByteWriter metadata)
@@ -47,24 +86,33 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
     int dataOffset = output.getPosition();
     byte[] headers = new byte[Math.ceilDiv(count, BLOCK_SIZE) * HEADER_BYTES];
     long[] block = new long[BLOCK_SIZE];
+    boolean hasLines = false;
     for (int from = 0; from < count; from += BLOCK_SIZE) {
       int length = Math.min(BLOCK_SIZE, count - from);
       for (int index = 0; index < length; index++) {
         block[index] = (values[from + index] >>> shift) & mask;
       }
       int wordOffset = (output.getPosition() - dataOffset) / Long.BYTES;
-      writeBlock(block, length, wordOffset, headers, (from >>> BLOCK_SHIFT) * HEADER_BYTES, output);
+      hasLines |=
+          writeBlock(
+              block, length, wordOffset, headers, (from >>> BLOCK_SHIFT) * HEADER_BYTES, output);
     }
     metadata.writeVarLong(dataOffset);
     metadata.writeVarLong(output.getPosition());
+    metadata.writeBoolean(hasLines);
     output.writeBytes(headers, 0, headers.length);
   }
 
   @Override
   public long get(int index) {
     int header = headersOffset + (index >>> BLOCK_SHIFT) * HEADER_BYTES;
-    return buffer.getLong(header)
-        + readDifference(buffer.getInt(header + Long.BYTES), index & (BLOCK_SIZE - 1));
+    int location = buffer.getInt(header + Long.BYTES);
+    int indexInBlock = index & (BLOCK_SIZE - 1);
+    long base = buffer.getLong(header);
+    long value =
+        (hasLines ? computeBase(base, location, indexInBlock) : base)
+            + readDifference(location, indexInBlock);
+    return scale == null ? value : scale.decodeValue(value);
   }
 
   @Override
@@ -72,23 +120,39 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
     for (int from = 0; from < count; from += BLOCK_SIZE) {
       copyBlock(from >>> BLOCK_SHIFT, target, offset + from, Math.min(BLOCK_SIZE, count - from));
     }
+    decodeValues(target, offset, offset + count);
   }
 
   @Override
   public void copyRange(int from, int count, int[] target) {
+    if (scale != null) {
+      for (int index = 0; index < count; index++) {
+        target[index] = (int) get(from + index);
+      }
+      return;
+    }
     for (int index = 0; index < count; ) {
       int header = headersOffset + ((from + index) >>> BLOCK_SHIFT) * HEADER_BYTES;
-      long minimum = buffer.getLong(header);
+      long base = buffer.getLong(header);
       int location = buffer.getInt(header + Long.BYTES);
       int blockStart = index - ((from + index) & (BLOCK_SIZE - 1));
       for (int end = Math.min(count, blockStart + BLOCK_SIZE); index < end; index++) {
-        target[index] = (int) (minimum + readDifference(location, index - blockStart));
+        target[index] =
+            (int)
+                (computeBase(base, location, index - blockStart)
+                    + readDifference(location, index - blockStart));
       }
     }
   }
 
   @Override
   public void gather(int[] indexes, int count, long[] target) {
+    if (hasLines) {
+      for (int index = 0; index < count; index++) {
+        target[index] = get(indexes[index]);
+      }
+      return;
+    }
     // Short loops overlap more cache misses than one whose second load depends on its first.
     for (int index = 0; index < count; index++) {
       target[index] =
@@ -102,6 +166,7 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
       target[index] +=
           buffer.getLong(headersOffset + (indexes[index] >>> BLOCK_SHIFT) * HEADER_BYTES);
     }
+    decodeValues(target, 0, count);
   }
 
   /** Returns the last of {@code count} ascending elements that is below {@code key}, or 0. */
@@ -112,7 +177,7 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
       if (next < count) {
         // The first element of a block is its minimum, and the headers share few cache lines.
         long value =
-            step >= BLOCK_SIZE
+            step >= BLOCK_SIZE && !hasLines
                 ? buffer.getLong(headersOffset + (next >>> BLOCK_SHIFT) * HEADER_BYTES)
                 : get(next);
         index = value < key ? next : index;
@@ -122,26 +187,42 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
   }
 
   private void copyBlock(int block, long[] target, int offset, int count) {
-    long minimum = buffer.getLong(headersOffset + block * HEADER_BYTES);
+    long base = buffer.getLong(headersOffset + block * HEADER_BYTES);
     int location = buffer.getInt(headersOffset + block * HEADER_BYTES + Long.BYTES);
     for (int index = 0; index < count; index++) {
-      target[offset + index] = minimum + readDifference(location, index);
+      target[offset + index] = computeBase(base, location, index) + readDifference(location, index);
     }
+  }
+
+  private void decodeValues(long[] values, int from, int to) {
+    for (int index = from; scale != null && index < to; index++) {
+      values[index] = scale.decodeValue(values[index]);
+    }
+  }
+
+  /** Returns the block's minimum, or the value of its line. Has no branch. */
+  private static long computeBase(long header, int location, int indexInBlock) {
+    int riseBits = (location & HAS_LINE) / HAS_LINE * RISE_BITS;
+    return (header >> riseBits)
+        + (((header & ((1L << riseBits) - 1)) * indexInBlock) >> BLOCK_SHIFT);
   }
 
   /** May load up to eight bytes past the block; the headers that follow make that safe. */
   private long readDifference(int location, int indexInBlock) {
-    int width = location & WIDTH_MASK;
+    int widthCode = location & WIDTH_MASK;
+    int width = widthCode + ((widthCode + 1) >>> 6);
     int bit = indexInBlock * width;
-    long word = buffer.getLong(dataOffset + (location >>> WIDTH_BITS) * Long.BYTES + (bit >>> 3));
+    long word = buffer.getLong(dataOffset + (location >>> OFFSET_SHIFT) * Long.BYTES + (bit >>> 3));
     long mask = ((1L << width) - 1) | -(width >>> 6);
     return (word >>> (bit & 7)) & mask;
   }
 
-  private static void writeBlock(
+  /** Overwrites {@code values}. Returns whether the block has a line. */
+  private static boolean writeBlock(
       long[] values, int count, int wordOffset, byte[] headers, int header, SegmentOutput output)
       throws IOException {
-    Objects.checkIndex(wordOffset, 1 << (Integer.SIZE - WIDTH_BITS));
+    Objects.checkIndex(wordOffset, 1 << (Integer.SIZE - OFFSET_SHIFT));
+    long rise = subtractLine(values, count);
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     for (int index = 0; index < count; index++) {
@@ -150,10 +231,33 @@ record PackedArray(ByteBuffer buffer, int dataOffset, int headersOffset) impleme
     }
     int requiredWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
     int width = requiredWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : requiredWidth;
-    BitUtil.VH_LE_LONG.set(headers, header, minimum);
-    BitUtil.VH_LE_INT.set(headers, header + Long.BYTES, (wordOffset << WIDTH_BITS) | width);
+    int location = wordOffset << OFFSET_SHIFT | Math.min(width, WIDTH_MASK);
+    BitUtil.VH_LE_LONG.set(headers, header, rise == 0 ? minimum : minimum << RISE_BITS | rise);
+    BitUtil.VH_LE_INT.set(headers, header + Long.BYTES, rise == 0 ? location : location | HAS_LINE);
     int offset = output.reserveBytes(Math.ceilDiv(count * width, Long.SIZE) * Long.BYTES);
     packBits(values, count, minimum, width, output.getBuffer(), offset);
+    return rise != 0;
+  }
+
+  /** If the values ascend within the limits of a header, subtracts a line and returns its rise. */
+  private static long subtractLine(long[] values, int count) {
+    if (count < BLOCK_SIZE || values[0] >>> (Long.SIZE - 2 - RISE_BITS) != 0) {
+      return 0;
+    }
+    for (int index = 1; index < count; index++) {
+      if (values[index] < values[index - 1]) {
+        return 0;
+      }
+    }
+    long span = values[count - 1] - values[0];
+    long rise = span + span / (count - 1);
+    if (span < MIN_LINE_SPAN || rise >>> RISE_BITS != 0) {
+      return 0;
+    }
+    for (int index = 0; index < count; index++) {
+      values[index] -= (rise * index) >> BLOCK_SHIFT;
+    }
+    return rise;
   }
 
   private static void packBits(

@@ -21,7 +21,7 @@ import org.apache.lucene.util.IntsRefBuilder;
  */
 final class SegmentOutput implements Closeable {
   static final int MAGIC = 0x47535643;
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   static final int PAGE_BYTES = 1 << 16;
   static final int FOOTER_BYTES = 4 * Integer.BYTES;
 

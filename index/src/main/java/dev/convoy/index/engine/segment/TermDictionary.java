@@ -10,13 +10,15 @@ import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorted terms in prefix-compressed blocks of 16. A lookup is a binary search over the first eight
  * bytes of each block, then a scan of one block.
  *
  * <p>A term is one byte with the lengths of its shared prefix and of its suffix in four bits each,
- * a varint for each length of 15 or more, and the suffix.
+ * a varint for each length that is stored as 15, and the suffix. The suffix's varint also has, in
+ * its three low bits, 0 or one more than the index of a {@link SuffixAlphabet}.
  */
 record TermDictionary(
     ByteBuffer buffer,
@@ -26,6 +28,7 @@ record TermDictionary(
     TermFilter filter) {
   private static final int BLOCK_SIZE = 16;
   private static final int LENGTH_ESCAPE = 15;
+  private static final int ALPHABET_BITS = 3;
 
   static TermDictionary read(SegmentInput input, ByteReader metadata) {
     return new TermDictionary(
@@ -120,6 +123,8 @@ record TermDictionary(
   /** Steps through the encoded terms of a block. */
   private static final class Entry {
     final ByteBuffer buffer;
+    @Nullable SuffixAlphabet alphabet;
+    int suffixOffset;
     int endOffset;
     int prefixLength;
     int length;
@@ -132,14 +137,38 @@ record TermDictionary(
     void readNext() {
       int lengths = buffer.get(endOffset++) & 0xFF;
       prefixLength = readLength(lengths >>> 4);
-      int suffixLength = readLength(lengths & LENGTH_ESCAPE);
+      int suffixLength = lengths & LENGTH_ESCAPE;
+      alphabet = null;
+      if (suffixLength == LENGTH_ESCAPE) {
+        int header = readLength(LENGTH_ESCAPE);
+        int selector = header & ((1 << ALPHABET_BITS) - 1);
+        alphabet = selector == 0 ? null : SuffixAlphabet.ALL.get(selector - 1);
+        suffixLength = header >>> ALPHABET_BITS;
+      }
       length = prefixLength + suffixLength;
-      endOffset += suffixLength;
+      suffixOffset = endOffset;
+      endOffset += alphabet == null ? suffixLength : alphabet.countBytes(suffixLength);
     }
 
     /** {@code index} must be in the suffix. */
     byte getByte(int index) {
-      return buffer.get(endOffset - length + index);
+      return alphabet == null
+          ? buffer.get(suffixOffset + index - prefixLength)
+          : alphabet.readByte(buffer, suffixOffset, index - prefixLength);
+    }
+
+    /** May overwrite eight bytes of {@code term} past the suffix. */
+    void copySuffix(byte[] term) {
+      if (alphabet != null) {
+        for (int index = prefixLength; index < length; index++) {
+          term[index] = getByte(index);
+        }
+        return;
+      }
+      // Whole words are faster than an exact copy. The block offsets follow the last term.
+      for (int index = prefixLength; index < length; index += Long.BYTES) {
+        BitUtil.VH_LE_LONG.set(term, index, buffer.getLong(suffixOffset + index - prefixLength));
+      }
     }
 
     private int readLength(int shortLength) {
@@ -180,11 +209,7 @@ record TermDictionary(
         if (term.length + Long.BYTES > term.bytes.length) {
           term.bytes = Arrays.copyOf(term.bytes, 2 * term.length + Long.BYTES);
         }
-        // Whole words are faster than an exact copy. The block offsets follow the last term.
-        for (int index = entry.prefixLength; index < term.length; index += Long.BYTES) {
-          BitUtil.VH_LE_LONG.set(
-              term.bytes, index, entry.buffer.getLong(entry.endOffset - term.length + index));
-        }
+        entry.copySuffix(term.bytes);
       }
       return term;
     }
@@ -225,16 +250,7 @@ record TermDictionary(
         keys[termCount / BLOCK_SIZE] = computeKey(term);
         prefixLength = 0;
       }
-      int suffixLength = term.length - prefixLength;
-      block.writeByte(
-          (Math.min(prefixLength, LENGTH_ESCAPE) << 4) | Math.min(suffixLength, LENGTH_ESCAPE));
-      if (prefixLength >= LENGTH_ESCAPE) {
-        block.writeVarLong(prefixLength);
-      }
-      if (suffixLength >= LENGTH_ESCAPE) {
-        block.writeVarLong(suffixLength);
-      }
-      block.writeBytes(term.bytes, term.offset + prefixLength, suffixLength);
+      writeEntry(term.bytes, term.offset + prefixLength, prefixLength, term.length - prefixLength);
       previous.copyBytes(term);
       if (filterWords.length > 0) {
         TermFilter.addTerm(filterWords, term);
@@ -252,6 +268,23 @@ record TermDictionary(
       PackedArray.write(filterWords, filterWords.length, output, metadata);
       metadata.writeVarLong(filterWords.length);
       return termCount;
+    }
+
+    private void writeEntry(byte[] bytes, int suffixOffset, int prefixLength, int suffixLength) {
+      int alphabet = SuffixAlphabet.findIndex(bytes, suffixOffset, suffixLength);
+      int shortLength = alphabet < 0 ? Math.min(suffixLength, LENGTH_ESCAPE) : LENGTH_ESCAPE;
+      block.writeByte((Math.min(prefixLength, LENGTH_ESCAPE) << 4) | shortLength);
+      if (prefixLength >= LENGTH_ESCAPE) {
+        block.writeVarLong(prefixLength);
+      }
+      if (shortLength == LENGTH_ESCAPE) {
+        block.writeVarLong((long) suffixLength << ALPHABET_BITS | (alphabet + 1));
+      }
+      if (alphabet < 0) {
+        block.writeBytes(bytes, suffixOffset, suffixLength);
+      } else {
+        SuffixAlphabet.ALL.get(alphabet).writeSuffix(bytes, suffixOffset, suffixLength, block);
+      }
     }
 
     private void finishBlock() throws IOException {
