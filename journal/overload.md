@@ -98,6 +98,14 @@ the count in every run.
 
 The machine's load average was between 20 and 94 on 32 cores, which explains the spread of the closed-loop rates.
 
-Forwarded writes are not refused by delay. That would fail a part of a bulk whenever one node's JVM is cold, whereas a
-refusal on the headers can be retried whole. A hot primary behind idle coordinators can therefore still queue its
-`forwarded_writes` budget.
+At first, forwarded writes were not refused by delay: that fails a part of a bulk whenever one node's JVM is cold, whereas a
+refusal on the headers can be retried whole. But in a large cluster nearly every write is forwarded, and a hot primary behind
+idle coordinators queued its whole budget. The queue itself now refuses above 1 s.
+
+One shard whose primary had one shared core, written through another node at three times the closed-loop rate for 15 s. The
+runs alternated, and the count equalled the acknowledged items in each:
+
+| Forwarded writes | Median of acknowledged bulks, s | Their p99, s | Median of 429, s |
+|---|---|---|---|
+| Limited by bytes | 8.3, 6.9, 11.7 | 12.7, 11.7, 17.3 | None refused |
+| Also by delay | 1.5, 3.4, 1.6 | 4.7, 6.2, 2.6 | 0.04, 1.8, 0.05 |

@@ -2,6 +2,7 @@ package dev.convoy.server.shard;
 
 import static dev.convoy.server.shard.WriteQueue.MIN_BACKLOG_ITEMS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -22,5 +23,20 @@ class WriteQueueTest {
     assertThat(queue.isBacklogged()).isTrue();
     tasks.remove().run();
     assertThat(queue.isBacklogged()).isFalse();
+  }
+
+  @Test
+  void refusesWritesUntilASlowQueueHasBecomeShort() throws InterruptedException {
+    for (int i = 0; i < 3; i++) {
+      queue.submit(MIN_BACKLOG_ITEMS, () -> {});
+    }
+    Thread.sleep(1100);
+    tasks.remove().run();
+    assertThatThrownBy(() -> queue.submit(1, () -> {})).hasMessageContaining("40000 items wait");
+    assertThat(tasks).hasSize(2);
+
+    tasks.remove().run();
+    queue.submit(1, () -> {});
+    assertThat(tasks).hasSize(2);
   }
 }
