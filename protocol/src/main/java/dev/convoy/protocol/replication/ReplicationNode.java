@@ -9,6 +9,8 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.controller.CatalogMirror;
+import dev.convoy.protocol.controller.Leadership;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -73,11 +75,9 @@ public final class ReplicationNode {
       ShardCopy copy = node.copies.get(shardId);
       if (placement != null && index != null && holdsCopy(placement)) {
         if (copy == null) {
-          copy = createCopy(shardId, placement, previous);
-          if (isNewGeneration(previous, index)) {
-            // Without this, fresh reads would fail for a round trip after every rollover.
-            copy.status.recordFreshness(previousStateFreshAtNanos, 0, 0);
-          }
+          long freshAtNanos =
+              isNewIndex(previous, index) ? previousStateFreshAtNanos : CopyStatus.NEVER;
+          copy = createCopy(shardId, placement, previous, freshAtNanos);
         }
         copy.updatePlacement(placement, index);
       } else if (copy != null) {
@@ -277,14 +277,23 @@ public final class ReplicationNode {
         || placement.getSearchReplicasList().contains(node.nodeName);
   }
 
-  private boolean isNewGeneration(ClusterState previous, IndexInfo index) {
-    return previous.streams().containsKey(index.getStream())
+  /** Returns whether the leader created {@code index} after {@code previous} was last fresh. */
+  private boolean isNewIndex(ClusterState previous, IndexInfo index) {
+    // Outside a failover group, a new pattern or a wider scope can reveal an old index.
+    boolean listedEveryIndex =
+        Leadership.hasGroup(previous.cluster())
+            && CatalogMirror.getAppliedVersion(previous.cluster()) > 0
+            && !previous.cluster().getCatalog().getPartial();
+    return (!index.hasFollow()
+            || listedEveryIndex
+            || previous.streams().containsKey(index.getStream()))
         && !previous.indices().containsKey(index.getUuid())
         && previous.cluster().getEpoch() == node.state.cluster().getEpoch()
         && !index.getIncomplete();
   }
 
-  private ShardCopy createCopy(ShardId shardId, ShardPlacement placement, ClusterState previous) {
+  private ShardCopy createCopy(
+      ShardId shardId, ShardPlacement placement, ClusterState previous, long freshAtNanos) {
     // No earlier boot can have acknowledged anything for a shard that this boot saw appear.
     boolean isFoundingVoter =
         previous.version() != 0
@@ -292,6 +301,8 @@ public final class ReplicationNode {
             && Quorum.isVoter(placement, node.nodeName);
     CopyHost host = node.host.createCopy(shardId);
     restoreCopy(new RecoveredCopy(shardId, host.getCopyId(), 0, 0), host, isFoundingVoter);
+    // Readers see the copy at once, so its first mark precedes the permission to read it.
+    host.getStatus().recordFreshness(freshAtNanos, 0, 0);
     if (isFoundingVoter) {
       host.getStatus().allowReadsFrom(0);
     }

@@ -163,7 +163,7 @@ class FollowerCreditTest {
         case "getNanoTime" -> nowNanos;
         case "getWallTimeMillis", "getLeasePeriodMillis", "getCopyId", "getAppliedEnd" -> 0L;
         case "hasWriteLease" -> true;
-        case "isCongested" -> false;
+        case "isCongested", "isIdle" -> false;
         case "getStatus" -> status;
         case "createCopy" -> createHost(CopyHost.class);
         case "apply" -> appliedCount += ((RecordBatch) arguments[0]).operationCount();
