@@ -17,7 +17,9 @@ import dev.convoy.cli.bench.load.SearchLoad;
 import dev.convoy.cli.bench.load.Topology;
 import dev.convoy.cli.bench.load.VisibilityProbes;
 import dev.convoy.cli.bench.load.WriteLoad;
+import dev.convoy.cli.bench.oracle.Observation;
 import dev.convoy.cli.bench.oracle.Oracle;
+import dev.convoy.cli.bench.oracle.SearchAnswer;
 import dev.convoy.cli.bench.workload.Workload;
 import dev.convoy.model.Json;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -111,13 +114,16 @@ final class BenchmarkRun {
         .put("search_retries", selector.getRetryCount())
         .put("checked_searches", searches.getAnswerCount())
         .put("checked_hits", searches.getHitCount())
+        .put("incomplete_answers", countAnswers(SearchAnswer::isIncomplete))
         .put(
-            "incomplete_answers",
-            searches.getObservations().stream()
-                .filter(observation -> observation.answer().isIncomplete())
-                .count())
+            "unbounded_staleness_answers",
+            countAnswers(answer -> answer.stalenessMillis() == SearchAnswer.UNBOUNDED_STALENESS))
         .put("wrong_counts", wrongCountCount)
         .put("wrong_answers", wrongAnswers.getCount() + wrongCountCount);
+  }
+
+  private long countAnswers(Predicate<SearchAnswer> condition) {
+    return searches.getObservations().stream().map(Observation::answer).filter(condition).count();
   }
 
   private void preloadStreams() {

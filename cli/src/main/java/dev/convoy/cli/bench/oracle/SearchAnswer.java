@@ -23,6 +23,9 @@ public record SearchAnswer(
     boolean isIncomplete) {
   public static final long NO_FRESHNESS = -1;
 
+  /** The staleness of a response that reports no bound, or is marked incomplete. */
+  public static final long UNBOUNDED_STALENESS = Integer.MAX_VALUE;
+
   /** A date histogram bucket. {@code average} is NaN if no event in it has the metric. */
   public record Interval(long startMillis, long count, double average) {}
 

@@ -77,7 +77,9 @@ public final class SearchAnswerParser {
     long reported = freshness.path("staleness_ms").longValue(-1);
     isIncomplete = freshness.path("incomplete").booleanValue(false);
     stalenessMillis =
-        reported < 0 || isIncomplete ? Integer.MAX_VALUE : Math.min(reported, Integer.MAX_VALUE);
+        reported < 0 || isIncomplete
+            ? SearchAnswer.UNBOUNDED_STALENESS
+            : Math.min(reported, SearchAnswer.UNBOUNDED_STALENESS);
   }
 
   private void parseHitsObject() {
