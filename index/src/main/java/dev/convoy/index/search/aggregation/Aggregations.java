@@ -119,7 +119,8 @@ public final class Aggregations {
       Aggregations children = parseLevel(entry.getValue(), nowMillis, depth + 1);
       level.names.add(entry.getKey());
       level.aggregations.add(
-          parseAggregation(definition.getKey(), definition.getValue(), children, nowMillis));
+          parseAggregation(
+              definition.getKey(), definition.getValue(), children, nowMillis, depth == 1));
       level.descendantCount += 1 + children.descendantCount;
       SearchLimits.checkLimit(
           "the number of aggregations", level.descendantCount, SearchLimits.MAX_AGGREGATION_COUNT);
@@ -128,17 +129,17 @@ public final class Aggregations {
   }
 
   private static Aggregation parseAggregation(
-      String type, JsonNode body, Aggregations children, long nowMillis) {
+      String type, JsonNode body, Aggregations children, long nowMillis, boolean isTopLevel) {
     Aggregation aggregation =
         switch (type) {
-          case "terms" -> new TermsAggregation(body, children, nowMillis);
+          case "terms" -> new TermsAggregation(body, children, nowMillis, isTopLevel);
           case "histogram", "date_histogram" ->
               new HistogramAggregation(type, body, children, nowMillis);
           case "range", "date_range" -> new RangeAggregation(type, body, children, nowMillis);
           case "filter" -> new FilterAggregation(body, children, nowMillis);
           case "stats", "min", "max", "sum", "avg", "value_count" ->
               new StatisticsAggregation(type, body, nowMillis);
-          case "cardinality" -> new CardinalityAggregation(body, nowMillis);
+          case "cardinality" -> new CardinalityAggregation(body, nowMillis, isTopLevel);
           case "percentiles" -> new PercentilesAggregation(body, nowMillis);
           case "top_hits" -> new TopHitsAggregation(body, nowMillis);
           default -> throw Options.createError("unknown or unsupported aggregation [" + type + "]");

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** A document count and the states of the sub-aggregations over those documents. */
 final class Bucket {
+  private static final Aggregation.State[] NO_CHILDREN = {};
+
   private final List<String> childNames;
   private final Aggregation.State[] children;
   private long documentCount;
@@ -14,6 +16,13 @@ final class Bucket {
   Bucket(List<String> childNames, Aggregation.State[] children) {
     this.childNames = childNames;
     this.children = children;
+  }
+
+  /** Returns a bucket without sub-aggregations. */
+  static Bucket ofCount(long documentCount) {
+    var bucket = new Bucket(List.of(), NO_CHILDREN);
+    bucket.documentCount = documentCount;
+    return bucket;
   }
 
   long getDocumentCount() {

@@ -40,7 +40,7 @@ abstract class BucketAggregation implements Aggregation {
   abstract void renderBuckets(String name, Buckets buckets, RenderContext context);
 
   /** Drops the buckets that a shard need not send. */
-  void trimShardBuckets(Buckets buckets) {}
+  void trimShardBuckets(Buckets buckets, ShardContext shard) {}
 
   @Override
   public final void resolveFields(Mapping mapping, AggregatedFields fields) {
@@ -116,7 +116,13 @@ abstract class BucketAggregation implements Aggregation {
       int[] rows = column.getRows();
       Bucket previous = null;
       for (int i = 0; i < valueCount; i++) {
-        Bucket bucket = ((Buckets) parents[rows[i]]).getBucketOfValue(values[i], toKey, budget);
+        // Documents in time order fill a histogram's buckets one after another.
+        Bucket bucket =
+            previous != null
+                    && values[i] == values[i - 1]
+                    && parents[rows[i]].equals(parents[rows[i - 1]])
+                ? previous
+                : ((Buckets) parents[rows[i]]).getBucketOfValue(values[i], toKey, budget);
         if (i == 0 || rows[i] != rows[i - 1] || !bucket.equals(previous)) {
           batch.add(docs[rows[i]], bucket);
         }
@@ -178,7 +184,7 @@ abstract class BucketAggregation implements Aggregation {
 
     @Override
     public void writeTo(ByteWriter output, ShardContext shard) {
-      trimShardBuckets(this);
+      trimShardBuckets(this, shard);
       output.writeVarLong(droppedDocumentCount);
       output.writeVarLong(countErrorBound);
       output.writeVarLong(bucketsByKey.size());

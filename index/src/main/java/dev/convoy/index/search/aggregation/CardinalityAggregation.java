@@ -29,8 +29,10 @@ final class CardinalityAggregation implements Aggregation {
 
   private final FieldSource source;
   private final int capacity;
+  private final boolean isTopLevel;
 
-  CardinalityAggregation(JsonNode body, long nowMillis) {
+  CardinalityAggregation(JsonNode body, long nowMillis, boolean isTopLevel) {
+    this.isTopLevel = isTopLevel;
     Options options = Options.parse("cardinality", body, "field", "missing", "precision_threshold");
     source = new FieldSource("cardinality", options, nowMillis, FieldType.KEYWORD);
     capacity = Math.clamp(options.getCount("precision_threshold", 0), MIN_CAPACITY, MAX_CAPACITY);
@@ -54,6 +56,9 @@ final class CardinalityAggregation implements Aggregation {
   @Override
   public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
+    if (isTopLevel && source.isPlainKeyword(shard)) {
+      return source.openTermCounts(shard, leaf);
+    }
     ColumnValues column = source.openColumn(shard, leaf);
     var hasher = new ValueHasher(source.openDecoder(shard, leaf));
     return (docs, states, count) -> {
@@ -63,6 +68,12 @@ final class CardinalityAggregation implements Aggregation {
         ((Sample) states[column.getRows()[i]]).addHash(hash, shard.budget);
       }
     };
+  }
+
+  private static long computeHash(Object key, ByteWriter buffer) {
+    buffer.truncate(0);
+    Values.write(buffer, key);
+    return StringHelper.murmurhash3_x64_128(buffer.array(), 0, buffer.length(), 0)[0];
   }
 
   /** Hashes the keys of one segment's values, behind a direct-mapped cache that grows on misses. */
@@ -87,9 +98,7 @@ final class CardinalityAggregation implements Aggregation {
       if (slots[index] == value && slots[index + 1] != 0) {
         return slots[index + 1];
       }
-      buffer.truncate(0);
-      Values.write(buffer, toKey.apply(value));
-      long hash = StringHelper.murmurhash3_x64_128(buffer.array(), 0, buffer.length(), 0)[0];
+      long hash = computeHash(toKey.apply(value), buffer);
       slots[index] = value;
       slots[index + 1] = hash;
       if (++missCount > slots.length / 2 && slots.length < 2 * MAX_SLOT_COUNT) {
@@ -123,6 +132,9 @@ final class CardinalityAggregation implements Aggregation {
 
     @Override
     public void writeTo(ByteWriter output, ShardContext shard) {
+      var buffer = new ByteWriter(Long.BYTES);
+      source.visitCountedTerms(
+          shard, (term, _) -> addHash(computeHash(term.utf8ToString(), buffer), shard.budget));
       output.writeVarLong(zeroBitCount);
       output.writeVarLong(hashes.size());
       Arrays.stream(hashes.toArray()).forEach(output::writeLong);

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.aggregation;
 
+import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
@@ -10,9 +11,13 @@ import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -89,6 +94,32 @@ final class FieldSource {
               : parser.parseStoredValue(field, Objects.requireNonNull(missing)));
     }
     return column;
+  }
+
+  /** Returns whether {@link #openTermCounts} can replace the column and its decoder. */
+  boolean isPlainKeyword(ShardContext shard) {
+    return getField(shard).type() == FieldType.KEYWORD
+        && missing == null
+        && !name.equals(INDEX_FIELD.name());
+  }
+
+  /** Counts terms for a top-level aggregation, which reads them from {@code shard} at the end. */
+  Aggregation.SegmentCollector openTermCounts(ShardContext shard, LeafReaderContext leaf) {
+    Column column = ColumnValues.findColumn(leaf.reader(), name);
+    if (column == null) {
+      return (_, _, _) -> {};
+    }
+    var counts = new TermCounts(column, openColumn(shard, leaf), shard.budget);
+    shard.termCounts.computeIfAbsent(this, _ -> new ArrayList<>()).add(counts);
+    return (docs, _, count) -> counts.addDocuments(docs, count);
+  }
+
+  /** Passes the terms that {@link #openTermCounts} counted, and their document counts. */
+  void visitCountedTerms(ShardContext shard, ObjLongConsumer<BytesRef> visitor) {
+    List<TermCounts> segments = shard.termCounts.get(this);
+    if (segments != null) {
+      TermCounts.mergeSegments(segments, visitor);
+    }
   }
 
   Aggregation.SegmentCollector openNumbers(

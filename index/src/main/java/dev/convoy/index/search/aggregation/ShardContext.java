@@ -5,6 +5,7 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.lucene.search.Query;
 import tools.jackson.databind.JsonNode;
@@ -14,6 +15,7 @@ final class ShardContext {
   final SnapshotSearcher searcher;
   final Mapping mapping;
   final SearchBudget budget;
+  final Map<FieldSource, List<TermCounts>> termCounts = new HashMap<>();
   private final Map<JsonNode, Query> compiledQueries = new HashMap<>();
 
   ShardContext(SnapshotSearcher searcher, Mapping mapping, SearchBudget budget) {

@@ -9,8 +9,10 @@ import dev.convoy.model.Json;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import tools.jackson.databind.JsonNode;
@@ -20,17 +22,20 @@ final class TermsAggregation extends BucketAggregation {
   /** Results are exact by default for a field with up to this many distinct values per shard. */
   private static final int MIN_DEFAULT_SHARD_SIZE = 500;
 
+  private static final int KEPT_BUCKET_BYTES = 160;
   private static final JsonNode BY_COUNT = Json.MAPPER.createObjectNode().put("_count", "desc");
 
   private final FieldSource source;
   private final int size;
   private final int shardSize;
   private final int minDocumentCount;
+  private final boolean isTopLevel;
   private final JsonNode firstCriterion;
   private final Comparator<Map.Entry<Object, Bucket>> order;
 
-  TermsAggregation(JsonNode body, Aggregations children, long nowMillis) {
+  TermsAggregation(JsonNode body, Aggregations children, long nowMillis, boolean isTopLevel) {
     super(children);
+    this.isTopLevel = isTopLevel;
     // The last two options choose an algorithm in Elasticsearch and never change a result.
     Options options =
         Options.parse(
@@ -67,6 +72,9 @@ final class TermsAggregation extends BucketAggregation {
   @Override
   SegmentCollector openKeys(ShardContext shard, LeafReaderContext leaf, SegmentBuckets target)
       throws IOException {
+    if (countsTerms(shard)) {
+      return source.openTermCounts(shard, leaf);
+    }
     ColumnValues column = source.openColumn(shard, leaf);
     LongFunction<Object> toKey = source.openDecoder(shard, leaf);
     return (docs, states, count) ->
@@ -74,31 +82,43 @@ final class TermsAggregation extends BucketAggregation {
   }
 
   @Override
-  void trimShardBuckets(Buckets buckets) {
-    if (buckets.bucketsByKey.size() <= shardSize) {
+  void trimShardBuckets(Buckets buckets, ShardContext shard) {
+    if (!countsTerms(shard) && buckets.bucketsByKey.size() <= shardSize) {
       return;
     }
-
     var kept = new PriorityQueue<>(order.reversed());
-    long largestDroppedCount = 0;
-    for (Map.Entry<Object, Bucket> entry : buckets.bucketsByKey.entrySet()) {
-      Map.Entry<Object, Bucket> dropped = entry;
-      if (kept.size() < shardSize || order.compare(entry, kept.element()) < 0) {
-        kept.add(Map.entry(entry.getKey(), entry.getValue()));
-        if (kept.size() <= shardSize) {
-          continue;
-        }
-        dropped = kept.remove();
-      }
-      long count = dropped.getValue().getDocumentCount();
-      buckets.droppedDocumentCount += count;
-      largestDroppedCount = Math.max(largestDroppedCount, count);
-    }
+    var dropped = new LongSummaryStatistics();
+    BiConsumer<Object, Bucket> selector =
+        (key, bucket) -> {
+          Map.Entry<Object, Bucket> entry = Map.entry(key, bucket);
+          if (kept.size() < shardSize) {
+            kept.add(entry);
+          } else if (order.compare(entry, kept.element()) < 0) {
+            dropped.accept(kept.remove().getValue().getDocumentCount());
+            kept.add(entry);
+          } else {
+            dropped.accept(bucket.getDocumentCount());
+          }
+        };
+    buckets.bucketsByKey.forEach(selector);
+    source.visitCountedTerms(
+        shard,
+        (term, documentCount) -> {
+          if (kept.size() < shardSize) {
+            shard.budget.reserveBytes(KEPT_BUCKET_BYTES + 2L * term.length);
+          }
+          selector.accept(term.utf8ToString(), Bucket.ofCount(documentCount));
+        });
+    buckets.droppedDocumentCount = dropped.getSum();
     buckets.bucketsByKey.clear();
     kept.forEach(entry -> buckets.bucketsByKey.put(entry.getKey(), entry.getValue()));
     // A key among the first overall is also among the first of each shard that has it.
     buckets.countErrorBound =
-        firstCriterion.has("_key") && minDocumentCount == 1 ? 0 : largestDroppedCount;
+        firstCriterion.has("_key") && minDocumentCount == 1 ? 0 : Math.max(0, dropped.getMax());
+  }
+
+  private boolean countsTerms(ShardContext shard) {
+    return isTopLevel && children.isEmpty() && source.isPlainKeyword(shard);
   }
 
   @Override
