@@ -17,14 +17,17 @@ final class ReadExecutor implements Executor, AutoCloseable {
   static final int MAX_ACTIVE_READS = 4_096;
 
   private static final int MAX_INLINE_REQUEST_BYTES = 2_048;
-  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_BUSY_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Covers one garbage collection or preemption, which says nothing about the next read. */
+  private static final long MAX_STALL_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final long PAUSE_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Limits a pause to 5 seconds. */
   private static final long MAX_PENALIZED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final ThreadLocal<long[]> inlineResumeNanos =
-      ThreadLocal.withInitial(() -> new long[] {System.nanoTime()});
+  private final ThreadLocal<InlineCredit> inlineCredit = ThreadLocal.withInitial(InlineCredit::new);
   private final HashedWheelTimer coarseTimer =
       new HashedWheelTimer(
           Thread.ofPlatform().name("search-timer").daemon().factory(), 10, TimeUnit.MILLISECONDS);
@@ -42,6 +45,12 @@ final class ReadExecutor implements Executor, AutoCloseable {
           null,
           true);
 
+  /** Two token buckets of an I/O thread, each as the time at which it is no longer empty. */
+  private static final class InlineCredit {
+    long busyUntilNanos = System.nanoTime();
+    long stalledUntilNanos = busyUntilNanos;
+  }
+
   /** Starts a read on a search thread, or throws a 429 if too many are in progress. */
   <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read) {
     return admit(read, pool);
@@ -56,18 +65,19 @@ final class ReadExecutor implements Executor, AutoCloseable {
    * the square of its duration.
    */
   <T> CompletableFuture<T> admitInline(int requestBytes, Supplier<CompletableFuture<T>> read) {
-    long[] resumeNanos = inlineResumeNanos.get();
+    InlineCredit credit = inlineCredit.get();
     long startNanos = System.nanoTime();
-    if (requestBytes > MAX_INLINE_REQUEST_BYTES || startNanos - resumeNanos[0] < 0) {
+    if (requestBytes > MAX_INLINE_REQUEST_BYTES
+        || startNanos - credit.busyUntilNanos < 0
+        || startNanos - credit.stalledUntilNanos < 0) {
       return admit(read);
     }
     CompletableFuture<T> result = admit(read, Runnable::run);
     long durationNanos = Math.min(System.nanoTime() - startNanos, MAX_PENALIZED_NANOS);
-    long creditNanos = Math.min(startNanos - resumeNanos[0], MAX_CREDIT_NANOS);
-    resumeNanos[0] =
-        startNanos
-            - creditNanos
-            + durationNanos * 3 / 2
+    credit.busyUntilNanos =
+        Math.max(credit.busyUntilNanos, startNanos - MAX_BUSY_CREDIT_NANOS) + durationNanos * 3 / 2;
+    credit.stalledUntilNanos =
+        Math.max(credit.stalledUntilNanos, startNanos - MAX_STALL_CREDIT_NANOS)
             + durationNanos * (durationNanos / PAUSE_UNIT_NANOS);
     return result;
   }
