@@ -21,6 +21,11 @@ public interface ShardSnapshot extends Closeable {
   /** Returns the newest mapping in the history, or null if the history is empty. */
   @Nullable LoggedMapping getMapping();
 
+  /** Returns what a reader attached to this snapshot or to another one of the same state. */
+  @Nullable Object getAttachment();
+
+  void setAttachment(Object attachment);
+
   /** Returns the document that operation {@code seqNo} wrote. */
   StoredDocument readDocument(long seqNo) throws IOException;
 

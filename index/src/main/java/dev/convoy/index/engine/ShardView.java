@@ -39,6 +39,7 @@ final class ShardView {
   private final long end;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile @Nullable IndexReader reader;
+  private volatile @Nullable Object attachment;
 
   /** A segment or tail. Its columns lack {@code purgedCount} deleted documents. */
   record Leaf(History history, ColumnSet columns, int purgedCount) {}
@@ -182,6 +183,16 @@ final class ShardView {
     @Override
     public @Nullable LoggedMapping getMapping() {
       return capture.mapping();
+    }
+
+    @Override
+    public @Nullable Object getAttachment() {
+      return attachment;
+    }
+
+    @Override
+    public void setAttachment(Object value) {
+      attachment = value;
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.TopHits;
+import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,27 +43,37 @@ public final class SearchExecution {
 
   /** Searches a shard of {@code index}. The snapshot must stay open until {@link #finish}. */
   public void searchShard(IndexInfo index, ShardSnapshot snapshot) {
-    budget.checkDeadline();
-    checkResultWindow(index);
+    ShardLayout layout =
+        ShardReadException.attributeFailure(
+            snapshot.getShardId(), () -> ShardLayout.getOrCreate(index, snapshot));
+    checkResultWindow(layout);
     SearchPlan plan =
         plans.computeIfAbsent(
-            selectMapping(index, snapshot),
-            mapping -> SearchPlan.compile(request, mapping, fields));
+            layout.mapping(), mapping -> SearchPlan.compile(request, mapping, fields));
+    TimeBoundedQuery query = plan.query();
+    if (query.isBounded()
+        && (query.min() > layout.maxTimestamp() || query.max() < layout.minTimestamp())) {
+      return;
+    }
+    budget.checkDeadline();
     if (!plan.matches().isSimple()) {
       budget.abortTrial();
     }
-    shards.put(
-        new ShardName(index.getName(), snapshot.getShardId().shard()),
-        new SearchedShard(snapshot, plan));
+    long countBefore = queue.getAddedCount();
     byte[] aggregations;
     // The shard's buckets are garbage once they are serialized.
     try (SearchBudget shardBudget = budget.createChild()) {
-      var search = new ShardSearch(request, plan, snapshot, index, queue, shardBudget);
+      var search = new ShardSearch(request, plan, snapshot, layout, queue, shardBudget);
       matchCount +=
           ShardReadException.attributeFailure(
               snapshot.getShardId(),
               () -> search.searchSegments(request.countLimit() - matchCount));
       aggregations = search.finishAggregations();
+    }
+    if (queue.getAddedCount() > countBefore) {
+      shards.put(
+          new ShardName(index.getName(), snapshot.getShardId().shard()),
+          new SearchedShard(snapshot, plan));
     }
     if (aggregations != null) {
       budget.reserveBytes(aggregations.length);
@@ -82,24 +93,12 @@ public final class SearchExecution {
     return Objects.requireNonNull(shards.get(new ShardName(hit.indexName(), hit.shard())));
   }
 
-  private void checkResultWindow(IndexInfo index) {
-    String setting = index.getSettingsOrDefault("index.max_result_window", "");
+  private void checkResultWindow(ShardLayout layout) {
     long window = (long) request.hits().from() + request.hits().size();
     SearchLimits.checkLimit(
-        "from + size, which [index.max_result_window] limits,",
-        window,
-        setting.isEmpty() ? SearchLimits.DEFAULT_RESULT_WINDOW : Long.parseLong(setting));
-    if (shards.isEmpty()) {
+        "from + size, which [index.max_result_window] limits,", window, layout.maxResultWindow());
+    if (plans.isEmpty()) {
       budget.reserveBytes(window * HitQueue.HIT_BYTES);
     }
-  }
-
-  /** Either the catalog or the shard's history can be ahead. A newer mapping only adds fields. */
-  private static Mapping selectMapping(IndexInfo index, ShardSnapshot snapshot) {
-    ShardSnapshot.LoggedMapping logged = snapshot.getMapping();
-    return Mapping.parse(
-        logged != null && logged.version() > index.getMappingVersion()
-            ? logged.json()
-            : index.getMappingJson());
   }
 }

@@ -6,21 +6,23 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
 import java.util.Objects;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code @timestamp} column of one segment. */
 final class SegmentTimestamps {
-  private final LeafReader reader;
-  private final long min;
-  private final long max;
+  final LeafReaderContext leaf;
+  final long min;
+  final long max;
   private final boolean isDense;
   private final boolean isSorted;
   private final @Nullable Column column;
 
-  SegmentTimestamps(LeafReader reader) {
+  SegmentTimestamps(LeafReaderContext leaf) {
+    LeafReader reader = leaf.reader();
     this.column = ColumnValues.findColumn(reader, Mapping.TIMESTAMP_FIELD);
     ValueBounds bounds = column == null ? null : column.bounds();
-    this.reader = reader;
+    this.leaf = leaf;
     this.min = bounds == null ? Long.MAX_VALUE : bounds.minimum();
     this.max = bounds == null ? Long.MIN_VALUE : bounds.maximum();
     this.isDense =
@@ -49,10 +51,10 @@ final class SegmentTimestamps {
   /** Returns the number of leading documents of a sorted segment that are above {@code limit}. */
   int countAbove(long limit) {
     if (limit >= max || limit < min) {
-      return limit >= max ? 0 : reader.maxDoc();
+      return limit >= max ? 0 : leaf.reader().maxDoc();
     }
     int low = 0;
-    int high = reader.maxDoc();
+    int high = leaf.reader().maxDoc();
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (Objects.requireNonNull(column).values().get(middle) > limit) {
@@ -66,6 +68,6 @@ final class SegmentTimestamps {
 
   /** Like {@link #countAbove}, but includes the documents at {@code limit}. */
   int countAtOrAbove(long limit) {
-    return limit <= min ? reader.maxDoc() : countAbove(limit - 1);
+    return limit <= min ? leaf.reader().maxDoc() : countAbove(limit - 1);
   }
 }

@@ -12,7 +12,6 @@ import dev.convoy.index.search.match.SegmentMatches;
 import dev.convoy.index.search.match.SegmentRange;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.index.search.query.TimeBoundedQuery;
-import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
@@ -30,7 +29,7 @@ final class ShardSearch {
   private final SearchPlan plan;
   private final TimeBoundedQuery query;
   private final ShardSnapshot snapshot;
-  private final IndexInfo index;
+  private final ShardLayout layout;
   private final HitQueue queue;
   private final SearchBudget budget;
 
@@ -59,14 +58,14 @@ final class ShardSearch {
       SearchRequest request,
       SearchPlan plan,
       ShardSnapshot snapshot,
-      IndexInfo index,
+      ShardLayout layout,
       HitQueue queue,
       SearchBudget budget) {
     this.request = request;
     this.plan = plan;
     this.query = plan.query();
     this.snapshot = snapshot;
-    this.index = index;
+    this.layout = layout;
     this.queue = queue;
     this.budget = budget;
   }
@@ -74,10 +73,10 @@ final class ShardSearch {
   /** Returns the number of matches, which is exact unless it exceeds {@code limit}. */
   long searchSegments(long limit) throws IOException {
     countLimit = limit;
-    List<LeafReaderContext> newestFirst = snapshot.getReader().leaves();
-    for (LeafReaderContext leaf :
+    List<SegmentTimestamps> newestFirst = layout.newestFirst();
+    for (SegmentTimestamps timestamps :
         request.hits().favorsOldDocuments() ? newestFirst.reversed() : newestFirst) {
-      var timestamps = new SegmentTimestamps(leaf.reader());
+      LeafReaderContext leaf = timestamps.leaf;
       if (!query.isBounded() || timestamps.mayIntersect(query.min(), query.max())) {
         boolean needsHits = mayContainHits(leaf, timestamps);
         if (needsHits || needsAllMatches()) {
@@ -128,7 +127,7 @@ final class ShardSearch {
 
   private Prepared prepare() throws IOException {
     if (prepared == null) {
-      var searcher = new SnapshotSearcher(snapshot, index);
+      var searcher = new SnapshotSearcher(snapshot, layout.index());
       Aggregations aggregations = request.aggregations();
       prepared =
           new Prepared(

@@ -76,7 +76,8 @@ public final class Router {
     try {
       var decoder = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
       List<String> segments = splitPath(decoder.rawPath());
-      segments.replaceAll(segment -> new QueryStringDecoder(segment).path());
+      segments.replaceAll(
+          segment -> segment.indexOf('%') < 0 ? segment : new QueryStringDecoder(segment).path());
       RouteEntry entry = findEntry(method, decoder.rawPath(), segments);
       Map<String, String> parameters = readQuery(decoder, entry.route);
       for (int i = 0; i < segments.size(); i++) {
@@ -126,8 +127,14 @@ public final class Router {
   }
 
   private static List<String> splitPath(String path) {
-    List<String> segments = new ArrayList<>(List.of(path.split("/", -1)));
-    segments.removeIf(String::isEmpty);
+    List<String> segments = new ArrayList<>();
+    for (int start = 0, end; start < path.length(); start = end + 1) {
+      end = path.indexOf('/', start);
+      end = end < 0 ? path.length() : end;
+      if (end > start) {
+        segments.add(path.substring(start, end));
+      }
+    }
     return segments;
   }
 

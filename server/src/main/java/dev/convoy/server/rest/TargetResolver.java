@@ -1,5 +1,7 @@
 package dev.convoy.server.rest;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Wildcards;
@@ -30,6 +32,9 @@ public final class TargetResolver {
   public static final Set<String> PARAMETERS =
       Set.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
 
+  private static final LoadingCache<Resource, List<String>> ALIAS_TARGETS =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(Aliases::listTargets);
+
   private TargetResolver() {}
 
   /** Resolves the {@code {target}} path parameter, which defaults to all indices. */
@@ -40,6 +45,11 @@ public final class TargetResolver {
   /** Returns distinct indices in expression order, with a stream's oldest index first. */
   public static List<IndexInfo> resolveIndices(
       ClusterState state, RestRequest request, String expression) {
+    StreamInfo stream = state.streams().get(expression);
+    if (stream != null) {
+      request.checkAccess(expression);
+      return listBackingIndices(state, stream);
+    }
     Map<Long, IndexInfo> indices = new LinkedHashMap<>();
     for (String part : expression.split(",", -1)) {
       if (part.startsWith("-")) {
@@ -79,8 +89,8 @@ public final class TargetResolver {
   /** Returns a stream's indices, oldest first. */
   public static List<IndexInfo> listBackingIndices(ClusterState state, StreamInfo stream) {
     List<IndexInfo> indices = new ArrayList<>(stream.getIndexUuidsCount());
-    for (long uuid : stream.getIndexUuidsList()) {
-      indices.add(Objects.requireNonNull(state.indices().get(uuid)));
+    for (int i = 0; i < stream.getIndexUuidsCount(); i++) {
+      indices.add(Objects.requireNonNull(IndexLookup.findIndex(state, stream.getIndexUuids(i))));
     }
     return indices;
   }
@@ -117,11 +127,11 @@ public final class TargetResolver {
         stream == null && index == null ? state.findResource(Resource.Kind.ALIAS, part) : null;
     if (alias != null) {
       // The error names only the alias, because the caller may not know its targets.
-      if (!Aliases.listTargets(alias).stream().allMatch(request.permittedNames())) {
+      if (!ALIAS_TARGETS.get(alias).stream().allMatch(request.permittedNames())) {
         throw RestErrors.createAccessError(request.route().privilege(), part);
       }
       // A follower that lacks one of the targets must not answer from the others.
-      for (String target : Aliases.listTargets(alias)) {
+      for (String target : ALIAS_TARGETS.get(alias)) {
         if (!state.streams().containsKey(target)
             && !state.indicesByName().containsKey(target)
             && !request.getBoolean("ignore_unavailable", false)) {
@@ -163,7 +173,7 @@ public final class TargetResolver {
 
   private static List<IndexInfo> listAliasedIndices(ClusterState state, Resource alias) {
     List<IndexInfo> indices = new ArrayList<>();
-    for (String target : Aliases.listTargets(alias)) {
+    for (String target : ALIAS_TARGETS.get(alias)) {
       findMatches(state.streams(), target)
           .forEach(stream -> indices.addAll(listBackingIndices(state, stream)));
       indices.addAll(findMatches(state.indicesByName(), target));

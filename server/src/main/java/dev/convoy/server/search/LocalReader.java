@@ -9,6 +9,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.rest.IndexLookup;
 import dev.convoy.server.shard.ShardService;
 import dev.convoy.server.shard.ShardService.LocalCopy;
 import java.time.Duration;
@@ -211,7 +212,7 @@ record LocalReader(
       opened.add(pins.acquireShard(requirements.pin(), shardId));
       return null;
     }
-    IndexInfo index = metadata.getState().indices().get(shardId.indexUuid());
+    IndexInfo index = IndexLookup.findIndex(metadata.getState(), shardId.indexUuid());
     LocalCopy copy = shards.findCopy(shardId);
     ShardService.State state = copy == null ? ShardService.State.RECOVERING : copy.getState();
     if (index == null || copy == null || state == ShardService.State.RECOVERING) {

@@ -22,6 +22,7 @@ public final class HitQueue {
   private final TreeSet<Hit> hits;
   private final Map<@Nullable Object, Hit> hitsByCollapseKey = new HashMap<>();
   private @Nullable Hit threshold;
+  private long addedCount;
   private float maxScore = Float.NEGATIVE_INFINITY;
 
   public HitQueue(HitRequest request) {
@@ -32,6 +33,11 @@ public final class HitQueue {
   /** Returns the hit that a new one must precede, or null while the queue is not full. */
   public @Nullable Hit getThreshold() {
     return threshold;
+  }
+
+  /** Returns how many hits have entered the queue, including those that have left it. */
+  public long getAddedCount() {
+    return addedCount;
   }
 
   public void add(Hit hit) {
@@ -49,6 +55,7 @@ public final class HitQueue {
       hitsByCollapseKey.put(hit.collapseKey(), hit);
     }
     hits.add(hit);
+    addedCount++;
     if (hits.size() > request.getWindowSize()) {
       hitsByCollapseKey.remove(hits.removeLast().collapseKey());
     }
