@@ -10,10 +10,6 @@ final class BitReader {
     bitOffset = (long) offset << 3;
   }
 
-  long getBitOffset() {
-    return bitOffset;
-  }
-
   long readBits(int width) {
     long value = peekBits() & ((1L << width) - 1);
     bitOffset += width;

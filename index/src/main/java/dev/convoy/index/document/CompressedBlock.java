@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * the original length or 0 if the content is not compressed, then the content.
  */
 public final class CompressedBlock {
-  private static final int MIN_COMPRESSIBLE_BYTES = 32;
+  private static final int MIN_COMPRESSIBLE_BYTES = 256;
   private static final int COMPRESSION_LEVEL = 1;
 
   // Creating a context costs more than using it. A pool holds at most one per concurrent caller.
@@ -30,7 +30,8 @@ public final class CompressedBlock {
               IDLE_COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
       byte[] compressed = compressor.compress(Arrays.copyOf(content, length));
       IDLE_COMPRESSORS.push(compressor);
-      if (compressed.length < length - 2) {
+      // Every copy pays for decompression, so a small saving is not worth it.
+      if (compressed.length < length - length / 8) {
         var block = new ByteWriter(compressed.length + 10);
         block.writeVarLong(length);
         block.writeBytes(compressed, 0, compressed.length);
