@@ -113,6 +113,20 @@ class DataNodeTest {
     assertThat(nodes.getLast().findCopy(SHARD_ID)).isSameAs(backup);
   }
 
+  @Test
+  void primaryAcknowledgesWritesDuringALongApply(@TempDir Path directory) throws IOException {
+    var primary = (HostedCopy) startShard(directory).getFirst().findCopy(SHARD_ID);
+    primary.applier.lock.lock();
+    try {
+      commitWrite(primary, WriteItem.Type.CREATE, "{}");
+      assertThat(commitWrite(primary, WriteItem.Type.INDEX, "{}").version()).isEqualTo(2);
+      assertThat(primary.getAppliedEnd()).isZero();
+    } finally {
+      primary.applier.lock.unlock();
+    }
+    primary.waitUntilApplied(2, TIMEOUT).join();
+  }
+
   /** A later primary may have changed or deleted the document. */
   @Test
   void isolatedPrimaryReportsNothingAboutItsDocuments(@TempDir Path directory) throws IOException {
