@@ -36,7 +36,7 @@ public final class Installation {
     return root.resolve(isReleaseArchive ? "lib/local-store" : "local-store/target/lib") + "/*";
   }
 
-  private static Path findRoot() {
+  static Path findRoot() {
     var location = Installation.class.getProtectionDomain().getCodeSource().getLocation();
     Path codePath = Path.of(URI.create(location.toString()));
     for (Path directory = codePath; directory != null; directory = directory.getParent()) {

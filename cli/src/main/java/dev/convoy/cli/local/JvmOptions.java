@@ -8,8 +8,10 @@ import java.util.List;
  * Divides a machine among the JVMs of a local cluster. By default each JVM would size its heap and
  * its GC, JIT and I/O threads as if it had the machine to itself.
  */
-record JvmOptions(int coreCount, long memoryMib) {
-  static JvmOptions detectMachine() {
+public record JvmOptions(int coreCount, long memoryMib) {
+  private static final long MIN_FIXED_HEAP_MEMORY_MIB = 30 << 10;
+
+  public static JvmOptions detectMachine() {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return new JvmOptions(Runtime.getRuntime().availableProcessors(), memoryBytes >> 20);
@@ -21,6 +23,13 @@ record JvmOptions(int coreCount, long memoryMib) {
     // Twice the even share, because load is uneven across nodes.
     int processorCount = Math.max(2, Math.min(coreCount, Math.ceilDiv(2 * coreCount, nodeCount)));
     return createOptions(heapMib, processorCount);
+  }
+
+  /** Returns no options on a small machine, whose other programs need the untouched memory. */
+  public List<String> getFixedHeapOptions() {
+    return memoryMib < MIN_FIXED_HEAP_MEMORY_MIB
+        ? List.of()
+        : List.of("@" + Installation.findRoot().resolve("bin/fixed-heap.options"));
   }
 
   List<String> getStoreOptions() {

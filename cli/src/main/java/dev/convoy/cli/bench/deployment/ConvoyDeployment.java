@@ -7,12 +7,14 @@ import dev.convoy.cli.bench.load.Topology;
 import dev.convoy.cli.emulator.Traffic;
 import dev.convoy.cli.local.ClusterManifest;
 import dev.convoy.cli.local.ClusterSecurity;
+import dev.convoy.cli.local.JvmOptions;
 import dev.convoy.cli.local.TemporaryCluster;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Three Convoy regions behind the link emulator, which counts their bytes. */
@@ -28,7 +30,10 @@ public final class ConvoyDeployment implements Deployment {
             options.parentDirectory(),
             LaunchOptions.REGION_NAMES.size(),
             options.nodesPerRegion(),
-            options.nodeJvmOptions());
+            Stream.concat(
+                    JvmOptions.detectMachine().getFixedHeapOptions().stream(),
+                    options.nodeJvmOptions().stream())
+                .toList());
     System.err.println("Starting Convoy in " + cluster.getCluster().getDirectory());
     if (options.retainsFiles()) {
       cluster.retainFiles();
