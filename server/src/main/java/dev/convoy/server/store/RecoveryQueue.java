@@ -3,6 +3,7 @@ package dev.convoy.server.store;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StoredCommit;
 import java.io.IOException;
 import java.util.List;
@@ -48,7 +49,7 @@ final class RecoveryQueue {
     running.add(recovery);
     try {
       for (int failureCount = 0; ; failureCount++) {
-        try (var _ = permits.acquire(sizeBytes)) {
+        try (var _ = permits.acquire(sizeBytes, getPriority(recovery.getShardId()))) {
           StoredCommit commit = attempt.run(pin);
           recordCompletion(recovery);
           return commit;
@@ -81,6 +82,15 @@ final class RecoveryQueue {
         .distinct()
         .map(Recovery::getProgress)
         .toList();
+  }
+
+  /**
+   * The newest index goes first. Until it is rebuilt, new writes enlarge its commit by about 2.6
+   * times the bytes that they take as history.
+   */
+  private long getPriority(ShardId shardId) {
+    IndexInfo index = control.getState().indices().get(shardId.indexUuid());
+    return index == null ? 0 : index.getCreatedMillis();
   }
 
   private void recordCompletion(Recovery recovery) {

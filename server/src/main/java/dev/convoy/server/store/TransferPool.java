@@ -36,7 +36,7 @@ final class TransferPool {
     try {
       for (int index = 0; index < chunks.size() && !failed.get(); index++) {
         Chunk chunk = chunks.get(index);
-        ByteSemaphore.Permit permit = permits.acquire(chunk.length());
+        ByteSemaphore.Permit permit = permits.acquire(chunk.length(), 0);
         results.add(
             executor.submit(
                 () -> {
