@@ -2,6 +2,7 @@ package dev.convoy.cli.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -9,13 +10,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
 import io.netty.channel.pool.ChannelPool;
 import io.netty.channel.pool.FixedChannelPool;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -71,7 +69,7 @@ public final class LoadClient implements AutoCloseable {
       throws IOException {
     this.commonHeaders = commonHeaders;
     sslContext = SslContextBuilder.forClient().trustManager(caCertificate).build();
-    eventLoops = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());
+    eventLoops = Sockets.createEventLoops("driver", threadCount);
   }
 
   /** Sends {@code request} to {@code server} and returns the response body. */
@@ -144,7 +142,7 @@ public final class LoadClient implements AutoCloseable {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoops.next())
-            .channel(NioSocketChannel.class)
+            .channel(Sockets.getChannelClass())
             .remoteAddress(server.getHost(), port);
     var initializer =
         new AbstractChannelPoolHandler() {
