@@ -1,6 +1,7 @@
 package dev.convoy.system.faults;
 
 import static dev.convoy.system.load.RecordedLoad.Activity.FLUSHES;
+import static dev.convoy.system.load.RecordedLoad.Activity.IDLE_STREAMS;
 import static dev.convoy.system.load.RecordedLoad.Activity.PAGED_READS;
 import static dev.convoy.system.load.RecordedLoad.Activity.REGISTERS;
 import static dev.convoy.system.load.RecordedLoad.Activity.ROLLOVERS;
@@ -54,7 +55,7 @@ class RandomFaultTest extends FaultScenario {
             searchReplicaCount),
         // A region failover may move a conflicting update to the conflict stream.
         cluster.listRegions().size() == 3
-            ? new Activity[] {ROLLOVERS, FLUSHES, REGISTERS, PAGED_READS}
+            ? new Activity[] {ROLLOVERS, FLUSHES, REGISTERS, PAGED_READS, IDLE_STREAMS}
             : Activity.values());
     List<String> targets = new ArrayList<>(cluster.listRunningNodes());
     cluster.listRegions().forEach(region -> targets.add(region + "-store"));

@@ -47,6 +47,12 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WRITE_BACKOFF = Duration.ofMillis(200);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final List<String> IDLE_STREAM_NAMES =
+      IntStream.range(0, 4).mapToObj(index -> "events-idle-" + index).toList();
+
+  /** A flushed copy takes up to 12 s to merge, upload and become idle. */
+  private static final int IDLE_WRITE_INTERVAL_SECONDS = 16;
+
   private static final String TEMPLATE =
       """
       {"index_patterns": ["events-*"], "data_stream": {},
@@ -62,7 +68,9 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
     /** Writes, deletes and gets of single documents. */
     REGISTERS,
     /** Scrolls and points in time. */
-    PAGED_READS
+    PAGED_READS,
+    /** Further streams, whose copies become idle between single writes. */
+    IDLE_STREAMS
   }
 
   private final TestCluster cluster;
@@ -127,6 +135,9 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
       home.put("/" + RegisterClients.INDEX, null);
     }
     writer.sendBulk("home", home);
+    if (List.of(activities).contains(Activity.IDLE_STREAMS)) {
+      IDLE_STREAM_NAMES.forEach(stream -> home.put("/_data_stream/" + stream, null));
+    }
     cluster.waitUntilConverged("*");
     for (String region : cluster.listRegions()) {
       cluster.listNodes(region).forEach(node -> startClients(region, node, Set.of(activities)));
@@ -292,6 +303,14 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
       clients.startClient(
           Duration.ofSeconds(5), random -> reader.readPages(selectStream(random, 0), random));
     }
+    if (activities.contains(Activity.IDLE_STREAMS)) {
+      clients.startClient(Duration.ofMillis(200), _ -> writeIdleStreams(region, client));
+      clients.startClient(
+          Duration.ofMillis(100),
+          random ->
+              reader.readStream(
+                  IDLE_STREAM_NAMES.get(random.nextInt(IDLE_STREAM_NAMES.size())), random));
+    }
     if (activities.contains(Activity.CONDITIONAL_UPDATES)) {
       var counter = new CounterClient(client);
       clients.startClient(
@@ -302,6 +321,19 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
   private void writeOrBackOff(String region, RestClient client) {
     if (unwrittenRegions.contains(region) || !writer.sendBulk(region, client)) {
       LockSupport.parkNanos(WRITE_BACKOFF.toNanos());
+    }
+  }
+
+  /** Writes to each idle stream in its own second of the interval, and flushes it in the next. */
+  private void writeIdleStreams(String region, RestClient client) {
+    long second = Duration.ofNanos(System.nanoTime()).toSeconds();
+    int phase = Math.floorMod(second, IDLE_WRITE_INTERVAL_SECONDS);
+    int secondsPerStream = IDLE_WRITE_INTERVAL_SECONDS / IDLE_STREAM_NAMES.size();
+    String stream = IDLE_STREAM_NAMES.get(phase / secondsPerStream);
+    if (phase % secondsPerStream == 0) {
+      writer.sendSingleEvent(region, client, stream);
+    } else if (phase % secondsPerStream == 1) {
+      client.post("/" + stream + "/_flush", null);
     }
   }
 

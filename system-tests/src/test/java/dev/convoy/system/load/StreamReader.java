@@ -37,6 +37,7 @@ record StreamReader(History history, EventWriter writer, String node, RestClient
       List.of(
           "{\"match_all\": {}}",
           "{\"match\": {\"message\": \"pallet\"}}",
+          "{\"match_phrase\": {\"message\": \"of events\"}}",
           "{\"range\": {\"@timestamp\": {\"gte\": 0}}}",
           "{\"terms\": {\"has_client_id\": [true, false]}}");
 
