@@ -3,6 +3,7 @@ package dev.convoy.index.document;
 import dev.convoy.model.ByteReader;
 import java.util.Objects;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
 
@@ -36,6 +37,7 @@ public final class WordSequence {
   private int[] ids = IntsRef.EMPTY_INTS;
 
   private int[] literalOffsets = IntsRef.EMPTY_INTS;
+  private int[] loadedValues = IntsRef.EMPTY_INTS;
   private int wordCount;
   private int maxId;
   private int textLength;
@@ -106,7 +108,12 @@ public final class WordSequence {
 
   /** Returns the JSON text without its quotes. It is valid until the next call. */
   BytesRef readText() {
-    byte[] bytes = ArrayUtil.growNoCopy(text.bytes, textLength);
+    byte[] bytes = ArrayUtil.growNoCopy(text.bytes, textLength + 2 * Long.BYTES);
+    loadedValues = ArrayUtil.growNoCopy(loadedValues, wordCount);
+    for (int index = 0; index < wordCount; index++) {
+      loadedValues[index] = Math.max(0, ids[index]);
+    }
+    vocabulary.prefetchWords(loadedValues, wordCount);
     int length = 0;
     boolean followsWhitespace = true;
     for (int index = 0; index < wordCount; index++) {
@@ -114,7 +121,14 @@ public final class WordSequence {
       boolean isWhitespace = measureWhitespace(word.bytes, word.offset) > 0;
       bytes[length] = ' ';
       length += followsWhitespace || isWhitespace ? 0 : 1;
-      System.arraycopy(word.bytes, word.offset, bytes, length, word.length);
+      if (word.length > 2 * Long.BYTES) {
+        System.arraycopy(word.bytes, word.offset, bytes, length, word.length);
+      } else {
+        // An exact copy would mispredict on the length.
+        BitUtil.VH_LE_LONG.set(bytes, length, ByteSearch.readWord(word.bytes, word.offset));
+        BitUtil.VH_LE_LONG.set(
+            bytes, length + Long.BYTES, ByteSearch.readWord(word.bytes, word.offset + Long.BYTES));
+      }
       length += word.length;
       followsWhitespace = isWhitespace;
     }

@@ -2,6 +2,7 @@ package dev.convoy.index.engine.tail;
 
 import dev.convoy.index.document.WordSequence;
 import java.util.function.BiConsumer;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 
@@ -27,7 +28,7 @@ final class WordTerms {
       entries = new int[1];
       lists.clear();
     }
-    entries = GrowableArrays.ensureIndex(entries, words.getMaxId() + 1);
+    entries = ArrayUtil.grow(entries, words.getMaxId() + 2);
     int wordCount = words.getWordCount();
     foundEntries.growNoCopy(wordCount);
     int[] found = foundEntries.ints();
