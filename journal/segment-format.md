@@ -65,9 +65,27 @@ An explicit id was stored twice, in history and as a term. Only lookups by id re
 the id's SHA-256, and a match is confirmed in history (`1223cda`). With UUIDs on 16 streams, disk fell from 184 to 154 B. Packing
 the ids in the log is a separate gain. A faster hash would let a client choose ids that collide.
 
-Not built: a value table for floats would save about 4 B per event, omitting the postings of dense terms about 2 B, and
-four bits per hexadecimal digit of a term about 15 B on the logs schema (all calculated). The reference workload meets
-120 B without them.
+## Tighter packing
+
+The logs schema and client ids missed 120 B. `2ad6afe` made three general changes. Bytes per event with 16 streams; the total is
+measured, and its split is calculated from the sizes of the arrays:
+
+| | Freight | Logs | Client ids | 2 KB |
+|---|---|---|---|---|
+| Before | 102.5 | 139.9 | 132.8 | 1,053 |
+| Ascending blocks as differences from a line: dense postings, offsets, the ranges of unique terms | -4.5 | -11 | -5.5 | -60 |
+| Floats and doubles with few decimal places as integers | -4 | -5 | -4 | -4 |
+| Suffixes of 14 or more hexadecimal or Base64 characters in 4 to 6 bits each | | -14 | | |
+| After | 94.0 | 109.9 | 123.3 | 989 |
+
+Flushes and merges cost 0.3 us more on logs, and no measurable time on freight events. The line was expected to slow searches,
+as it adds a multiplication to each read. In three concurrent runs of `SearchBenchmark` on a busy machine, the best rounds took
+94-116 us before and 88-110 us after, with equal checksums.
+
+History alone cannot be smaller than the entropy: 25 B for freight, 41 B with ids, and 32 B for logs (calculated).
+The index of ids still takes 11 B, where a minimal perfect hash with a filter would take 4. Two ways to close the last 3 B were
+rejected. A hash of four bytes would send one in nine new ids to history on a shard of 500 million events. Omitting the ids'
+ordinals, 2.3 B, would need a second merge path.
 
 ## Deleted sources are not compacted
 

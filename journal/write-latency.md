@@ -48,8 +48,20 @@ from 73.8 to 67.6 per event and zone bytes from 268 to 248, or 8% in all. CPU wa
 runs, and each connection holds 519 KB more. It is off because bytes meet their goal with room and CPU does not. At cloud prices,
 27 B is worth more than the CPU, so a deployment that pays for traffic would choose otherwise.
 
-Transposing records into columns was not built. The [early prototype](record-codec.md) needed 10,000 events of one shard to reach
-37 B, which the records already beat, and followers would have to restore the exact bytes for the digest.
+Commit 1e6cd6a transposes a frame's records into a stream per field and byte, compresses each with zstd, and restores the exact
+bytes without the shard's dictionary. It ran on the frames that a follower pulls every 100 ms at 150,000 events/s, outside the
+protocol. Per event and region crossing, record headers included, three passes:
+
+| Streams | Connections | Records, B | zstd per frame, B | Columns, B | Pack and restore, us |
+|---|---|---|---|---|---|
+| 16 | 3 | 31.6 | 30.9 | 27.1 | 2.5-2.7 |
+| 16 | 16 | 31.6 | 31.0 | 28.9 | 2.4-2.8 |
+| 400 | 3 | 34.3 | 32.2 | 27.9 | 2.6-2.8 |
+| 400 | 9 | 34.3 | 32.7 | 29.0 | 2.6-3.0 |
+| 400 | 400, as between large clusters | 34.3 | 34.0 | 45.6 | 2.7-3.2 |
+
+Two crossings save 9-13 B, or 3-4% of the job's bytes, for 5 us, or 5% of its CPU. With a shard per connection the streams are too
+short, and it loses. It was reverted.
 
 ## Skipping the forwarding hop
 
@@ -64,9 +76,11 @@ which needs one shard per node. Paired, one region, 16 streams, 20,000 events/s 
 Writes gain 9 us. Searches visit three shards and lose 3 us at a quarter of the main job's search rate, so about 13 us at the full
 rate (extrapolated). On 200 nodes, one primary per zone would save the bytes but not the hop, and would triple the shard count.
 
-A coordinator that is also a backup receives each event twice, as JSON and as a record. Omitting the record would save 22 B per
-event on three nodes (calculated), and almost nothing on 200, where the coordinator is rarely a backup. The backup would have to
-encode the event exactly as the primary did. This was not built.
+A coordinator that is also a backup receives each event twice, as JSON and as a record. In commit 1e6cd6a such a backup encodes the
+events itself and compares the result with the primary's, outside the protocol. It omits 31 B per forwarded event for 3.6 us with 16 streams,
+and 30 B for 6.1 us with 400. There, 86 of 222,741 records differed, because the encoders had seen different events, and would
+have to be fetched again before the acknowledgement. On three nodes that is 20 B per event, or 7%, for 2.4-4 us. On 200 nodes the
+coordinator is a backup of 1% of the shards (calculated). It was reverted.
 
 ## Thread hand-offs
 
@@ -89,4 +103,4 @@ crossings are 128 B.
 
 **TLS** at 20,000 events/s and 500 searches/s: 143 against 145 us per event, and 303 against 300 B.
 
-**2 KB events** remain at about 7,700 B. Their text is compressed one event at a time; see [record-codec.md](record-codec.md).
+**2 KB events** cost about 7,700 B until their text was stored as words; see [record-codec.md](record-codec.md).
