@@ -48,13 +48,16 @@ final class CommitWriter {
    *
    * @param firstAttemptVersion the cluster state version when the caller made its first attempt.
    *     Without a base, older objects may belong to a deleted shard and are not reused.
+   * @param isFirstAttempt whether no earlier attempt can have left objects. Without a base, that
+   *     saves the listing, which is a third of a small shard's requests.
    */
   CommitWriter(
       StoreControl control,
       CommitRepository repository,
       ShardId shardId,
       long term,
-      long firstAttemptVersion)
+      long firstAttemptVersion,
+      boolean isFirstAttempt)
       throws IOException {
     ClusterState state = control.getState();
     this.control = control;
@@ -63,7 +66,10 @@ final class CommitWriter {
     this.base = requireTerm(state, shardId, term);
     this.directory = ObjectKey.formatShardDirectory(state.cluster(), shardId);
     this.generation = state.version();
-    this.storedSizes = repository.listObjects(directory);
+    this.storedSizes =
+        isFirstAttempt && base.getCommit().getManifestKey().isEmpty()
+            ? Map.of()
+            : repository.listObjects(directory);
     findReusableObjects(firstAttemptVersion);
   }
 

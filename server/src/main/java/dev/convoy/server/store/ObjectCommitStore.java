@@ -40,7 +40,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private static final int MAX_CHUNK_BYTES_IN_FLIGHT =
       Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * CHUNK_BYTES, 8 * CHUNK_BYTES);
 
-  private static final int MAX_UNFINISHED_IMPORTS = 10_000;
+  private static final int MAX_UNFINISHED_COMMITS = 10_000;
 
   private record ShardTerm(ShardId shardId, long term) {}
 
@@ -66,7 +66,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   /** Lets a repeated import reuse the chunks of a failed one, until any commit is recorded. */
   private final Cache<ShardTerm, Long> firstImportVersions =
-      Caffeine.newBuilder().maximumSize(MAX_UNFINISHED_IMPORTS).build();
+      Caffeine.newBuilder().maximumSize(MAX_UNFINISHED_COMMITS).build();
+
+  private final Cache<ShardId, Boolean> unfinishedUploads =
+      Caffeine.newBuilder().maximumSize(MAX_UNFINISHED_COMMITS).build();
 
   /** {@code stores} is keyed by cluster name and includes this cluster's store. */
   ObjectCommitStore(
@@ -132,7 +135,13 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
                 copyRemoteCommit(
                     getRepository(remoteCluster),
                     pinRemoteCommit(pin, commit),
-                    new CommitWriter(control, localRepository, shardId, term, firstAttemptVersion),
+                    new CommitWriter(
+                        control,
+                        localRepository,
+                        shardId,
+                        term,
+                        firstAttemptVersion,
+                        /* isFirstAttempt= */ false),
                     recovery);
             firstImportVersions.invalidate(shardTerm);
             return imported;
@@ -167,14 +176,21 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   private StoredCommit uploadCommit(ShardId shardId, long term, ShardIndex index)
       throws IOException, InterruptedException {
+    // The primary of the first term has had no predecessor and no restart.
+    boolean isFirstAttempt =
+        unfinishedUploads.asMap().put(shardId, true) == null
+            && term == 1
+            && firstImportVersions.getIfPresent(new ShardTerm(shardId, term)) == null;
     CommitWriter writer =
-        new CommitWriter(control, localRepository, shardId, term, control.getState().version());
+        new CommitWriter(
+            control, localRepository, shardId, term, control.getState().version(), isFirstAttempt);
     try (CommitFiles files = index.acquireCommit()) {
       if (files == null) {
         throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no commit to upload");
       }
       StoredCommit commit = uploader.upload(files, writer);
       firstImportVersions.invalidate(new ShardTerm(shardId, term));
+      unfinishedUploads.invalidate(shardId);
       collectReplacedObjects(shardId, writer);
       return commit;
     }

@@ -82,6 +82,23 @@ class ObjectCommitStoreTest {
   }
 
   @Test
+  void retryOfAFirstUploadDeletesWhatTheFailedAttemptLeft() throws Exception {
+    var putCount = new AtomicInteger();
+    home.store.beforePut =
+        () -> {
+          if (putCount.incrementAndGet() == 2) {
+            throw new IOException("the manifest was refused");
+          }
+        };
+    TestCommit first = new TestCommit(1, List.of(createFile("old", 10)));
+    assertThatThrownBy(() -> uploadCommit(primary, first)).hasMessageContaining("refused");
+    assertThat(home.store.objects).hasSize(1);
+
+    uploadCommit(primary, new TestCommit(2, List.of(createFile("new", 10))));
+    assertThat(home.store.objects).hasSize(2);
+  }
+
+  @Test
   void transfersOnlyChangedChunksAndDeletesReplacedOnes() throws Exception {
     Path large = createFile("large", 2 * CHUNK_BYTES + 1);
     uploadCommit(primary, new TestCommit(1, List.of(large, createFile("old", 10))));
