@@ -27,12 +27,9 @@ public interface InvertedIndex {
    */
   void visitTokens(int[] documentMap, TokenVisitor visitor);
 
-  /** Receives tokens in batches, and may overwrite both arrays. */
+  /** Receives one occurrence of the term {@code id}. */
   interface TokenVisitor {
-    int MAX_BATCH_SIZE = 1024;
-
-    /** A posting has the document in its high half and the position in its low half. */
-    void visitTokens(int[] ids, long[] postings, int count);
+    void visitToken(int id, int document, int position);
   }
 
   /** {@code documentCount} counts the documents with at least one term. */

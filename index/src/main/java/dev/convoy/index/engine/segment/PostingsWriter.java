@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import org.apache.lucene.util.FixedBitSet;
 
 /** Inverts a field by counting sort, and writes what {@link SegmentInvertedIndex} reads. */
 record PostingsWriter(FieldSources field, SegmentOutput output, ByteWriter metadata) {
@@ -33,39 +33,23 @@ record PostingsWriter(FieldSources field, SegmentOutput output, ByteWriter metad
   /** Returns the number of tokens. */
   int writeText(int maxDoc) throws IOException {
     int[] counts = new int[field.countTerms()];
-    byte[] hasTokens = new byte[maxDoc];
-    visitTokens(
-        firstId ->
-            (ids, batch, count) -> {
-              for (int index = 0; index < count; index++) {
-                counts[firstId + ids[index]]++;
-                hasTokens[(int) (batch[index] >>> Integer.SIZE)] = 1;
-              }
-            });
+    visitTokens(firstId -> (id, _, _) -> counts[firstId + id]++);
     int[] ordinals = counts.clone();
     int[] offsets = writeDictionary(counts, ordinals);
     long[] postings = new long[Arrays.stream(counts).sum()];
-    // In separate loops no load depends on another, so the cache misses overlap.
     visitTokens(
         firstId ->
-            (ids, batch, count) -> {
-              for (int index = 0; index < count; index++) {
-                ids[index] = ordinals[firstId + ids[index]];
-              }
-              for (int index = 0; index < count; index++) {
-                ids[index] = offsets[ids[index]]++;
-              }
-              for (int index = 0; index < count; index++) {
-                postings[ids[index]] = batch[index];
-              }
-            });
+            (id, document, position) ->
+                postings[offsets[ordinals[firstId + id]]++] =
+                    ((long) document << Integer.SIZE) | position);
+    var documents = new FixedBitSet(maxDoc);
     long[] docFreqs = new long[offsets.length];
     Arrays.setAll(
         docFreqs,
         ordinal ->
-            sortPostings(postings, ordinal == 0 ? 0 : offsets[ordinal - 1], offsets[ordinal]));
-    int documentCount = IntStream.range(0, maxDoc).map(document -> hasTokens[document]).sum();
-    writeRanges(documentCount, Arrays.stream(docFreqs).sum(), postings.length, offsets);
+            sortPostings(
+                postings, ordinal == 0 ? 0 : offsets[ordinal - 1], offsets[ordinal], documents));
+    writeRanges(documents.cardinality(), Arrays.stream(docFreqs).sum(), postings.length, offsets);
     PackedArray.writeHalves(postings, output, metadata);
     PackedArray.write(docFreqs, docFreqs.length, output, metadata);
     return postings.length;
@@ -104,18 +88,19 @@ record PostingsWriter(FieldSources field, SegmentOutput output, ByteWriter metad
     PackedArray.write(values, values.length, output, metadata);
   }
 
-  /** Sorts one term's postings and counts their documents. */
-  private static int sortPostings(long[] postings, int from, int to) {
+  /** Sorts one term's postings, adds their documents to {@code documents} and counts those. */
+  private static int sortPostings(long[] postings, int from, int to, FixedBitSet documents) {
     int docFreq = 0;
     long previous = -1;
     for (int index = from; index < to; index++) {
       long posting = postings[index];
       if (posting < previous) {
         Arrays.sort(postings, from, to);
-        return sortPostings(postings, from, to);
+        return sortPostings(postings, from, to, documents);
       }
       docFreq +=
           (int) (((previous >> Integer.SIZE) - (posting >> Integer.SIZE)) >>> (Long.SIZE - 1));
+      documents.set((int) (posting >> Integer.SIZE));
       previous = posting;
     }
     return docFreq;

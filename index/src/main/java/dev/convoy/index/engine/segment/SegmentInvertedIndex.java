@@ -22,6 +22,8 @@ record SegmentInvertedIndex(
     @Nullable LongArray positions,
     @Nullable LongArray docFreqs)
     implements InvertedIndex {
+  private static final int TOKEN_BATCH_SIZE = 1024;
+
   static SegmentInvertedIndex read(
       TermDictionary dictionary, boolean hasPositions, SegmentInput input, ByteReader metadata) {
     var statistics =
@@ -73,28 +75,23 @@ record SegmentInvertedIndex(
 
   @Override
   public void visitTokens(int[] documentMap, TokenVisitor visitor) {
-    int[] ids = new int[TokenVisitor.MAX_BATCH_SIZE];
-    int[] batchDocuments = new int[ids.length];
-    int[] batchPositions = new int[ids.length];
-    long[] postings = new long[ids.length];
+    int[] batchDocuments = new int[TOKEN_BATCH_SIZE];
+    int[] batchPositions = new int[TOKEN_BATCH_SIZE];
     int id = -1;
     int termEnd = 0;
-    for (int from = 0; from < statistics.sumTotalTermFreq(); from += ids.length) {
-      int count = Math.min(ids.length, statistics.sumTotalTermFreq() - from);
+    for (int from = 0; from < statistics.sumTotalTermFreq(); from += TOKEN_BATCH_SIZE) {
+      int count = Math.min(TOKEN_BATCH_SIZE, statistics.sumTotalTermFreq() - from);
       documents.copyRange(from, count, batchDocuments);
       Objects.requireNonNull(positions).copyRange(from, count, batchPositions);
-      int liveCount = 0;
       for (int index = 0; index < count; index++) {
         if (from + index == termEnd) {
           termEnd = (int) postingEnds.get(++id);
         }
         int document = documentMap[batchDocuments[index]];
         if (document >= 0) {
-          ids[liveCount] = id;
-          postings[liveCount++] = (long) document << Integer.SIZE | batchPositions[index];
+          visitor.visitToken(id, document, batchPositions[index]);
         }
       }
-      visitor.visitTokens(ids, postings, liveCount);
     }
   }
 }

@@ -99,9 +99,6 @@ final class TailInvertedIndex implements InvertedIndex {
     Arrays.setAll(sortedRuns, run -> run);
     Arrays.setAll(keys, run -> documentMap[(int) textRuns.documents().get(run)] + 1L);
     RadixSort.sortByKey(keys, sortedRuns, 0);
-    int[] batchIds = new int[TokenVisitor.MAX_BATCH_SIZE];
-    long[] postings = new long[batchIds.length];
-    int count = 0;
     for (int run : sortedRuns) {
       int document = documentMap[(int) textRuns.documents().get(run)];
       int from = (int) textRuns.firstTokens().get(run);
@@ -109,17 +106,11 @@ final class TailInvertedIndex implements InvertedIndex {
           run + 1 < textRuns.count()
               ? (int) textRuns.firstTokens().get(run + 1)
               : statistics.sumTotalTermFreq();
-      long posting = (long) document << Integer.SIZE | textRuns.getPosition(run, from);
+      int position = textRuns.getPosition(run, from);
       for (int token = from; token < to && document >= 0; token++) {
-        batchIds[count] = (int) ids.get(token);
-        postings[count++] = posting++;
-        if (count == batchIds.length) {
-          visitor.visitTokens(batchIds, postings, count);
-          count = 0;
-        }
+        visitor.visitToken((int) ids.get(token), document, position++);
       }
     }
-    visitor.visitTokens(batchIds, postings, count);
   }
 
   /** Switches from scans to one inversion, so that a query over many terms is not quadratic. */
