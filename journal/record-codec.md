@@ -82,7 +82,8 @@ analyzer in any script, and splitting at punctuation gains little. Logs that rep
 tries both ways on one value in 32 and falls back to zstd.
 
 `EngineBenchmark --streams 1 --text-file`, before and after, with the tighter [segments](segment-format.md). CPU is one copy's
-apply and flush in its best round, on a busy machine; it is not resolved for the small samples. Nothing was tuned on these.
+apply and flush in its best round, on a busy machine; it is not resolved for the small samples. The design was chosen on the same
+texts; the last two were first used after it was finished.
 
 | Text | Event bytes | Events | Log, B | Disk, B | CPU, us |
 |---|---|---|---|---|---|
@@ -97,6 +98,8 @@ apply and flush in its best round, on a busy machine; it is not resolved for the
 | English | 520 | 100,000 | 190 to 95 | 330 to 227 | 5.7 to 5.5 |
 | Maven's debug log | 520 | 7,814 | 194 to 129 | 323 to 249 | 8.0 to 5.9 |
 | dpkg's log | 520 | 3,979 | 196 to 107 | 342 to 243 | |
+| English manual pages | 2,048 | 20,000 | 827 to 594 | 1,510 to 1,240 | 25 to 18 |
+| Python source | 2,048 | 16,472 | 708 to 696 | 1,341 to 1,340 | 34 to 27 |
 
 Three regions at 4,000 events/s sent 3,710 B per event (`26d9cfa`, one run). Each change on the generator's text:
 
@@ -104,7 +107,7 @@ Three regions at 4,000 events/s sent 3,710 B per event (`26d9cfa`, one run). Eac
 |---|---|
 | Words, and the tail's cache of their terms | Apply 21-24 to 11-13 us; disk 1,534 to 1,067 B |
 | Separate loops for the cache's loads, and no branch in the document frequency | Apply 11.4-13.3 to 10.0-11.0 us |
-| Inverting in batches of tokens (`605edf1`) | Not resolved: flush 7.3-8.1 against 7.9-8.7 us in one pair, merges 3.1-3.8 against 2.4-2.8 in another |
+| Inverting in batches of tokens, so that cache misses overlap (`605edf1`, reverted) | None: flush 6.3-7.0 to 7.2-7.6 us, merges unchanged |
 | Prefetching the encoder's lookups | Encode 42-53 to 22-25 us; zstd took 16-20 |
 | Prefetching and copying whole words to rebuild a source | 14-18 to 9-11 us; zstd took 7-8 |
 | Compressing the dictionary in each segment | Disk 1,067 to 1,053 B. Uncompressed, it had cancelled the whole gain on Java source |
