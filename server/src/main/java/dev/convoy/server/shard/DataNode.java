@@ -110,7 +110,7 @@ public final class DataNode implements ShardService, Closeable {
         () -> {
           for (int index = 0; index < responses.length; index++) {
             int position = index;
-            submitWrite(
+            submitOnceActive(
                 writes.get(index),
                 response -> {
                   responses[position] = response;
@@ -190,9 +190,31 @@ public final class DataNode implements ShardService, Closeable {
     }
   }
 
+  private @Nullable PrimaryWrites findWrites(ShardId shardId) {
+    HostedCopy copy = context.copies.get(shardId);
+    return copy == null ? null : copy.getWrites();
+  }
+
+  /** The first term needs no votes, so it starts within a round trip of the shard's creation. */
+  private void submitOnceActive(ShardWrite write, Consumer<ShardWriteResponse> responder) {
+    if (write.term() > 1 || findWrites(write.shardId()) != null) {
+      submitWrite(write, responder);
+      return;
+    }
+    var _ =
+        context
+            .activationWaiters
+            .waitUntilActive(write.shardId(), () -> findWrites(write.shardId()) != null)
+            .thenRunAsync(
+                () -> {
+                  submitWrite(write, responder);
+                  context.loop.wakeUp();
+                },
+                context.workers);
+  }
+
   private void submitWrite(ShardWrite write, Consumer<ShardWriteResponse> responder) {
-    HostedCopy copy = context.copies.get(write.shardId());
-    PrimaryWrites writes = copy == null ? null : copy.getWrites();
+    PrimaryWrites writes = findWrites(write.shardId());
     if (writes == null) {
       responder.accept(new ShardWriteResponse.Retry(false));
     } else {

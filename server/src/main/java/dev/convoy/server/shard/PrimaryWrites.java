@@ -59,6 +59,8 @@ final class PrimaryWrites {
     this.term = term;
     this.inheritedEnd = inheritedEnd;
     this.retryDetector = new RetryDetector(copy.getIndex(), copy.retriedRequests);
+    // Runs after the copy has published this object.
+    context.loop.enqueue(() -> context.activationWaiters.onActivated(copy.getShardId()));
   }
 
   /** Runs on a worker. The caller wakes the protocol loop afterwards. */

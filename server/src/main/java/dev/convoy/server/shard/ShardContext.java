@@ -6,6 +6,7 @@ import dev.convoy.protocol.replication.ReplicationNode;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.transport.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class ShardContext {
   final @Nullable CommitStore commitStore;
   final ProtocolLoop loop;
   final Map<ShardId, HostedCopy> copies = new ConcurrentHashMap<>();
+  final ActivationWaiters activationWaiters = new ActivationWaiters(Duration.ofMillis(100));
 
   /** Short tasks: validating writes, applying records and reading history. */
   final ExecutorService workers = createPool("shard-worker", 1);
