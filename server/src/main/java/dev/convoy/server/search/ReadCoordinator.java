@@ -92,6 +92,13 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       throw Freshness.createError("the catalog " + violation);
     }
     Plan<R> plan = planner.apply(state);
+    // A pattern that matches nothing here may match an index that only a former leader has.
+    var unknownIndices =
+        new Freshness(0, false, plan.shardIds.isEmpty() && hasIncompleteIndex(state));
+    violation = unknownIndices.findViolation(requirements);
+    if (violation != null) {
+      throw Freshness.createError("the catalog " + violation);
+    }
     // If every copy declines, the next attempt takes any of them.
     boolean mayBeDeclined =
         isFirst
@@ -108,7 +115,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
               if (shouldRetry(outcome, options) && mayRetry(options, budget)) {
                 return retryLater(options, planner, budget);
               }
-              Freshness freshness = outcome.freshness().combine(catalog);
+              Freshness freshness = outcome.freshness().combine(catalog).combine(unknownIndices);
               return CompletableFuture.completedFuture(
                   new CompletedRead<>(
                       state,
@@ -137,7 +144,11 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
   private static boolean mayLackCheckpoint(ClusterState state, ReadOptions options) {
     return options.hasMinCheckpoint()
         && options.minCheckpoint().epoch() < state.cluster().getEpoch()
-        && state.indices().values().stream().anyMatch(IndexInfo::getIncomplete);
+        && hasIncompleteIndex(state);
+  }
+
+  private static boolean hasIncompleteIndex(ClusterState state) {
+    return state.indices().values().stream().anyMatch(IndexInfo::getIncomplete);
   }
 
   private static List<ShardTarget> listTargets(

@@ -21,6 +21,17 @@ import tools.jackson.databind.JsonNode;
 
 final class ReadEndpointsTest extends ReadClusterTestCase {
   @Test
+  void patternWithoutMatchesIsIncompleteWhileAFormerLeaderMayHaveOtherIndices() {
+    String request = "GET /unknown-*/_search?max_staleness=1m";
+    assertThat(cluster.sendRequest("a", request, "").status()).isEqualTo(200);
+    cluster.updateIndex(1, index -> index.setIncomplete(true));
+    assertThat(cluster.sendRequest("a", request, "").formatError())
+        .isEqualTo("503 stale_follower_exception");
+    var response = cluster.sendRequest("a", request + "&allow_incomplete", "");
+    assertThat(response.body().at("/_freshness/incomplete").asBoolean()).isTrue();
+  }
+
+  @Test
   void pointInTimeIgnoresLaterWritesOnEveryCoordinator() throws IOException {
     String id =
         cluster.sendRequest("a", "POST /events/_pit?keep_alive=1h", "").body().get("id").asString();
