@@ -23,7 +23,6 @@ import dev.convoy.server.rest.MaintenanceEndpoints;
 import dev.convoy.server.rest.ResourceEndpoints;
 import dev.convoy.server.rest.RootEndpoint;
 import dev.convoy.server.search.SearchModule;
-import dev.convoy.server.search.SearchWarmUp;
 import dev.convoy.server.security.SecurityModule;
 import dev.convoy.server.shard.DataNode;
 import dev.convoy.server.store.CommitStore;
@@ -147,7 +146,7 @@ public final class Node implements Closeable {
         .join()) {
       LOGGER.warn("still waiting for a majority of the controllers {}", config.controllers());
     }
-    new SearchWarmUp(config.nodeName(), router, metadata, shards).runSearches();
+    search.warmUp(router);
     Authorizer authorizer = requireJoined(joined, security.createAuthorizer(metadata));
     startHttpServer(refuseWritesDuringBacklog(shards, authorizer), security, metrics);
   }

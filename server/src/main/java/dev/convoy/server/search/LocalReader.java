@@ -45,7 +45,7 @@ record LocalReader(
     if (request.mayBeDeclined()
         && !slowStart.isFinished()
         && request.read() instanceof SearchRead
-        && slowStart.tryDecline(countOperations(request), () -> replaySearch(request))) {
+        && slowStart.tryDecline(countInitialOperations(request), () -> replaySearch(request))) {
       return CompletableFuture.completedFuture(
           ReadOutcome.ofFailures(
               request.targets().stream()
@@ -80,12 +80,13 @@ record LocalReader(
     return copy != null && copy.getState() == ShardService.State.STARTED;
   }
 
-  private long countOperations(NodeRequest<?> request) {
+  /** A copy that started empty here started with its peers, which are no warmer. It counts as 1. */
+  private long countInitialOperations(NodeRequest<?> request) {
     long operationCount = 0;
     for (ShardTarget target : request.targets()) {
       LocalCopy copy = shards.findCopy(target.shardId());
       if (copy != null && copy.getState() == ShardService.State.STARTED) {
-        operationCount += copy.getKnownCommittedEnd();
+        operationCount += copy.getInitialEnd() + 1;
       }
     }
     return operationCount;

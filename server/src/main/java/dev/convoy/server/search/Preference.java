@@ -15,9 +15,13 @@ import java.util.function.Predicate;
  *
  * @param prefersNearby whether this node comes first, and then its zone
  * @param seed orders copies of equal rank. All shards use the same order, so few nodes are asked.
+ * @param isDefault whether the parameter is absent, which lets a starting copy decline
  */
 record Preference(
-    Function<ShardPlacement, List<String>> candidates, boolean prefersNearby, int seed) {
+    Function<ShardPlacement, List<String>> candidates,
+    boolean prefersNearby,
+    int seed,
+    boolean isDefault) {
   private static final String ONLY_NODES = "_only_nodes:";
 
   private static final Function<ShardPlacement, List<String>> ALL_COPIES = Preference::listCopies;
@@ -25,22 +29,25 @@ record Preference(
   static Preference parse(String text) {
     int randomSeed = ThreadLocalRandom.current().nextInt();
     if (text.isEmpty() || text.equals("_local")) {
-      return new Preference(ALL_COPIES, true, randomSeed);
+      return new Preference(ALL_COPIES, true, randomSeed, text.isEmpty());
     }
     if (text.equals("_primary")) {
-      return new Preference(placement -> List.of(placement.getPrimary()), true, randomSeed);
+      return new Preference(placement -> List.of(placement.getPrimary()), true, randomSeed, false);
     }
     if (text.startsWith(ONLY_NODES)) {
       List<String> patterns = List.of(text.substring(ONLY_NODES.length()).split(",", -1));
       Predicate<String> isListed =
           node -> patterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, node));
       return new Preference(
-          placement -> listCopies(placement).stream().filter(isListed).toList(), true, randomSeed);
+          placement -> listCopies(placement).stream().filter(isListed).toList(),
+          true,
+          randomSeed,
+          false);
     }
     if (text.startsWith("_")) {
       throw ConvoyException.illegalArgument("unsupported [preference] value [" + text + "]");
     }
-    return new Preference(Preference::listCopies, false, text.hashCode());
+    return new Preference(Preference::listCopies, false, text.hashCode(), false);
   }
 
   static Preference forPointInTime(PointInTime pointInTime) {
@@ -49,7 +56,8 @@ record Preference(
             List.of(
                 pointInTime.nodesByShard().getOrDefault(ShardId.fromKey(placement.getKey()), "")),
         false,
-        0);
+        0,
+        false);
   }
 
   /** Returns whether any usable copy on this node is the first choice. */

@@ -102,7 +102,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
     // If every copy declines, the next attempt takes any of them.
     boolean mayBeDeclined =
         isFirst
-            && options.preference().prefersLocalCopy()
+            && options.preference().isDefault()
             && !options.isRealtime()
             && mayRetry(options, budget);
     var request =

@@ -14,13 +14,17 @@ import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code _search} and {@code _count}. */
-record SearchEndpoints(SearchService searches, ScrollService scrolls) {
+record SearchEndpoints(SearchService searches, ScrollService scrolls, SearchWarmUp warmUp) {
   void registerRoutes(ReadRoutes routes) {
     routes.addInline(
         "GET|POST",
         "/_search|/{target}/_search",
         SearchParameters.SEARCH_PARAMETERS,
-        request -> search(request, SearchParameters.buildBody(request), Map.of()));
+        request -> {
+          var response = search(request, SearchParameters.buildBody(request), Map.of());
+          warmUp.offerSample(request, response);
+          return response;
+        });
     routes.add(
         "GET|POST",
         "/_count|/{target}/_count",

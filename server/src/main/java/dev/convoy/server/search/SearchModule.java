@@ -19,6 +19,7 @@ public final class SearchModule implements Closeable {
   private final SearchService searches;
   private final PointInTimeService pointsInTime;
   private final ScrollService scrolls;
+  private final SearchWarmUp warmUp;
 
   /** Starts serving the reads of other nodes. */
   public SearchModule(
@@ -40,18 +41,25 @@ public final class SearchModule implements Closeable {
     remoteReader.registerRead(Action.GET, GetRead::readFrom);
     pointsInTime.registerActions();
     scrolls.registerActions();
+    warmUp = new SearchWarmUp(localReader, remoteReader);
+    warmUp.registerActions();
   }
 
   /** Adds every endpoint that only reads. */
   public void registerRoutes(Router router) {
     var routes = new ReadRoutes(router, executor);
-    var searchEndpoints = new SearchEndpoints(searches, scrolls);
+    var searchEndpoints = new SearchEndpoints(searches, scrolls, warmUp);
     searchEndpoints.registerRoutes(routes);
     scrolls.registerRoutes(routes);
     pointsInTime.registerRoutes(routes);
     new MultiSearchEndpoint(searchEndpoints, executor).registerRoutes(routes);
     new GetEndpoints(coordinator).registerRoutes(routes);
     new FieldCapabilitiesEndpoint(coordinator.metadata()).registerRoutes(routes);
+  }
+
+  /** Repeats other nodes' searches through {@code router}, and returns whether there were any. */
+  public boolean warmUp(Router router) {
+    return warmUp.runSearches(router);
   }
 
   public void registerDeleteByQuery(Router router, WriteCoordinator writes, CopyClient copies) {

@@ -1,131 +1,184 @@
 package dev.convoy.server.search;
 
-import dev.convoy.index.mapping.FieldType;
-import dev.convoy.index.mapping.MappedField;
-import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.WireLists;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.server.http.RestRequest;
-import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
-import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.shard.ShardService;
+import dev.convoy.transport.Action;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Searches a restarted node's own indices before its HTTP port opens. Clients return to a node at
- * once, and their searches would queue behind class loading, the interpreter and the catch-up.
+ * Repeats other nodes' recent searches on a restarted node before its HTTP port opens. Clients
+ * return to a node at once, and their searches would queue behind class loading, the compiler and
+ * the catch-up. Thread-safe.
  */
-public record SearchWarmUp(
-    String nodeName, Router router, MetadataService metadata, ShardService shards) {
+final class SearchWarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(SearchWarmUp.class);
+  private static final int SAMPLING_INTERVAL = 16;
+  private static final int MAX_SAMPLE_COUNT = 256;
+  private static final int MAX_SAMPLE_BYTES = 2_048;
+  private static final int ASKED_NODE_COUNT = 3;
+  private static final int RUNS_PER_SAMPLE = 30;
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  private static final int MIN_SEARCH_COUNT = 3_000;
+  private final LocalReader localReader;
+  private final RemoteReader remoteReader;
 
-  /** Blocks until the copies have caught up and enough searches have run, or one fails. */
-  public void runSearches() {
-    ClusterState state = metadata.getState();
+  /** Guarded by itself. */
+  private final Queue<Sample> recentSamples = new ArrayDeque<>();
+
+  private record Sample(String target, byte[] body) {
+    static Sample readFrom(ByteReader input) {
+      return new Sample(input.readString(), input.readByteArray());
+    }
+
+    void writeTo(ByteWriter output) {
+      output.writeString(target);
+      output.writeByteArray(body);
+    }
+  }
+
+  SearchWarmUp(LocalReader localReader, RemoteReader remoteReader) {
+    this.localReader = localReader;
+    this.remoteReader = remoteReader;
+  }
+
+  void registerActions() {
+    remoteReader.registerHandler(
+        Action.SEARCH_SAMPLES,
+        _ -> {
+          var output = new ByteWriter(MAX_SAMPLE_BYTES);
+          synchronized (recentSamples) {
+            WireLists.writeList(output, List.copyOf(recentSamples), Sample::writeTo);
+          }
+          return CompletableFuture.completedFuture(output.toByteArray());
+        });
+  }
+
+  /** Keeps a few of the searches that succeed. */
+  void offerSample(RestRequest request, CompletableFuture<?> response) {
+    String target = request.findParameter("target");
+    if (ThreadLocalRandom.current().nextInt(SAMPLING_INTERVAL) == 0
+        && target != null
+        && target.length() + request.body().length <= MAX_SAMPLE_BYTES) {
+      var _ = response.thenRun(() -> addSample(new Sample(target, request.body())));
+    }
+  }
+
+  /**
+   * Blocks until the copies have caught up and enough searches have run. Returns false if there is
+   * too little data or no search load.
+   */
+  boolean runSearches(Router router) {
+    ClusterState state = localReader.metadata().getState();
     List<ShardId> shardIds = new ArrayList<>();
     long operationCount = 0;
     for (ShardPlacement placement : state.shards().values()) {
-      if (placement.getVotersList().contains(nodeName)) {
+      if (placement.getVotersList().contains(localReader.nodeName())) {
         shardIds.add(ShardId.fromKey(placement.getKey()));
-        operationCount += placement.getCommit().getEnd();
       }
+      operationCount += placement.getCommit().getEnd();
     }
-    // Old generations may not be in the page cache, and should stay out of it.
-    List<IndexInfo> indices =
-        shardIds.stream()
-            .map(shardId -> state.indices().get(shardId.indexUuid()))
-            .filter(index -> index != null && isCurrent(state, index))
-            .toList();
-    if (operationCount < SlowStart.MIN_OPERATION_COUNT || indices.isEmpty()) {
-      return;
+    if (operationCount < SlowStart.MIN_OPERATION_COUNT) {
+      return false;
     }
+    Queue<Sample> samples = fetchSamples(state);
+    int minSearchCount = RUNS_PER_SAMPLE * Math.min(samples.size(), MAX_SAMPLE_COUNT);
     long startNanos = System.nanoTime();
+    // Until then the searches would go to other nodes, whose code for that may be cold as well.
+    while (!samples.isEmpty()
+        && !shardIds.stream().allMatch(this::isStarted)
+        && System.nanoTime() - startNanos < SlowStart.MAX_DURATION.toNanos() / 2) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
     int searchCount = 0;
-    try {
-      for (int round = 0;
-          System.nanoTime() - startNanos < SlowStart.MAX_DURATION.toNanos()
-              && (searchCount < MIN_SEARCH_COUNT || !shardIds.stream().allMatch(this::isStarted));
-          round++) {
-        searchCount += searchIndex(indices.get(round % indices.size()));
+    while (!samples.isEmpty()
+        && System.nanoTime() - startNanos < SlowStart.MAX_DURATION.toNanos()
+        && (searchCount < minSearchCount || !shardIds.stream().allMatch(this::isStarted))) {
+      Sample sample = samples.remove();
+      if (tryRunSearch(router, sample)) {
+        samples.add(sample);
+        searchCount++;
       }
-    } catch (RuntimeException failure) {
-      LOGGER.info("a warm-up search failed: {}", failure.toString());
+    }
+    if (searchCount >= SlowStart.WARM_SEARCH_COUNT) {
+      localReader.slowStart().close();
     }
     LOGGER.info(
         "ran {} warm-up searches in {} ms",
         searchCount,
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    return searchCount > 0;
   }
 
-  private static boolean isCurrent(ClusterState state, IndexInfo index) {
-    StreamInfo stream = state.streams().get(index.getStream());
-    return stream == null || stream.getIndexUuidsList().getLast() == index.getUuid();
+  private void addSample(Sample sample) {
+    synchronized (recentSamples) {
+      recentSamples.add(sample);
+      if (recentSamples.size() > MAX_SAMPLE_COUNT) {
+        recentSamples.remove();
+      }
+    }
+  }
+
+  /** Asks the nodes that have run longest. */
+  private Queue<Sample> fetchSamples(ClusterState state) {
+    List<CompletableFuture<List<Sample>>> responses =
+        state.nodes().values().stream()
+            .filter(node -> node.getAlive() && node.getHoldsData())
+            .filter(node -> !node.getName().equals(localReader.nodeName()))
+            .sorted(Comparator.comparingLong(NodeInfo::getSessionId))
+            .limit(ASKED_NODE_COUNT)
+            .map(
+                node ->
+                    remoteReader
+                        .sendRequest(node, Action.SEARCH_SAMPLES, FETCH_TIMEOUT, _ -> {})
+                        .thenApply(
+                            payload ->
+                                WireLists.readList(new ByteReader(payload), Sample::readFrom))
+                        .exceptionally(_ -> List.of()))
+            .toList();
+    Queue<Sample> samples = new ArrayDeque<>();
+    responses.forEach(response -> samples.addAll(response.join()));
+    return samples;
   }
 
   private boolean isStarted(ShardId shardId) {
-    ShardService.LocalCopy copy = shards.findCopy(shardId);
+    ShardService.LocalCopy copy = localReader.shards().findCopy(shardId);
     return copy != null && copy.getState() != ShardService.State.RECOVERING;
   }
 
-  /** Finds one document, then others with each of its keywords. Returns the number of searches. */
-  private int searchIndex(IndexInfo index) {
-    Mapping mapping = Mapping.parse(index.getMappingJson());
-    JsonNode source =
-        sendSearch(index, Json.MAPPER.createObjectNode().put("size", 1)).at("/hits/hits/0/_source");
-    int searchCount = 1;
-    for (Map.Entry<String, JsonNode> property : source.properties()) {
-      MappedField field = mapping.findField(property.getKey());
-      if (field != null
-          && field.type() == FieldType.KEYWORD
-          && field.indexed()
-          && property.getValue().isString()) {
-        ObjectNode body = Json.MAPPER.createObjectNode();
-        ArrayNode filters = body.putObject("query").putObject("bool").putArray("filter");
-        filters.addObject().putObject("term").set(field.name(), property.getValue());
-        if (!index.getStream().isEmpty()) {
-          filters
-              .addObject()
-              .putObject("range")
-              .putObject(Mapping.TIMESTAMP_FIELD)
-              .put("gte", "now-1h");
-          body.putObject("sort").put(Mapping.TIMESTAMP_FIELD, "desc");
-        }
-        sendSearch(index, body);
-        searchCount++;
-      }
-    }
-    return searchCount;
-  }
-
-  private JsonNode sendSearch(IndexInfo index, ObjectNode body) {
+  /** The response is discarded, so the search needs no credential. */
+  private static boolean tryRunSearch(Router router, Sample sample) {
     Route route = router.findRoute("POST", "/_search").route();
-    // A random preference also reaches other nodes, as the searches of the slow start will.
-    String preference = Integer.toString(ThreadLocalRandom.current().nextInt());
-    var request =
-        new RestRequest(
-            route,
-            Map.of("target", index.getName(), "timeout", "3s", "preference", preference),
-            Json.MAPPER.writeValueAsBytes(body),
-            _ -> true,
-            System.nanoTime());
-    RestResponse response = route.handler().handle(request).join();
-    return Json.MAPPER.readTree(response.buffer(), 0, response.length());
+    var parameters = Map.of("target", sample.target, "timeout", "3s", "preference", "_local");
+    try {
+      route
+          .handler()
+          .handle(new RestRequest(route, parameters, sample.body, _ -> true, System.nanoTime()))
+          .join();
+      return true;
+    } catch (RuntimeException failure) {
+      LOGGER.debug("a warm-up search failed", failure);
+      return false;
+    }
   }
 }

@@ -46,7 +46,8 @@ final class SlowStart implements AutoCloseable {
   /**
    * Returns whether a search should be left to other copies.
    *
-   * @param operationCount the size of the started copies that it would read here
+   * @param operationCount the initial size of the started copies that it would read here, or 0 if
+   *     there are none
    * @param replay runs the search without a client, and returns whether any copy answered
    */
   boolean tryDecline(long operationCount, BooleanSupplier replay) {

@@ -49,6 +49,7 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   private final ShardId shardId;
   private final long copyId;
   private final ShardIndex index;
+  private final long initialEnd;
   private final CopyStatus status = new CopyStatus();
   private final AtomicLong refreshedEnd = new AtomicLong();
   private volatile @Nullable PrimaryWrites writes;
@@ -69,6 +70,7 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
     this.shardId = shardId;
     this.copyId = copyId;
     this.index = index;
+    this.initialEnd = index.getAppliedEnd();
     this.maintenance = new CopyMaintenance(context, this);
     this.applier = new RecordApplier(context, index, this::shouldIndexOnApply, this::reportFailure);
   }
@@ -153,6 +155,11 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
       isSettled = true;
     }
     return !isSettled;
+  }
+
+  @Override
+  public long getInitialEnd() {
+    return initialEnd;
   }
 
   @Override

@@ -59,6 +59,9 @@ public interface ShardService {
      */
     boolean isSettling();
 
+    /** Returns the applied end with which this copy was opened, after a restart or a download. */
+    long getInitialEnd();
+
     /** Returns the highest committed end that this copy or its source has reported. */
     long getKnownCommittedEnd();
 

@@ -62,7 +62,7 @@ final class ReadCluster implements AutoCloseable {
   volatile Runnable stateProcessing = () -> {};
   private final Path directory;
   private final Map<String, Router> routers = new HashMap<>();
-  private final Map<String, SearchWarmUp> warmUps = new HashMap<>();
+  private final Map<String, SearchModule> modules = new HashMap<>();
   private final Map<String, NettyTransport> transports = new HashMap<>();
   private final Map<String, Copy> copies = new ConcurrentHashMap<>();
   private final List<Closeable> resources = new ArrayList<>();
@@ -74,7 +74,7 @@ final class ReadCluster implements AutoCloseable {
     volatile ShardIndex index;
     volatile State state = State.STARTED;
     volatile long stalenessNanos;
-    volatile long knownCommittedEnd;
+    volatile long initialEnd;
     volatile boolean isPrimary;
     volatile boolean isSettling;
 
@@ -85,7 +85,7 @@ final class ReadCluster implements AutoCloseable {
         case "getState" -> state;
         case "getStalenessNanos" -> stalenessNanos;
         case "isSettling" -> isSettling;
-        case "getKnownCommittedEnd" -> knownCommittedEnd;
+        case "getInitialEnd" -> initialEnd;
         case "confirmCommittedEnd" ->
             isPrimary && stalenessNanos == 0
                 ? CompletableFuture.completedFuture(index.getAppliedEnd())
@@ -170,8 +170,8 @@ final class ReadCluster implements AutoCloseable {
     return DATA_NODES.stream().map(node -> getCopy(node, uuid)).toList();
   }
 
-  void warmUpNode(String node) {
-    warmUps.get(node).runSearches();
+  boolean warmUpNode(String node) {
+    return modules.get(node).warmUp(routers.get(node));
   }
 
   NettyTransport getTransport(String node) {
@@ -238,10 +238,10 @@ final class ReadCluster implements AutoCloseable {
                 });
     var module = new SearchModule(name, zone, transport, metadata, shards);
     module.registerRoutes(routers.computeIfAbsent(name, _ -> new Router()));
-    warmUps.put(name, new SearchWarmUp(name, routers.get(name), metadata, shards));
+    modules.put(name, module);
     transports.put(name, transport);
     resources.addAll(List.of(transport, module));
-    var node = NodeInfo.newBuilder().setName(name).setZone(zone).setAlive(true);
+    var node = NodeInfo.newBuilder().setName(name).setZone(zone).setAlive(true).setHoldsData(true);
     metadata.applyDelta(
         MetadataDelta.newBuilder()
             .addNodes(node.setTransportAddress(transport.getLocalPeer().address())));

@@ -141,19 +141,22 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   }
 
   @Test
-  void warmUpSearchesOnlyANodeWithMuchDataAndSurvivesAFailure() {
-    Copy copy = cluster.getCopy("a", 1);
-    cluster.warmUpNode("a");
-    assertThat(copy.accessCount).hasValue(0);
-
+  void warmUpRepeatsOtherNodesSearchesIfThereIsMuchDataAndSurvivesFailures() {
     var placement = cluster.metadata.getState().shards().get(new ShardId(1, 0)).toBuilder();
+    // At least one of these is sampled, except with a probability of 10^-14.
+    for (int count = 0; count < 500; count++) {
+      cluster.sendRequest("b", "POST /events/_search", "{'size':1}");
+    }
+    assertThat(cluster.warmUpNode("a")).isFalse();
+
     placement.getCommitBuilder().setEnd(1_000_000);
     cluster.metadata.applyDelta(MetadataDelta.newBuilder().addShards(placement));
-    cluster.warmUpNode("a");
-    assertThat(copy.index.pollSearched()).isTrue();
+    // The fetch of the samples has a short timeout, which a busy machine can exceed.
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> cluster.warmUpNode("a"));
+    assertThat(cluster.getCopy("a", 1).index.pollSearched()).isTrue();
 
     cluster.updateIndex(1, index -> index.putSettings("index.max_result_window", "0"));
-    cluster.warmUpNode("a");
+    assertThat(cluster.warmUpNode("a")).isFalse();
   }
 
   @Test
@@ -174,7 +177,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   void coldNodeLeavesLargeShardToOtherCopyAndReplaysTheSearch() throws IOException {
     cluster.indexDocument(1, "second", 1, List.of("a"));
     ShardIndex index = cluster.getCopy("a", 1).index;
-    cluster.getCopy("a", 1).knownCommittedEnd = SlowStart.MIN_OPERATION_COUNT;
+    cluster.getCopy("a", 1).initialEnd = SlowStart.MIN_OPERATION_COUNT;
 
     assertThat(cluster.sendRequest("a", "GET /events/_search", "").listHitIds())
         .containsExactly("first");
