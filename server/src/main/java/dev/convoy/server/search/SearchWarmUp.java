@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -174,6 +175,8 @@ final class SearchWarmUp {
       route
           .handler()
           .handle(new RestRequest(route, parameters, sample.body, _ -> true, System.nanoTime()))
+          // A body's own timeout takes precedence over the parameter.
+          .orTimeout(SlowStart.MAX_DURATION.toNanos(), TimeUnit.NANOSECONDS)
           .join();
       return true;
     } catch (RuntimeException failure) {
