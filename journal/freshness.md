@@ -59,3 +59,21 @@ fault now covers it. A new check, that all copies become idle in the end, failed
 its successor's lease until it expires. Lease expiry is now a sorted queue per node.
 
 A paused follower's copies stay active, because they have no session. The controller's survey still reads each copy's end once a second.
+
+## Answers without a bound
+
+Some answers in loaded benchmark runs had reported no bound. The benchmark now counts them, but the old code gave none in six
+runs on six cores (about 500,000 answers, through rollovers of 400 streams, a restart and joining replicas). So the guess that a
+rollover causes them was not confirmed. Logging every unbounded reading, and reading the code, gave three ways to get one:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The first index of a stream, and any plain index, inherited no mark | 2,100 readings by the leader's statistics as 400 streams were created | It inherits on the leader, and on a follower whose catalog listed every index |
+| A new copy was readable a few instructions before it got its inherited mark. A preempted protocol thread widens that | Read in the code | The mark comes first |
+| A moved, restarted or downloaded copy serves once it has caught up, but its first mark comes with a later probe, and none comes while its shard lags the freshest by 700 ms | Read in the code. A new search replica answered 5.8 s stale | It declines reads until it has once been under 1 s stale; afterwards the worst was 0.44 s |
+
+Refusing reads until a copy has a bound would leave a follower that restarts during its leader's outage without any. So a
+declined read goes to the other copies, and if all decline, the next attempt takes any. A copy stops declining after 30 s.
+
+A follower outside a failover group still reports no bound for the first half second of a new stream. It cannot tell a new index
+from an old one that a new pattern revealed.

@@ -151,6 +151,67 @@ best first. Third execution in a new JVM, so the short times are mostly cold cod
 These runs were not simultaneous; differences under 2x are noise. On 100,000 events the slowest request takes 33 ms, and 27 of the
 32 take under 7 ms.
 
-Still slow on 3.6M events: `terms` (1.3 s) and `cardinality` (0.7 s) on a million values, which decode each distinct term of each
-segment; a leading wildcard (67 ms); and scored text queries (20-28 ms), which have no impacts to skip by. A search over 50 generations
+Still slow on 3.6M events: `terms` (1.3 s) and `cardinality` (0.7 s) on a million values, until the third pass;
+a leading wildcard (67 ms); and scored text queries (20-28 ms), which have no impacts to skip by. A search over 50 generations
 gained nothing here (145-153 us before and after), because it is one term lookup in each of 150 segments.
+
+## Third pass: a flat profile
+
+CPU samples with kernel stacks of the HTTP and search threads, on one hour of 3.6M events at 2,100 searches/s:
+
+| Part | Share |
+|---|---|
+| System calls, loopback TCP and wake-ups | 20% |
+| Parsing HTTP, JSON and the query | 20% |
+| Term lookups, counting and collecting hits | 20% |
+| Dashboards, which are 3% of the searches | 12% |
+| Fetching sources | 9% |
+| Rendering and encoding the response | 9% |
+
+Splitting a path of two segments took 4 us, so even trivial code runs with cold caches after each wake-up. That leaves no single large
+gain. With 400 streams and writes, 14-19% more goes to indexing the tail, which the shard workers would otherwise do.
+
+Versions ran at the same time, each with its own node and driver on six shared cores. Two runs of one version differed by up
+to 11%, so only the sums are resolved; the share that the profile gave each removed part stands in for its own gain.
+
+| Change | Its share before | Load | Before, us | After, us |
+|---|---|---|---|---|
+| A view keeps its mapping, result window and segments' time bounds | 14% | 50 generations | | |
+| A direct-mapped cache in front of the tree of indices; no deduplication for one stream | 7.5%, now 2.4% | | | |
+| Both, with the changes below | | 50 generations, 900 searches/s | 716 | 606 |
+| Keywords counted by ordinal; a histogram reuses its last bucket | 2.8% | 3.6M events | | |
+| One stall no longer suspends inlining | 6% of the time ran on the pool for that reason, and 29% on saturated cores | | | |
+| Paths split without `String.split` | 1.2% | | | |
+| All | | 3.6M events, two runs | 354, 308 | 319, 290 |
+
+What is left across generations is one term lookup in each, a chain of about twenty dependent loads.
+
+Tried without a gain:
+
+| Option | Result |
+|---|---|
+| Segments written in aligned 2 MiB calls | 340 MB were mapped as huge pages, but a search took 322 us against 319. The 7% of the second pass did not recur |
+| Two HTTP threads in place of four | 252 against 290 us at first, then 276 and 281 against 274 and 266 |
+| The JVM's default inlining limits | 271 against 290 us in one run, which is within the noise, and twice the compiler time |
+
+### A million distinct values
+
+A top-level `terms` without sub-aggregations, and a top-level `cardinality`, now count a keyword's ordinals per segment and merge the
+dictionaries in order. Response checksums were equal. Thread CPU in ms on 3.6M events, two executions each, on a loaded machine:
+
+| Request | Before | Counted, then merged in a hash table | Merged in order |
+|---|---|---|---|
+| `terms` on `shipment_id` | 2,182, 2,454 | 1,079 (3,045 before, in that run) | 241, 224 |
+| The same by descending key, where every term enters the heap | 1,663, 2,256 | 965 (2,623) | 552, 624 |
+| `cardinality` of it | 725, 1,134 | 219 (1,786), without any merge | 278, 264 |
+| `terms` on 20,000 values | 161, 278 | 58 (356) | 45, 42 |
+| `terms` on 8 values | 82, 104 | 42 (112) | 26, 28 |
+
+Nested ones, and `terms` with sub-aggregations, still create a bucket per value.
+
+### The load driver
+
+The guess was that checking answers dominates its 16 us per event. Parsing them is 11%, and the oracle runs after the load. Wake-ups
+and system calls are about 45%: each search wakes the scheduler once and an event loop twice. Native sockets and a guide table for the
+Zipf samples gave 22.7 against 23.7 us in one pair of runs, which is within the noise. Sending searches in groups would halve the wake-ups,
+but would also lower the servers' CPU per search and so flatter the result. It was not done.
