@@ -24,3 +24,11 @@ as the index. Expiry is kept for the leader's sake: a new or long-absent followe
 serving node. Catching up may use half of a session's 16 MB window, so live shards always have credit.
 
 The cost: the source of a deleted or replaced document stays in history until its index is deleted.
+
+## Leases on new generations
+
+A follower takes a lease by subscribing, so one that was paused across a rollover had none on the new index, and
+bootstrapped it although its other leases held. A new generation now starts with its predecessor's leases, from
+position 0 and with the same expiry (9134a5c). With 40 streams paused across two rollovers, 80 bootstraps became none and
+83 MB across regions became 31 MB. The cost is indexing: replay runs it on every copy, where a bootstrap copies files.
+An index that has no predecessor still has no lease until the follower first subscribes.
