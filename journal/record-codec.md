@@ -101,7 +101,11 @@ texts; the last two were first used after it was finished.
 | English manual pages | 2,048 | 20,000 | 827 to 594 | 1,510 to 1,240 | 25 to 18 |
 | Python source | 2,048 | 16,472 | 708 to 696 | 1,341 to 1,340 | 34 to 27 |
 
-Three regions at 4,000 events/s sent 3,710 B per event (`26d9cfa`, one run). Each change on the generator's text:
+Three regions at 20,000 events/s on a quiet machine took 423 us, 3,430 B on the network and 962 B on disk (`9647d96`, one run).
+Acknowledgements had a p99 of 159 ms and a maximum of 234 ms, where they had stalled for 3 s. The cause of those stalls was not
+isolated: that commit writes far fewer bytes, and also spreads uploads and validates without the applier's lock.
+
+Each change on the generator's text:
 
 | Change | Gain |
 |---|---|
