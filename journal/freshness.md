@@ -62,7 +62,7 @@ A paused follower's copies stay active, because they have no session. The contro
 
 ## Answers without a bound
 
-Some answers in loaded benchmark runs had reported no bound. The benchmark now counts them, but the old code gave none in six
+Some answers in loaded benchmark runs had reported no bound. The benchmark now counts them, but the old code gave none in eight
 runs on six cores (about 500,000 answers, through rollovers of 400 streams, a restart and joining replicas). So the guess that a
 rollover causes them was not confirmed. Logging every unbounded reading, and reading the code, gave three ways to get one:
 
@@ -76,4 +76,4 @@ Refusing reads until a copy has a bound would leave a follower that restarts dur
 declined read goes to the other copies, and if all decline, the next attempt takes any. A copy stops declining after 30 s.
 
 A follower outside a failover group still reports no bound for the first half second of a new stream. It cannot tell a new index
-from an old one that a new pattern revealed.
+from an old one that a new pattern revealed. One run of the main job on the new code and a quiet machine counted none.

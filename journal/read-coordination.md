@@ -51,6 +51,24 @@ interval, in ms; one run before the warm-up and one with it:
 The warm-up took 2.3 and 2.6 s. Answering 503 meanwhile would have been simpler, but a closed port is what clients and load
 balancers already handle.
 
+## Warming up with real searches
+
+A restart still raised p99 search to 160 ms in the main job. The warm-up's own term queries left aggregations, text and geo queries cold.
+Two regions on six shared cores, two of them for the restarted node; 1,500 searches/s, whose p99 per 5 s is normally 4-15 ms:
+
+| Warm-up | Worst interval after the restart, ms |
+|---|---|
+| Its own term queries | 21, 27, 51 |
+| Those, then declining and replaying the clients' searches, as a joining replica does | 18, 23, 23 |
+| Other nodes' recent searches, some of them declined and so forwarded | 53 while they ran, then 7.7 |
+| **The same on local copies only** (4881b4d) | 13, 13, 12 |
+
+Declining gained little here: with the port open, the replay, the compiler and the HTTP threads competed for two cores, and
+requests waited 6-15 ms for their turn. Forwarded warm-up searches probably ran cold code on the other nodes, which had only ever
+read locally. Requests to a temporary loopback port, to load the HTTP classes, had no gain that these runs resolve (7.7 and 37 ms, the latter on
+a saturated machine), and were removed. The warm-up takes 4-4.5 s. The interval of the kill was 14-80 ms in most runs of either version and
+170-290 ms in three; its cause was not found.
+
 ## The remote path
 
 A search on a node without a copy took seven thread switches, and its hedging timer woke another thread twice. Short searches now

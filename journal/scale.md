@@ -51,6 +51,22 @@ The first run showed five faults. The second changed four of them and the machin
 
 The remaining 217 ms falls in that half minute and the seconds before it, when twenty JVMs ran their first searches while they replayed history.
 
+**On one machine, 0.5 GB.** Clients used every node, so a joining node sent all of its searches to its own cold copy at once, and local
+reads are not hedged. The rule of 20,000 operations did not prevent that, and at 3,000 events/s it let a copy answer 5.8 s stale. Now a cold
+node declines searches, so that other copies answer, and replays each 20 times in the background, 5,000 times in all (83e4cc3). That took 2-5 s.
+Duplicates sent by the coordinator were considered, but warm a node only as fast as its share of the load: 17 searches/s in the run above.
+
+| p99 search of 5 s, ms | Version | Before the join | As the download starts | As the replicas start to serve | Worst staleness |
+|---|---|---|---|---|---|
+| Two replicas of 2 cores on a shared machine, 400 searches/s; two and three runs | Old | 11-16 | 23, 35 | 85, 112 | 950, 3,510 |
+| | New | 7-15, once 101 | 24, 20, 32 | 21, 20, 13 | 370-410 |
+| Three replicas of 4 cores on a quiet machine, 800 searches/s; one run each | 2b37338 | 5.3-6.0 | 7.5 | 50 | 2,513 |
+| | 9647d96 | 6.2-8.5 | 8.0 | 10.3, and 11.7 two intervals later | 398 |
+
+The goal of 1.2x is still missed. On the quiet machine the worst interval is 1.6x for searches, and 1.9x for acknowledgements (29 ms against
+14-17; the old code had 41 against 9-10). In one shared run the replay of 900,000 operations gave 44 ms. The likely cause is that joining nodes
+also coordinate requests while they compile, download and index; it was not isolated. Lower priorities for those threads were not tried.
+
 ## 540 million operations
 
 A follower began as three one-core nodes that took the leases. Fifteen real ones replaced them just before the resume, which

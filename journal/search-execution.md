@@ -184,7 +184,8 @@ to 11%, so only the sums are resolved; the share that the profile gave each remo
 | Paths split without `String.split` | 1.2% | | | |
 | All | | 3.6M events, two runs | 354, 308 | 319, 290 |
 
-What is left across generations is one term lookup in each, a chain of about twenty dependent loads.
+On a quiet machine, one run each, a search in the main job with 400 streams went from 405 to 369 us, with other changes of the same
+period included. What is left across generations is one term lookup in each, a chain of about twenty dependent loads.
 
 Tried without a gain:
 
