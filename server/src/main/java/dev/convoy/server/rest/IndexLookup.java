@@ -15,6 +15,7 @@ public final class IndexLookup {
 
   private final Map<Long, IndexInfo> indices;
   private final AtomicReferenceArray<@Nullable IndexInfo> slots;
+  private volatile @Nullable Long oldestIncompleteEpoch;
 
   private IndexLookup(Map<Long, IndexInfo> indices) {
     this.indices = indices;
@@ -22,13 +23,8 @@ public final class IndexLookup {
   }
 
   /** Returns {@code state.indices().get(uuid)}. */
-  @SuppressWarnings("ReferenceEquality") // States share the map until an index changes.
   public static @Nullable IndexInfo findIndex(ClusterState state, long uuid) {
-    IndexLookup lookup = current;
-    if (lookup.indices != state.indices()) {
-      lookup = new IndexLookup(state.indices());
-      current = lookup;
-    }
+    IndexLookup lookup = getLookup(state);
     int slot = Long.hashCode(uuid) & (lookup.slots.length() - 1);
     IndexInfo index = lookup.slots.get(slot);
     if (index == null || index.getUuid() != uuid) {
@@ -36,5 +32,30 @@ public final class IndexLookup {
       lookup.slots.setRelease(slot, index);
     }
     return index;
+  }
+
+  /** Returns the first epoch that created an incomplete index, or {@link Long#MAX_VALUE}. */
+  public static long findOldestIncompleteEpoch(ClusterState state) {
+    IndexLookup lookup = getLookup(state);
+    Long epoch = lookup.oldestIncompleteEpoch;
+    if (epoch == null) {
+      epoch =
+          lookup.indices.values().stream()
+              .filter(IndexInfo::getIncomplete)
+              .mapToLong(index -> index.getOrigin().getEpoch())
+              .reduce(Long.MAX_VALUE, Math::min);
+      lookup.oldestIncompleteEpoch = epoch;
+    }
+    return epoch;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // States share the map until an index changes.
+  private static IndexLookup getLookup(ClusterState state) {
+    IndexLookup lookup = current;
+    if (lookup.indices != state.indices()) {
+      lookup = new IndexLookup(state.indices());
+      current = lookup;
+    }
+    return lookup;
   }
 }

@@ -8,6 +8,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.rest.IndexLookup;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -92,9 +93,8 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       throw Freshness.createError("the catalog " + violation);
     }
     Plan<R> plan = planner.apply(state);
-    // A pattern that matches nothing here may match an index that only a former leader has.
     var unknownIndices =
-        new Freshness(0, false, plan.shardIds.isEmpty() && hasIncompleteIndex(state));
+        new Freshness(0, false, FormerLeaderIndices.mayMatchTarget(state, plan.shardIds));
     violation = unknownIndices.findViolation(requirements);
     if (violation != null) {
       throw Freshness.createError("the catalog " + violation);
@@ -144,11 +144,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
   private static boolean mayLackCheckpoint(ClusterState state, ReadOptions options) {
     return options.hasMinCheckpoint()
         && options.minCheckpoint().epoch() < state.cluster().getEpoch()
-        && hasIncompleteIndex(state);
-  }
-
-  private static boolean hasIncompleteIndex(ClusterState state) {
-    return state.indices().values().stream().anyMatch(IndexInfo::getIncomplete);
+        && IndexLookup.findOldestIncompleteEpoch(state) != Long.MAX_VALUE;
   }
 
   private static List<ShardTarget> listTargets(

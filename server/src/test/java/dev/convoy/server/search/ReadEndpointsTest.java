@@ -4,6 +4,10 @@ import static dev.convoy.server.search.ReadCluster.DATA_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.server.Mutations;
 import dev.convoy.server.search.ReadCluster.Response;
 import java.io.IOException;
@@ -14,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,14 +26,29 @@ import tools.jackson.databind.JsonNode;
 
 final class ReadEndpointsTest extends ReadClusterTestCase {
   @Test
-  void patternWithoutMatchesIsIncompleteWhileAFormerLeaderMayHaveOtherIndices() {
-    String request = "GET /unknown-*/_search?max_staleness=1m";
-    assertThat(cluster.sendRequest("a", request, "").status()).isEqualTo(200);
-    cluster.updateIndex(1, index -> index.setIncomplete(true));
-    assertThat(cluster.sendRequest("a", request, "").formatError())
-        .isEqualTo("503 stale_follower_exception");
-    var response = cluster.sendRequest("a", request + "&allow_incomplete", "");
-    assertThat(response.body().at("/_freshness/incomplete").asBoolean()).isTrue();
+  void targetThatAFormerLeaderMayAlsoHaveCreatedIsIncomplete() throws IOException {
+    var promoted = ClusterInfo.newBuilder().setEpoch(2).setName("east").setLeader("east");
+    cluster.rollOver(2);
+    for (long uuid : List.of(1L, 2L)) {
+      cluster.updateIndex(uuid, index -> index.setOrigin(IndexOrigin.newBuilder().setEpoch(2)));
+    }
+    var oldIndex = IndexInfo.newBuilder().setUuid(3).setName("old").setIncomplete(true);
+    oldIndex.getOriginBuilder().setEpoch(1);
+    cluster.metadata.applyDelta(
+        MetadataDelta.newBuilder().setCluster(promoted).addIndices(oldIndex));
+    Function<String, ReadCluster.Response> search =
+        path -> cluster.sendRequest("a", "GET /" + path + "max_staleness=1m", "");
+
+    for (String path : List.of("unknown-*/_search?", "events/_search?")) {
+      assertThat(search.apply(path).formatError()).isEqualTo("503 stale_follower_exception");
+      var response = search.apply(path + "allow_incomplete&");
+      assertThat(response.body().at("/_freshness/incomplete").asBoolean()).isTrue();
+    }
+    assertThat(search.apply("index-2/_search?").status()).isEqualTo(200);
+
+    cluster.updateIndex(3, index -> index.setIncomplete(false));
+    assertThat(search.apply("unknown-*/_search?").status()).isEqualTo(200);
+    assertThat(search.apply("events/_search?").status()).isEqualTo(200);
   }
 
   @Test

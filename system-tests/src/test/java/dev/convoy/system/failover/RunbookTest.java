@@ -100,7 +100,13 @@ class RunbookTest {
     waitUntilAsserted(() -> east.get("/_failover/writable"));
     long bytesBeforeWrite = cluster.sumBytesSent("east.*", "west.*");
     writeEvents(east, "events-b", 50_000);
-    waitUntilCounted(west, "events-b", 50_000);
+    // Home may have a stream of this name too.
+    String path = "/events-b/_count?max_staleness=2s";
+    waitUntilAsserted(
+        () ->
+            assertThat(west.get(path + "&allow_incomplete").required("count").asInt())
+                .isEqualTo(50_000));
+    assertThat(west.send("GET", path, null).status()).isEqualTo(503);
     long differenceBytes = cluster.sumBytesSent("east.*", "west.*") - bytesBeforeWrite;
     long bytesBeforeFailback = cluster.sumBytesSent("(east|west).*", "home.*");
 
