@@ -55,3 +55,35 @@ searches/s, 70-100 s after the load began, with one C2 thread on both sides:
 So less inlining saves compilation, at about 2% in compiled code, and the single C2 thread is what shortens the rollover. Both
 matter most to a young JVM. A node that has run for days may be 2% better off with the defaults; that was not measured. The
 thread limit applies only to local clusters, where nine nodes share the cores.
+
+## The young generation shrank
+
+[write-latency.md](write-latency.md) has the method of these runs. A pause costs about 10 ms whatever survives, and far more when its
+threads wait for a core. G1 then misses its 20 ms goal and shrinks the young generation to 5% of the heap, which multiplies the pauses.
+Two regions, 4 GB heaps, 60,000 events/s and 2,500 searches/s on saturated cores, one run each:
+
+| | A follower's pauses in 20 s | Their sum, ms | GC threads, us per event |
+|---|---|---|---|
+| Default | 13 | 879 | 3.3 |
+| At least 25% young | 2 | 104 | 1.4 |
+| Generational Shenandoah | 13 | 101 | over 2.6 |
+
+Paired against G1 with 30%, Shenandoah took 41.9 against 37.4 us per event, and its p99 was no better (58 against 45 ms).
+With 20%, a tenuring threshold of 0 in place of 1 took the median pause from 20 to 14 ms (paired, 18 pauses each).
+
+`bin/fixed-heap.options` holds both settings with the pre-touched heap. It applies to the benchmark and to a node that is given a heap size, but
+not to small heaps that tests and local clusters start with, whose frequent collections would promote requests in flight.
+
+## One stall per run
+
+`SlowBackupBenchmark` had one stall of about 150 ms in every run. The safepoint log showed `CollectForMetadataAllocation` for 140 ms on the primary
+at that moment: loading classes had passed the metaspace threshold, for which the serial collector of the tests collects the whole heap.
+It also did so twice during each start, for 60-90 ms. `MetaspaceSize` is now 128 MB.
+
+Two later runs had slowest acknowledgements of 136 and 82 ms. Only the second was traced: no metaspace collection, fsyncs of 50-80 ms on all
+three nodes at once on the shared disk, and serial young collections of 35-57 ms. The cause of the 136 ms is unknown.
+
+## Higher compilation thresholds
+
+The optimizing compiler still takes 5-14 us per event of a region at 40,000-55,000 events/s, 35-60 s after the load began. Thresholds six times
+as high were expected to spare it code that is merely warm. Paired, they saved 3.7 us of compilation and cost 13 us in slower code.

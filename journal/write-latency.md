@@ -37,9 +37,78 @@ A tick's cost is per active shard, so it weighs far less at 150,000 events/s. 30
 | The loop's tick took each shard's lock to read its heap size, and stalled for up to 107 ms after a rollover | It keeps the previous value if the lock is taken | Not measured alone |
 | Retries to a new shard doubled their delay past its election | The delay grows by a third | Not measured alone |
 
-A rollover of 400 streams still holds writes for 100-260 ms. The election takes about 70 ms of that. The rest is every new shard
-learning its dictionary through the JSON parser, in code that is not yet compiled. Seeding a shard with its predecessor's
-dictionary would avoid that; it was not built.
+## Where a bulk spends its time
+
+Temporary timers around each stage, with the thread's CPU time and run-queue wait for every stage over 15 ms. One region of
+three nodes, its store, the emulator and the driver shared 10 cores of a machine whose load average was 30-80. CPU per event varied by
+30% between identical runs. "Paired" runs shared those cores at the same time. 400 streams, 130,000 events/s, commit 2b37338:
+
+| Stage of a bulk of 1,000 | Median, ms | p99, ms |
+|---|---|---|
+| Receive, parse, route and forward | 1.9 | 4.5 |
+| Wait for a worker | 0.1 | 4 |
+| Validate and encode a node's third | 1.9 | 5 |
+| One fsync | 0.4 | 3 |
+| On one primary, from arrival until its last commit | 6 | 35 |
+| On the coordinator, in all | 11 | 51 |
+
+No stage is slow by itself. In the 5 s intervals of a run without an older generation, p99 was 23-38 ms. The tail came from four
+events, the last of which is in [jvm-options.md](jvm-options.md).
+
+**Uploads in one tick.** Slow bulks came in groups one second apart. Every due upload started in the same tick on all three
+nodes, and each costs about 55 ms of CPU in a young JVM, counting the store and the compilers. Each copy now checks at random times. The period
+disappeared from the traces; the gain in p99 was within the noise.
+
+**Validation waited for indexing.** Some requests took 40-55 ms with 2 ms of CPU and no run-queue wait. They shared a lock with the
+apply, which on a searched copy indexes the tail. The lock protected nothing that the writer needs, so validation has its own. This
+matters where the leader is searched, which the main job does not do. It was not measured alone.
+
+**The rollover.** The guess that new shards are slow because they learn their dictionaries was wrong: the JSON parser had 0.3% of the
+samples in the two seconds around it, and a bulk's validation rose only from 2 to 4-20 ms of CPU. Nor is there an election in the first
+term. The loop took 20-30 ms to create 400 copies, and all bulks were held for 60-100 ms. They then arrived together, while the compilers took 2-3 cores,
+and waited for a core or for a lock whose holder waited for one. Nothing was seeded.
+
+| 60,000 events/s, two alternating runs each | Slowest bulk, ms | Bulks over 30 ms | 400 rollovers, s |
+|---|---|---|---|
+| Writes wait at the primary, all rollovers at once | 95, 110 | 8, 6 | 0.3-0.5 |
+| Groups of 16 every 32 ms, writes are refused and retried | 47, 49 | 7, 5 | 0.8-1.0 |
+| **Groups, and writes wait at the primary** | 30, 37 | 0, 2 | 0.8-1.0 |
+
+The last column is from other runs. A node answers only when all shards of a request have, so every refusal had cost a whole commit.
+When the rollover saturates the cores, groups help little: at 130,000 events/s the p99 of its 5 s was 85-285 ms with them and
+105-204 ms without. Letting the old index take writes meanwhile was not built: a write that follows the rollover's response must reach
+the new index, and a promotion must stop the old one at once.
+
+**Thread priorities** for the compilers, flushes, merges and uploads were tried from outside the process, and dropped. `SCHED_IDLE` gave the
+best run at 130,000 events/s (p99 40 ms, slowest 68 ms) and the worst (728 ms), presumably because the compilers starved. Nice 19 gave
+75-117 ms, against 74-83 ms without.
+
+**A longer flush interval**, 2.5 ms, halved the fsyncs at 130,000 events/s. It saved about 1 us per event and raised the median from 18 to 32 ms
+(one run each; the second had a slower host). At 40,000-55,000 events/s, paired, neither 2.5 nor 0.25 ms changed the CPU.
+
+## All changes together
+
+The same region at 110,000 events/s for 30 s, 2b37338 and 55a278c alternately. The second includes changes to the codec and the tick.
+
+| | p99 acknowledgement, ms | p99 of the rollover's 5 s | Slowest | CPU us per event |
+|---|---|---|---|---|
+| Before, 400 streams | 69, 45, 46 | 148, 198, 96 | 239, 251, 162 | 38.0, 37.8, 37.3 |
+| After | 37, 34, 36 | 37, 49, 40 | 62, 70, 104 | 38.7, 38.8, 37.8 |
+| Before, 16 streams | 29 | 43 | 67 | 31.7 |
+| After | 30 | 28 | 63 | 33.3 |
+
+So the tail improved and the home region's CPU did not. Keeping a tail's heap size in a field, in place of computing it at every tick and apply,
+removed about 2% of the profile's samples, but no gain is visible in the total: the cache misses probably moved.
+
+## CPU that is left
+
+The home region takes 33-37 us per event without the compilers: workers 10-11, replication 5.6, transport 5.3, HTTP 3.3, log 2.4,
+flushes 2.2, uploads 1.5, merges 0.7. No Java method has more than 2% of the samples. Over a tenth is spent parking and waking threads.
+
+Most of the benchmark's deferred flush is not flushing. Flushing 800 shards of one region took 83 s of CPU: 15 s to write segments,
+8 s to index tails, and about 45 s for 2,400 S3 requests with their store, compilation and Raft entries. A run of a minute pays that for as many
+shards as a real cluster does in two hours. A first upload no longer lists the shard's objects, which took the nodes' upload threads from
+2.9-3.2 to 2.5-2.7 us per event at 40,000-55,000 events/s (unpaired).
 
 ## Repacking for followers
 
