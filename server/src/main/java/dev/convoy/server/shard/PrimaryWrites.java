@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class PrimaryWrites {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryWrites.class);
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration WRITER_CHECK_INTERVAL = Duration.ofSeconds(15);
   private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
   private static final int MAX_MAPPING_UPDATES = 100;
 
@@ -41,6 +43,7 @@ final class PrimaryWrites {
   // Guarded by the copy's writer lock.
   private final RetryDetector retryDetector;
   private @Nullable ShardWriter writer;
+  private boolean wasWriterUsed;
 
   // Confined to the protocol loop.
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>(1);
@@ -100,6 +103,27 @@ final class PrimaryWrites {
     }
   }
 
+  /**
+   * Releases the writer if it was unused since the previous call. It holds up to a few megabytes of
+   * dictionaries, and most primaries belong to generations that were rolled over.
+   */
+  boolean tryReleaseWriter() {
+    copy.writerLock.lock();
+    try {
+      // A new writer continues from the index, so every prepared record must have reached it.
+      boolean isApplied = writer == null || writer.getPreparedEnd() == copy.getAppliedEnd();
+      boolean isReleasable = stopped || (isApplied && !wasWriterUsed);
+      wasWriterUsed = false;
+      if (isReleasable) {
+        writer = null;
+        retryDetector.removeAppliedRecords();
+      }
+      return isReleasable;
+    } finally {
+      copy.writerLock.unlock();
+    }
+  }
+
   void acknowledge(long newCommittedEnd) {
     committedEnd = newCommittedEnd;
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().end <= committedEnd) {
@@ -151,7 +175,9 @@ final class PrimaryWrites {
     }
     if (writer == null) {
       writer = copy.getIndex().openWriter(epoch, term);
+      scheduleWriterCheck();
     }
+    wasWriterUsed = true;
     RecordBatch original = retryDetector.findOriginal(write, epoch);
     if (original != null) {
       List<WriteResult> results = writer.recoverResults(original, write.items());
@@ -174,6 +200,17 @@ final class PrimaryWrites {
               responder,
               mappingUpdateCount + 1);
     }
+  }
+
+  private void scheduleWriterCheck() {
+    CompletableFuture.delayedExecutor(
+            WRITER_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS, context.workers)
+        .execute(
+            () -> {
+              if (!tryReleaseWriter()) {
+                scheduleWriterCheck();
+              }
+            });
   }
 
   /**

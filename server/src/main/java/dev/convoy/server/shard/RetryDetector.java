@@ -39,11 +39,15 @@ final class RetryDetector {
   }
 
   void addPreparedRecord(RecordBatch record) {
+    removeAppliedRecords();
+    unappliedRecords.add(record);
+  }
+
+  void removeAppliedRecords() {
     long appliedEnd = index.getAppliedEnd();
     while (!unappliedRecords.isEmpty() && unappliedRecords.getFirst().end() <= appliedEnd) {
       unappliedRecords.removeFirst();
     }
-    unappliedRecords.add(record);
   }
 
   /** Returns whether {@code write} is a delayed first attempt whose retry has already arrived. */

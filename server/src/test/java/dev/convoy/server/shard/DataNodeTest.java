@@ -127,6 +127,24 @@ class DataNodeTest {
     primary.waitUntilApplied(2, TIMEOUT).join();
   }
 
+  @Test
+  void primaryReleasesItsWriterOnlyOnceEveryRecordIsApplied(@TempDir Path directory)
+      throws IOException {
+    var primary = (HostedCopy) startShard(directory).getFirst().findCopy(SHARD_ID);
+    primary.applier.lock.lock();
+    try {
+      commitWrite(primary, WriteItem.Type.CREATE, "{}");
+      assertThat(primary.getWrites().tryReleaseWriter()).isFalse();
+      assertThat(primary.getWrites().tryReleaseWriter()).isFalse();
+    } finally {
+      primary.applier.lock.unlock();
+    }
+    primary.waitUntilApplied(1, TIMEOUT).join();
+
+    assertThat(primary.getWrites().tryReleaseWriter()).isTrue();
+    assertThat(commitWrite(primary, WriteItem.Type.INDEX, "{}").version()).isEqualTo(2);
+  }
+
   /** A later primary may have changed or deleted the document. */
   @Test
   void isolatedPrimaryReportsNothingAboutItsDocuments(@TempDir Path directory) throws IOException {
