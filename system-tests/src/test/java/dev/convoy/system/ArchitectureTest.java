@@ -1,6 +1,7 @@
 package dev.convoy.system;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -39,6 +40,11 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage(forbidden)
         .check(CLASSES);
+  }
+
+  @Test
+  void serverPackagesHaveNoCycles() {
+    slices().matching("dev.convoy.server.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   /** A seed reproduces a simulation only if all of these are injected. */

@@ -1,11 +1,11 @@
 package dev.convoy.server.console;
 
 import dev.convoy.model.proto.Overview;
+import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
-import dev.convoy.server.shard.ShardService;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package dev.convoy.server.console;
 
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Overview;
-import dev.convoy.server.shard.ShardService;
-import dev.convoy.server.shard.ShardService.LocalCopy;
+import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.copy.ShardService.LocalCopy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

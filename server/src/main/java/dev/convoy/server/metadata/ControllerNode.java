@@ -4,7 +4,7 @@ import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.protocol.controller.FailureDetector;
 import dev.convoy.server.config.NodeConfig;
-import dev.convoy.server.shard.FailStop;
+import dev.convoy.server.copy.FailStop;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;

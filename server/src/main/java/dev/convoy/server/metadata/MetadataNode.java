@@ -18,7 +18,7 @@ import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.WriteLease;
 import dev.convoy.server.config.NodeConfig;
-import dev.convoy.server.shard.ShardService;
+import dev.convoy.server.copy.ShardService;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;

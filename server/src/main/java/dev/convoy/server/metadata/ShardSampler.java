@@ -10,7 +10,7 @@ import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.model.proto.ShardSurveyRequest;
 import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.server.shard.ShardService;
+import dev.convoy.server.copy.ShardService;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

@@ -11,7 +11,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.protocol.replication.RebuildRequest;
-import dev.convoy.server.shard.Corruption;
+import dev.convoy.server.copy.Corruption;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;

@@ -5,10 +5,10 @@ import dev.convoy.index.ShardWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteResult;
-import dev.convoy.server.shard.ShardService;
-import dev.convoy.server.shard.ShardService.LocalCopy;
-import dev.convoy.server.shard.ShardWriteResponse;
-import dev.convoy.server.shard.WriterTask;
+import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.copy.ShardService.LocalCopy;
+import dev.convoy.server.copy.ShardWriteResponse;
+import dev.convoy.server.copy.WriterTask;
 import java.util.List;
 
 /** A local copy in one term in which it is the active primary. */

@@ -14,7 +14,7 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
-import dev.convoy.server.shard.WriterTask;
+import dev.convoy.server.copy.WriterTask;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -12,7 +12,7 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
-import dev.convoy.server.shard.WriterTask;
+import dev.convoy.server.copy.WriterTask;
 import dev.convoy.transport.Action;
 import java.io.IOException;
 import java.util.List;

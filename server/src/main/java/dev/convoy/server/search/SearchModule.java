@@ -2,9 +2,9 @@ package dev.convoy.server.search;
 
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.server.admin.CopyClient;
+import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
-import dev.convoy.server.shard.ShardService;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;

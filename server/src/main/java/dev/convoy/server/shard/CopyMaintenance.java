@@ -4,6 +4,7 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.server.copy.ShardService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -9,6 +9,7 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.reconcile.PrefixRollback;
 import dev.convoy.server.store.CommitStore;
 import java.io.IOException;

@@ -9,6 +9,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.LogReplay;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.server.copy.Corruption;
 import dev.convoy.storage.wal.FileWriteAheadLog;
 import dev.convoy.storage.wal.WriteAheadLog;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.protocol.replication.ReplicationNode;
+import dev.convoy.server.copy.FailStop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;

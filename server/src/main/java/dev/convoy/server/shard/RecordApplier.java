@@ -3,6 +3,8 @@ package dev.convoy.server.shard;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.server.copy.Corruption;
+import dev.convoy.server.copy.FailStop;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Queue;

@@ -6,6 +6,7 @@ import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.RequestId;
+import dev.convoy.server.copy.ShardWrite;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,8 +2,8 @@ package dev.convoy.server.store;
 
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
+import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.metadata.MetadataService;
-import dev.convoy.server.shard.ShardService;
 import dev.convoy.storage.object.S3ObjectStore;
 import dev.convoy.storage.object.S3TrafficCounter;
 import dev.convoy.transport.Transport;

@@ -10,8 +10,8 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.WriteResult.Success;
-import dev.convoy.server.shard.ShardWrite;
-import dev.convoy.server.shard.ShardWriteResponse;
+import dev.convoy.server.copy.ShardWrite;
+import dev.convoy.server.copy.ShardWriteResponse;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -17,7 +17,7 @@ import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
-import dev.convoy.server.shard.WriterTask;
+import dev.convoy.server.copy.WriterTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

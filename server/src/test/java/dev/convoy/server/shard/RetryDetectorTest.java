@@ -8,6 +8,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
+import dev.convoy.server.copy.ShardWrite;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;

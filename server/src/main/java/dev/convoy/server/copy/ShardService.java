@@ -1,4 +1,4 @@
-package dev.convoy.server.shard;
+package dev.convoy.server.copy;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ShardId;

@@ -1,4 +1,4 @@
-package dev.convoy.server.shard;
+package dev.convoy.server.copy;
 
 import dev.convoy.index.MalformedRecordException;
 import dev.convoy.model.CorruptDataException;

@@ -1,4 +1,4 @@
-package dev.convoy.server.shard;
+package dev.convoy.server.copy;
 
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
