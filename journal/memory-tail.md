@@ -85,3 +85,14 @@ on an overloaded machine:
 | With a Bloom filter per segment (1.6 B per event) | 10.7 |
 
 Part of the first gain is work that moves to the flush. The second indexer also keeps lookups from waiting for a flush.
+
+## Writers of idle primaries
+
+A primary opened its writer at the first write and kept it until its term ended. Generations that were rolled over therefore
+kept a private dictionary and pinned their decoder. That is a few tens of KB for freight events, and went unnoticed in runs of minutes.
+With a vocabulary it is over 1 MB per shard (calculated), and 400 hourly streams would have added 400 MB an hour to a cluster's heaps.
+It was found by reading, not by a test.
+
+A writer is now released after 15-30 s without use, once its records are applied. The protocol's idle state could not be the
+trigger, because checking a retried id opens a writer and logs nothing. With the interval set to 5 ms, the tests of node
+failures, retries and tail recovery passed.
