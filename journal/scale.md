@@ -92,13 +92,73 @@ unbounded staleness. The other 131 were not printed, so their cause is inferred.
 
 **Second run** (77a6e68; home 15 x 4 cores, filled at 780,000 events/s over 800 streams). Leases kept: 594 million in 250 s, with the leader's p99 at 1.13 times.
 Leases expired: stopped after 440 s to save machine time, which also ended the driver before its check. No shard was rebuilt for three
-minutes, and the store was far from busy by the end. What is left, none of it tried:
+minutes, and the store was far from busy by the end. The ideas that it left, which the next section tries:
 
 - Imports and downloads share one first-in, first-out queue per node, so the first download waits for the node's last import, and the
   backups wait for that download. Separate permits would overlap the three steps.
 - The importing primary could keep the chunks that it copies, and skip its own download.
 - Eight imports per node are too few for thousands of small shards at 140 ms, since each takes several round trips. Only five nodes held primaries here.
 - An index created during a pause has no lease, so a pause across a rollover always bootstraps in part.
+
+## The rebuild on one machine
+
+`bin/bench-paused-follower` keeps what made the scenario hard: 1,200 stale shards of Zipf sizes, 140 ms, a capped link and continuing
+ingest. The stores are S3Proxy. The disk allowed a gap of 29.6 million events, or 3.3 GB. Other work shared the machine, and each cell is one run.
+
+### Each change
+
+Seconds until fresh, with leases expired, at 1 Gbit/s. The link alone needs 28 s for the large gap and 3 s for the small one.
+
+| Version | One node per region, large gap | Three nodes on 5 cores, large gap | The same, 3 million events |
+|---|---|---|---|
+| Before (2b37338) | 92 | 75 | 39 |
+| Separate permits for imports and downloads | 95 | | |
+| And imports bounded by bytes, up to 32 shards (2091e7d) | 43 | 60 | 30 |
+
+- **The old code** showed the symptoms of the real machines: no download until a node's last import, then an idle link. Eight small
+  imports moved 8-25 MB/s, because each takes three round trips.
+- **Separate permits alone gained nothing** with one node, which was the wrong guess: its local download took seconds, and the
+  imports still starved the link. They stay because three copies download in two steps, which took the last 30 of the old code's 75 s.
+- **Few primaries.** The first column has all 1,200 on one node, which now imports large shards at 80-120 MB/s. One node is slightly too few for the link.
+- **Five cores** were then saturated, for three nodes and two stores. With 15 (3a691b6), the large gap took 27.9 and 29.0 s, at 92% and 89% of the link.
+  Two more runs on five cores that other work also used (0099e5f) took 63 s, and over the 85 s of the run; the second converged 12 s after ingest stopped.
+- **Newest index first** (0099e5f). A write index that waits grows by about 100 B per event, against 35 B as history. The scaled run below
+  went from 559 to 500 s, but smaller records explain 8% of those 11%. The calculated gain is 6% over a random order and 14% over the worst.
+- **Leases on new generations:** see retention-leases.md. With leases kept, no shard bootstraps now. The large gap took 31 s on 15 cores, and 88 and 102 s on five.
+- **A full disk.** Eight concurrent downloads could take the free space together, so that none finished and freed the prefix that it replaces.
+  A download now reserves its missing bytes first (d0e8d89). Found by reading, and tested only with a simulated disk size.
+- **Hot write indices converge.** Even with a lease of 1 s, no shard of the two scaled runs or the two on 15 cores had more rebuilds than copies. A primary
+  does not pull while its backups download, so a lease shorter than that download can still expire again.
+
+### Extrapolating to 540 million
+
+The two gaps on five cores cost the follower's nodes 112 and 224 s of CPU. That gives about 80 ms per shard, much of it cold
+S3 client code and its compilation, and 36 s per GB. For 1,200 shards and 63 GB it is 100 + 2,300 s, or 4 cores for 10 minutes
+(extrapolated, without the stores and the live ingest). So the link decides. Replay with leases kept costs 13 us per event, or 12 cores.
+
+To test the link's part in real time, one run divides the gap, the bandwidth and the ingest by 18, and keeps the shard count and the round
+trip. The link was full for all of its 500 s, which is 510 s at exactly 1 Gbit/s. It does not scale down the local stores, disks or cores, so
+it cannot show their limits, and the last shard's local downloads would take 18 times as long.
+
+### The leader's latency
+
+The median 5 s p99 during a 29 s rebuild was 1.5 and 1.6 times that before it, and higher still afterwards, when the leader feeds a live follower.
+With leases kept it was 0.5, 0.9 and 1.0 times. The baselines ranged from 14 to 49 ms, so these ratios are weak evidence. Five-core runs gave 1.2 and 1.6; earlier ones, with the leader's
+logs on the shared disk, 1.5-2.6 with the old code and 1.6-1.8 with the new. Two costs are real: a pin and its release are two Raft commands per shard, here 80 a
+second, and one emulator process carries both the downloads and the leader's replication. Neither was isolated. The scaled run has the real rate of pins, and gave 0.9.
+
+### The 139 wrong answers
+
+Sixteen runs checked 567,000 searches, before, during and after the rebuilds, and none was wrong. To reproduce the old report, a follower on 1 Mbit/s was
+left stale through the final searches. The old driver then called 1,527 answers wrong, each of which had reported a staleness
+above 120 s or unbounded. With the driver requiring every event only after the counts converge, the same run had no wrong search. The 131 originals were not kept, so this shows
+the mechanism and not their identity. An answer with unbounded staleness is checked only for the prefix from before the pause, and for false or misordered hits.
+
+### Not built
+
+- **The importing primary keeps its chunks.** It would save a third of the local downloads, at most 13 of the follower's 246 CPU seconds, and no time on a full link.
+- **Reusing the stale prefix.** A rebuild copies whole shards. A pause that starts 30 minutes into an hourly index therefore doubles the bytes, and needs 1.7 Gbit/s
+  (calculated). Copies flush and merge at different positions, so their files never match; it would take splicing segments, or replaying the history inside the leader's stored ones.
 
 ## 100,000 shards
 
