@@ -82,3 +82,64 @@ The three unnamed scenarios were throwaway variants of `RandomFaultTest`.
 The differential test has 1,500 ids, too few for cached counts, value indexes and block skipping. A variant with 160,000
 documents differed in 3 of 4,000 searches, all sorted by `avg`. The generated documents show that OpenSearch had skipped a
 hit each time.
+
+## Second check: the changes since 2b37338
+
+A model that wrote none of these changes read their server, protocol and index diffs, and tested what they could break.
+The recorded load gained a stream of long free text and four streams that become idle between writes. With a planted bug,
+a copy that keeps its idle group's freshness while records arrive, `RandomFaultTest` found 4 violations, on an idle stream.
+
+### Bug found
+
+One search in 19,350 of the idle scenario below was wrong. The cause is older than these changes. An isolated leader had
+created a stream that its successor never heard of, so no index there was marked `incomplete` for it.
+
+| Read on the new leader, with `max_staleness` | Before | Now |
+|---|---|---|
+| A pattern that matches only that stream | 200 with no hits and `incomplete: false` | 503 (f0753c6) |
+| The stream, after a client has created it again | 200 without the former leader's writes | 503 (ce65595) |
+
+No write was lost. The recorded load cannot show this, because it creates its streams beforehand. The fix has a cost:
+every stream or index that is created after a failover refuses `max_staleness` until the former leader is back or the loss
+is accepted. The checker wrote this fix, and another model reviewed the one test that it changed.
+
+### Throwaway scenarios
+
+They ran on commits from 8fa1e09 on; only the second text run was on f1da308.
+
+| Promise at risk | Scenario | Result |
+|---|---|---|
+| Freshness of idle and new shards | 3x3, idle for 75 s and again before each fault: isolated and paused primaries, slow nodes, expired leases, an emptied store, a failover, a switchover | 130 writes, 19,350 searches; the bug above |
+| `_source` is exact and copies are equal, with vocabularies | 2x3, twice: 12,000 to 14,000 documents with escapes, Unicode, arrays and five analyzers, through an election, restarts, bootstraps, a re-applied tail, a merge and a released writer | Every source equal; 1,200 queries equal to OpenSearch's and on six copies |
+| Validation that overlaps an apply | 12 clients on one shard: 1.06 million answered creates, overwrites, deletes and conditional writes, mostly on contended ids, and eight faults | No duplicate, skipped version or lost update |
+| A 429 stores nothing | 90 clients with bulks of 4,000, and pauses | 6,063,904 acknowledged and stored; 8,096 refused and absent |
+| Declined searches are answered elsewhere | Restarted, emptied, new and all-cold nodes with 300,000 documents | 14,838 searches, none failed or wrong |
+| Tighter packing, counting by ordinal | The differential test with 48,000 operations and a new seed | Both pages of 1 search in 2,500 differ. It sorts by `avg`, and the documents show that OpenSearch skipped hits again |
+
+### Recorded histories on f1da308
+
+None found a violation, and none was repeated. The load average was about 60.
+
+| Run | Histories | Acknowledged events | Unknown outcome | Searches | Register operations |
+|---|---|---|---|---|---|
+| `RandomFaultTest` 3x3, seeds 8000 to 8006 | 7 | 310,316 | 1,892 | 75,914 | 40,215 |
+| 2x4, even seeds 8100 to 8108 | 5 | 193,607 | 604 | 57,693 | 28,672 |
+| 1x5, odd seeds 8101 to 8107 | 4 | 159,112 | 3,746 | 21,800 | 21,772 |
+| The store, disk, old disk, restart, one-way partition, switchover and region failover tests | 24 | 342,570 | 3,836 | 27,535 | 3,322 |
+
+They also hold 867,523 refused events, 336,120 stream samples, 35,015 conditional updates and 2,068 paged reads.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| 30% of simulated runs write in bursts | Those runs write less during faults, but reach idle copies. A new condition requires all copies to become idle |
+| `RunbookTest` expects 503 for a stream created after the failover | Follows the fix above, with the same count and byte limit |
+| The benchmark requires every event only once counts have converged | As strict: counts that do not converge are still reported as wrong |
+| `ObjectCommitStoreTest`, `PackedArrayTest`, the warm-up test, `RandomLog` | As strict or stricter |
+
+### Not checked
+
+Power loss, clock faults, Amazon S3, TLS under faults, a download on a really full disk, and the paced rollovers of a lifecycle
+policy. The simulator was not run again for this check. A promoted cluster that has no index at all marks nothing `incomplete`, and a
+name that it does not know still gets 404.
