@@ -72,7 +72,7 @@ wrong answer. Latencies are p99 in ms; those of saturated runs (*) measure a bac
 
 JIT compilation is 1.2-2.5 of 17-29 cores, so it does not explain the gap to the summed estimate. The guess that document
 replication is cheaper with 400 streams was wrong. One hour of 3.6M events cost 3,847 us per search at 5,500 searches/s, after
-only 30 s of warm-up. With 400 streams each configuration ran once or twice, and compressed segment replication not at all.
+only 30 s of warm-up. Further runs follow below.
 
 ## The driver was part of the latency
 
@@ -102,12 +102,12 @@ Its earlier runs in baseline.md took 110-120 us, so take 120 as its figure.
 Before tuning (c53783e), the variants cost: logs 310 us per event; client ids 709 B on the network and 200 B on disk; bulks of
 10, 220 us; 2 KB events 768 us, with 30,000 events/s not sustained. docs/performance.md has the later figures.
 
-## What is left of the missed goals
+## What was left at f3e0a85
 
 - **Acknowledgement, 50 ms.** p50 is 17-32 ms. With 400 streams, the interval with the rollover has a p99 of 97-266 ms, and
   the others 37-137 ms, mostly 37-60 in the two quieter runs. The driver's own wake-ups are 3-7 ms late at p99, so scheduling
   delay is a likely part. With under 1% withheld, 20e805e reached 34 ms with 16 streams, and af40b7e 68 ms with 400 at 170,000
-  events/s. The final code has no run on so quiet a host.
+  events/s. That commit has no run on so quiet a host.
 - **CPU per search, 300 us.** It fell from 487 (c53783e) to 362 (af40b7e) and 316. Of that, 240 us are on the HTTP threads,
   which also execute short searches and pay for the sockets, and 40 us on the search pool.
 - **300,000 events/s.** At 260,000 the system takes 91 us per event, or 23.5 cores, and the driver and emulator 3.3. By thread:
@@ -116,3 +116,92 @@ Before tuning (c53783e), the variants cost: logs 310 us per event; client ids 70
   with 17% of the CPU time withheld.
 - **Client ids** miss the byte goals by 68 B and 18 B. **2 KB events** spend 5.1 of 14 cores in the shard workers; their
   stalls came with idle cores, probably from the one disk that twelve processes share.
+
+## More runs of OpenSearch
+
+Commit 2b37338, no rollover, 20 s after 45-50 s of warm-up. No run had a wrong answer or a failed request. Latencies are p99
+in ms, and * marks a backlog. "Withheld" was under 3% unless given; it covers the two or three runs of one batch.
+
+| Streams | Replication | Offered/s | Events/s | CPU us/event | Zone + region B | Disk B | Ack | Search | Visibility |
+|---|---|---|---|---|---|---|---|---|---|
+| 16 | Document | 14,000 | 14,144 | 1,875 | 5,096 | 250 | 720 | 655 | 5,313 |
+| 16 | Document | 14,000 | 14,177 | 1,884 | 5,089 | 250 | 838 | 359 | 6,918 |
+| 16 | Segment, compressed | 14,000 | 14,137 | 1,723 | 5,312 | 402 | 300 | 173 | 3,865 |
+| 16 | Segment, compressed *, 12% withheld | 14,000 | 14,243 | 1,776 | 4,240 | 432 | 1,402 | 8,249 | 22,676 |
+| 400 | Segment | 1,000 | 943 | 25,614 | 14,470 | 752 | 718 | 97 | over 30,000 |
+| 400 | Segment, compressed | 1,000 | 995 | 24,234 | 5,305 | 782 | 667 | 563 | over 30,000 |
+| 400 | Segment, compressed * | 1,000 | 1,393 | 17,687 | 3,571 | 755 | 9,380 | 3,230 | 29,082 |
+| 400 | Document | 1,000 | 1,004 | 28,919 | 6,005 | 668 | 778 | 171 | 12,780 |
+| 400 | Document, 4% withheld | 1,000 | | | | 698 | | | |
+| 400 | Document, compressed | 1,000 | 996 | 28,160 | 2,467 | 674 | 923 | 138 | 10,773 |
+| 400 | Document, compressed | 1,000 | 1,001 | 27,081 | 2,885 | 705 | 2,435 | 75 | 12,984 |
+
+None improved a best value. With 400 streams OpenSearch occupies 22-30 cores at 1,000 events/s, so its CPU per event is
+mostly a fixed cost divided by the rate. One run reported no rates, probably because a request for the transport counters
+outlasted the measured period. Each configuration now has three runs or more, except compressed segments with 400 streams.
+
+## The variants
+
+OpenSearch, 16 streams, one run each, as above. The host withheld 12-29% of the CPU time in the document runs, so only
+their bytes are meaningful. It withheld 10% over the segment run with 2 KB events and the failed run below.
+
+| Workload | Replication | Offered/s | Events/s | CPU us/event | Zone + region B | Disk B | Ack | Search | Visibility |
+|---|---|---|---|---|---|---|---|---|---|
+| Logs | Segment | 14,000 | 14,018 | 1,350 | 11,351 | 415 | 107 | 24 | 2,018 |
+| Client ids | Segment | 14,000 | 13,991 | 1,337 | 11,313 | 444 | 130 | 27 | 1,664 |
+| Bulks of 10 | Segment | 2,000 | 2,001 | 11,101 | 16,016 | 353 | 73 | 19 | 1,663 |
+| 2 KB | Segment | 7,000 | 6,973 | 3,275 | 58,662 | 3,099 | 346 | 64 | 3,740 |
+| Logs | Document, compressed * | 12,000 | 8,233 | 2,487 | 1,045 | 294 | 22,905 | 26,133 | 19,186 |
+| Client ids | Document, compressed * | 12,000 | 8,530 | 2,609 | 1,302 | 298 | 23,298 | 25,395 | 19,628 |
+| Bulks of 10 | Document, compressed | 2,000 | 2,026 | 11,849 | 3,912 | 287 | 1,479 | 840 | 15,925 |
+| 2 KB | Document, compressed * | 5,000 | 3,919 | 6,602 | 8,670 | 1,905 | 14,410 | 749 | 20,742 |
+
+With 50 generations, the segment run was still rolling over at the timeout of 340 s. TLS was not run: the conda-forge
+package has no security plugin.
+
+Convoy, 54d9e36, 16 streams, `--preload 100000 --warmup-seconds 40 --seconds 20 --node-jvm-option=-Xmx1500m`, with a rollover.
+Seeds 1 to 3 ran at the same time on 10 cores each and shared a disk. At most 4% was withheld, and no answer was wrong.
+
+| Workload | CPU us/event | Deferred flush | p99 ack | p99 search | p99 visibility |
+|---|---|---|---|---|---|
+| Reference | 109, 108, 104 | 13-15 | 32, 31, 27 | 8, 7, 7 | 194, 195, 199 |
+| TLS | 124, 126, 128 | 14-15 | 49, 40, 43 | 23, 17, 20 | 198, 198, 197 |
+| Client ids | 138, 139, 140 | 18-19 | 65, 86, 69 | 12, 22, 59 | 200, 194, 238 |
+| Logs | 156, 155, 159 | 20-21 | 75, 116, 73 | 90, 110, 35 | 302, 261, 756 |
+| 50 generations | 190, 185, 179 | 27-28 | 85, 157, 56 | 81, 208, 67 | 562, 227, 208 |
+| Bulks of 10 | 192, 196, 196 | 15-16 | 78, 103, 83 | 91, 190, 239 | 232, 370, 349 |
+| 2 KB, 10,000 events/s | 589, 583, 593 | 67-72 | 534, 611, 528 | 21, 21, 25 | 403, 444, 699 |
+
+Alone on the machine, 9647d96 took 20,000 events/s of 2 KB at 423 us each (37 more deferred), 3,430 B on the network and 962 B
+on disk, with a p99 acknowledgement of 159 ms. One pair of runs with 400 streams at 150,000 events/s took 2b37338 to 9647d96
+from 95 to 83 us per event, 110 to 101 B on disk, 39 to 31 ms to acknowledge and 12 to 7 ms to search.
+
+## Final runs
+
+f1da308 and the baseline alternated, seeds 1 to 3, with 0-3% withheld. No answer was wrong and no request failed. The
+baseline was not repeated with 16 streams, and the third runs with a killed node and for CPU per search were not made.
+
+| Run | Events/s | CPU us/event | Deferred flush | p99 ack | p99 search | p99 visibility |
+|---|---|---|---|---|---|---|
+| 4b4eff0, 400 streams | 150,000 | 120, 125, 122 | 12, 11, 12 | 275, 152, 132 | 98, 144, 70 | 332, 594, 420 |
+| 400 streams | 150,000 | 87, 95, 96 | 14, 15, 15 | 37, 48, 55 | 8, 9, 11 | 225, 200, 217 |
+| 16 streams | 150,000 | 87, 87, 98 | 4, 4, 5 | 29, 29, 46 | 6, 6, 9 | 198, 204, 217 |
+| Killed node, 400 streams | 180,000 | 98, 98 | 15, 16 | 58, 55 | 19, 21 | 520, 424 |
+| Whole load, 400 streams | 300,643 | 88 | 10 | 1,420 | 1,645 | 1,027 |
+
+- Killed node: `--preload 300000 --warmup-seconds 40 --seconds 30 --kill-node --restart-after-seconds 5`. The 5 s p99s of
+  search were 10, 9, 21, 30, 12, 13 and 8, 14, 45, 29, 10, 8 ms.
+- CPU per search was 274.7 and 300.2 us, with `--streams 1 --preload 3600000 --rate 1000 --search-rate 20000 --no-rollover
+  --warmup-seconds 25 --seconds 5`.
+
+## What is left of the missed goals
+
+- **Acknowledgement, 50 ms.** p50 is 14-18 ms. With 400 streams the 5 s of the rollover have a p99 of 50-90 ms and the others
+  25-54 ms. The goal is set at 60% of the maximum; at 180,000 events/s only the runs with a killed node exist, with 55-58 ms.
+- **CPU per event with deferred flushes, 100 us.** Cores by thread with 400 streams: follower HTTP and search 4.3-4.7, shard
+  workers 2.3-2.5, flushes 1.5-1.7, replication 1.0-1.1, home transport 0.7-0.8, follower JIT 0.6, home HTTP 0.4-0.5 and follower
+  merges 0.4. The baseline spent 7.8-8.4 on follower HTTP and search. A rollover in a 30 s run overstates the flushes.
+- **The whole load** takes 26.4 cores and the driver 3.0, before the emulator: follower search and HTTP 8.0, shard workers 5.5,
+  flushes 4.5, merges 1.6. Rates between 180,000 and 300,000 were not run on this commit; 260,000 was sustained earlier.
+- **Client ids** miss the byte goals by 70 B and 17 B. **2 KB events** spend 1.9 of 8.5 cores each in shard workers and
+  flushes, and 1.5 in merges.
