@@ -138,7 +138,7 @@ in ms, and * marks a backlog. "Withheld" was under 3% unless given; it covers th
 
 None improved a best value. With 400 streams OpenSearch occupies 22-30 cores at 1,000 events/s, so its CPU per event is
 mostly a fixed cost divided by the rate. One run reported no rates, probably because a request for the transport counters
-outlasted the measured period. Each configuration now has three runs or more, except compressed segments with 400 streams.
+outlasted the measured period. With the last series below, each configuration has three runs or more.
 
 ## The variants
 
@@ -178,8 +178,7 @@ from 95 to 83 us per event, 110 to 101 B on disk, 39 to 31 ms to acknowledge and
 
 ## Final runs
 
-f1da308 and the baseline alternated, seeds 1 to 3, with 0-3% withheld. No answer was wrong and no request failed. The
-baseline was not repeated with 16 streams, and the third runs with a killed node and for CPU per search were not made.
+f1da308 and the baseline alternated, seeds 1 to 3, with 0-3% withheld. No answer was wrong and no request failed.
 
 | Run | Events/s | CPU us/event | Deferred flush | p99 ack | p99 search | p99 visibility |
 |---|---|---|---|---|---|---|
@@ -194,10 +193,27 @@ baseline was not repeated with 16 streams, and the third runs with a killed node
 - CPU per search was 274.7 and 300.2 us, with `--streams 1 --preload 3600000 --rate 1000 --search-rate 20000 --no-rollover
   --warmup-seconds 25 --seconds 5`.
 
+A second machine of that size alternated the two commits with 16 streams, with 1-6% withheld and no wrong answer:
+
+| Commit | CPU us/event | Deferred flush | p99 ack | p99 search | p99 visibility |
+|---|---|---|---|---|---|
+| 4b4eff0 | 119, 118, 112 | 3, 3, 2 | 254, 71, 63 | 193, 21, 17 | 425, 285, 299 |
+| f1da308 | 93, 94, 95 | 3, 4, 3 | 25, 28, 30 | 5, 7, 6 | 199, 210, 198 |
+
+The last series had no failed request, but its saved output was cut before `wrong_answers`, so its answers count as unchecked:
+
+| Run, 400 streams | Events/s | CPU us/event | Deferred flush | p99 ack | p99 search | p99 visibility |
+|---|---|---|---|---|---|---|
+| No fault, `--preload 300000 --warmup-seconds 40` | 170,000 | 91, 90, 88 | 15, 16, 15 | 45, 39, 40 | 10, 9, 9 | 326, 200, 205 |
+| Killed node; the worst 5 s p99 of search was 39 ms | 180,000 | 103 | 16 | 60 | 25 | 515 |
+| OpenSearch, compressed segments; 5,813 B per event | 955 | 23,899 | 2,144 | 1,520 | 1,026 | over 30,000 |
+
+Its run for CPU per search gave 292.4 us.
+
 ## What is left of the missed goals
 
 - **Acknowledgement, 50 ms.** p50 is 14-18 ms. With 400 streams the 5 s of the rollover have a p99 of 50-90 ms and the others
-  25-54 ms. The goal is set at 60% of the maximum; at 180,000 events/s only the runs with a killed node exist, with 55-58 ms.
+  25-54 ms. One of six runs at 150,000 to 170,000 events/s missed the goal, with 55 ms.
 - **CPU per event with deferred flushes, 100 us.** Cores by thread with 400 streams: follower HTTP and search 4.3-4.7, shard
   workers 2.3-2.5, flushes 1.5-1.7, replication 1.0-1.1, home transport 0.7-0.8, follower JIT 0.6, home HTTP 0.4-0.5 and follower
   merges 0.4. The baseline spent 7.8-8.4 on follower HTTP and search. A rollover in a 30 s run overstates the flushes.
