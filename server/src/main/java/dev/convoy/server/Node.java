@@ -15,6 +15,7 @@ import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataNode;
+import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.reconcile.Reconciler;
 import dev.convoy.server.rest.AliasEndpoints;
 import dev.convoy.server.rest.CatalogEndpoints;
@@ -59,9 +60,11 @@ public final class Node implements Closeable {
   private final Deque<Closeable> components = new ArrayDeque<>();
   private final Router router = new Router();
   private final NodeConfig config;
+  private final MonitorRegistry monitor;
 
   private Node(NodeConfig config) {
     this.config = config;
+    monitor = new MonitorRegistry(config.clusterName(), config.nodeName());
   }
 
   /** Returns once the node listens for HTTP. It answers 503 until it has joined its cluster. */
@@ -111,7 +114,8 @@ public final class Node implements Closeable {
             () -> listTraffic(transport, store),
             () -> listRecoveries(store),
             addComponent(new DiskMonitor(config, metadata)));
-    AdminModule admin = addComponent(new AdminModule(config, transport, metadata, shards, sources));
+    AdminModule admin =
+        addComponent(new AdminModule(config, monitor, transport, metadata, shards, sources));
     NodeMetrics metrics = admin.getMetrics();
     var forwarder =
         new WriteForwarder(
@@ -172,9 +176,9 @@ public final class Node implements Closeable {
             admin.getCopyClient()::waitUntilApplied,
             createBudget(metrics, "write_items", 10));
     endpoints.registerRoutes(router);
-    metrics.addCounter(
+    monitor.addCounter(
         "convoy.write.items", endpoints::getAcknowledgedItemCount, "result", "acknowledged");
-    metrics.addCounter("convoy.write.items", endpoints::getFailedItemCount, "result", "failed");
+    monitor.addCounter("convoy.write.items", endpoints::getFailedItemCount, "result", "failed");
   }
 
   private void startHttpServer(Authorizer authorizer, SecurityModule security, NodeMetrics metrics)

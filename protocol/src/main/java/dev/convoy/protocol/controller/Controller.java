@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataDelta;
@@ -38,6 +39,7 @@ public final class Controller {
                   .setName(clusterName)
                   .setUuid(uuid)
                   .setEpoch(1)
+                  .setFeatureLevel(FeatureLevel.LATEST.getNumber())
                   .setLeader(clusterName)
                   .getCatalogBuilder()
                   .setLineage(uuid));

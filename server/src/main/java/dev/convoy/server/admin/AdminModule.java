@@ -7,6 +7,7 @@ import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
@@ -41,6 +42,7 @@ public final class AdminModule implements Closeable {
 
   public AdminModule(
       NodeConfig config,
+      MonitorRegistry monitor,
       Transport transport,
       MetadataService metadata,
       ShardService shards,
@@ -50,7 +52,7 @@ public final class AdminModule implements Closeable {
     var nodes = new NodeClient(transport, metadata);
     copies = new CopyClient(metadata, nodes);
     nodeStatistics = new NodeStatisticsService(metadata, nodes, sources);
-    metrics = new NodeMetrics(config, metadata, shards, sources);
+    metrics = new NodeMetrics(config, monitor, metadata, shards, sources);
     transport.registerRequestHandler(
         Action.SHARD_ADMIN, new CopyService(metadata, shards, blockingExecutor));
     transport.registerRequestHandler(

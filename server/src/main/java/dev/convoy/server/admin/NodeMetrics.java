@@ -11,23 +11,19 @@ import dev.convoy.server.http.MemoryBudget;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.monitor.MonitorRegistry;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** This node's Prometheus metrics. No label holds an index or shard, so their number is fixed. */
@@ -38,40 +34,36 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
 
-  private final PrometheusMeterRegistry registry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PrometheusMeterRegistry registry;
+  private final MonitorRegistry monitor;
   private final Map<ResponseKey, Timer> timers = new ConcurrentHashMap<>();
   private final NodeConfig config;
   private final NodeStatisticsService.Sources sources;
 
   NodeMetrics(
       NodeConfig config,
+      MonitorRegistry monitor,
       MetadataService metadata,
       ShardService shards,
       NodeStatisticsService.Sources sources) {
     this.config = config;
     this.sources = sources;
-    registry.config().commonTags("cluster", config.clusterName(), "node", config.nodeName());
+    this.monitor = monitor;
+    registry = monitor.getMeters();
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
-    addGauge("convoy.disk.free.bytes", sources.disk()::getFreeBytes);
-    addGauge("convoy.disk.size.bytes", sources.disk()::getTotalBytes);
+    monitor.addGauge("convoy.disk.free.bytes", sources.disk()::getFreeBytes);
+    monitor.addGauge("convoy.disk.size.bytes", sources.disk()::getTotalBytes);
     addClusterGauges(metadata);
     addCopyGauges(shards);
   }
 
-  public void addCounter(String name, LongSupplier value, String... tags) {
-    // Micrometer holds the observed object weakly and the function strongly.
-    FunctionCounter.builder(name, this, _ -> (double) value.getAsLong())
-        .tags(tags)
-        .register(registry);
-  }
-
   public void addBudget(MemoryBudget budget) {
-    addGauge("convoy.budget.used.bytes", budget::getUsedBytes, "budget", budget.getName());
-    addGauge("convoy.budget.limit.bytes", budget::getLimitBytes, "budget", budget.getName());
+    monitor.addGauge("convoy.budget.used.bytes", budget::getUsedBytes, "budget", budget.getName());
+    monitor.addGauge(
+        "convoy.budget.limit.bytes", budget::getLimitBytes, "budget", budget.getName());
   }
 
   @Override
@@ -99,13 +91,13 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
   }
 
   private void addClusterGauges(MetadataService metadata) {
-    addGauge("convoy.cluster.state.version", () -> metadata.getState().version());
-    addGauge("convoy.cluster.epoch", () -> metadata.getState().cluster().getEpoch());
-    addGauge("convoy.cluster.nodes", () -> metadata.getState().nodes().size());
-    addGauge(
+    monitor.addGauge("convoy.cluster.state.version", () -> metadata.getState().version());
+    monitor.addGauge("convoy.cluster.epoch", () -> metadata.getState().cluster().getEpoch());
+    monitor.addGauge("convoy.cluster.nodes", () -> metadata.getState().nodes().size());
+    monitor.addGauge(
         "convoy.cluster.live.nodes",
         () -> metadata.getState().nodes().values().stream().filter(NodeInfo::getAlive).count());
-    addGauge(
+    monitor.addGauge(
         "convoy.cluster.writable",
         () -> {
           boolean leads = metadata.getState().cluster().getLeader().equals(config.clusterName());
@@ -115,16 +107,16 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
 
   private void addCopyGauges(ShardService shards) {
     for (ShardService.State state : ShardService.State.values()) {
-      addGauge(
+      monitor.addGauge(
           "convoy.copies",
           () -> shards.listCopies().stream().filter(copy -> copy.getState() == state).count(),
           "state",
           state.name().toLowerCase(Locale.ROOT));
     }
-    addGauge(
+    monitor.addGauge(
         "convoy.primaries",
         () -> shards.listCopies().stream().filter(LocalCopy::isActivePrimary).count());
-    addGauge(
+    monitor.addGauge(
         "convoy.max.staleness.seconds",
         () -> {
           long nanos =
@@ -135,10 +127,6 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
                   .orElse(0);
           return nanos == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : nanos / 1e9;
         });
-  }
-
-  private void addGauge(String name, Supplier<Number> value, String... tags) {
-    Gauge.builder(name, value).tags(tags).register(registry);
   }
 
   private Timer createTimer(ResponseKey key) {

@@ -1,0 +1,36 @@
+package dev.convoy.model.format;
+
+import dev.convoy.model.proto.ClusterInfo;
+
+/**
+ * A set of formats and rules that writers may use once every node of every connected cluster reads
+ * them. Readers never consult the level: they accept every version that they know.
+ */
+public enum FeatureLevel {
+  /** The first release, which stores and announces no level. */
+  INITIAL(1),
+  /** Unique epochs and incarnations, merges by origin, catalog tails and running time. */
+  BRANCHES(2);
+
+  /** The highest level that this build supports. */
+  public static final FeatureLevel LATEST = BRANCHES;
+
+  private final int number;
+
+  FeatureLevel(int number) {
+    this.number = number;
+  }
+
+  /** Returns the number of the level in force in {@code cluster}. */
+  public static int getActiveNumber(ClusterInfo cluster) {
+    return Math.max(INITIAL.number, cluster.getFeatureLevel());
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  public boolean isActive(ClusterInfo cluster) {
+    return getActiveNumber(cluster) >= number;
+  }
+}

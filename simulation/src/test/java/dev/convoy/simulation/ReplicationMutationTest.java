@@ -1,0 +1,69 @@
+package dev.convoy.simulation;
+
+import java.util.List;
+
+class ReplicationMutationTest extends MutationTestCase {
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "a backup acknowledges before fsync",
+            "replication.ReceiverSession",
+            "node.logWriter.runWhenDurable(() -> acknowledge(header.frameNumber()));",
+            "acknowledge(header.frameNumber());"),
+        new Mutation(
+            "half of the voters count as a majority",
+            "replication.Quorum",
+            "values[(values.length - 1) / 2]",
+            "values[values.length / 2]"),
+        new Mutation(
+            "an election does not compare logs",
+            "replication.Election",
+            "if (own.end() >= committedEnd",
+            "if (true || own.end() >= committedEnd"),
+        new Mutation(
+            "an old or empty disk votes",
+            "replication.Election",
+            "vote -> !vote.abstaining()",
+            "vote -> true"),
+        new Mutation(
+            "a backup keeps records of a superseded term",
+            "replication.LogWindow",
+            "while (end > newEnd)",
+            "while (false && end > newEnd)"),
+        new Mutation(
+            "followers receive uncommitted records",
+            "replication.Feed",
+            "return mode == Wire.Mode.VOTER ?",
+            "return mode != Wire.Mode.SEARCH_REPLICA ?"),
+        new Mutation(
+            "a duplicated frame is processed again",
+            "replication.ReceiverSession",
+            "else if (header.frameNumber() == receivedFrameCount)",
+            "else"),
+        new Mutation(
+            "a deposed primary vouches for freshness",
+            "replication.ShardCopy",
+            "primary.findConfirmedAtNanos(nowNanos)",
+            "nowNanos"),
+        new Mutation(
+            "a deposed primary answers a realtime read",
+            "replication.Confirmations",
+            "request.primary.findConfirmedNumber() >= request.number",
+            "request.primary.findConfirmedNumber() > 0"),
+        new Mutation(
+            "a copy is fresh before it has applied the vouched records",
+            "replication.Subscription",
+            "freshAtNanos, sourceCommittedEnd,",
+            "freshAtNanos, 0,"),
+        new Mutation(
+            "a copy stays idle while records arrive",
+            "replication.CopyActivity",
+            "copy.setIdleGroup(null);",
+            "copy.setIdleGroup(null); copy.status.setIdleGroup(group);"),
+        new Mutation(
+            "a restarted primary keeps its term",
+            "controller.Nodes",
+            "shard.getPrimary().equals(restartedNode)",
+            "false"));
+  }
+}
