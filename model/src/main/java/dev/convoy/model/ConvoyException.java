@@ -1,45 +1,84 @@
 package dev.convoy.model;
 
-/** An error that a client sees: an HTTP status, an Elasticsearch error type and a reason. */
+/** An expected failure, which a client may see: an {@link ErrorCode} and a reason. */
 public class ConvoyException extends RuntimeException {
-  private static final String INDEX_NOT_FOUND = "index_not_found_exception";
-
+  private final ErrorCode code;
   private final int status;
   private final String type;
   private final String reason;
 
+  public ConvoyException(ErrorCode code, String reason) {
+    this(code, code.status, code.type, reason);
+  }
+
+  /** Only for decoding an error that another node sent or that a record holds. */
   public ConvoyException(int status, String type, String reason) {
+    this(ErrorCode.findCode(status, type), status, type, reason);
+  }
+
+  private ConvoyException(ErrorCode code, int status, String type, String reason) {
     // These are expected outcomes, up to one per bulk item, so they carry no stack trace.
     super(reason, null, false, false);
+    this.code = code;
     this.status = status;
     this.type = type;
     this.reason = reason;
   }
 
   public static ConvoyException illegalArgument(String reason) {
-    return new ConvoyException(400, "illegal_argument_exception", reason);
+    return new ConvoyException(ErrorCode.ILLEGAL_ARGUMENT, reason);
   }
 
   public static ConvoyException indexNotFound(String name) {
-    return new ConvoyException(404, INDEX_NOT_FOUND, "no such index [" + name + "]");
-  }
-
-  public boolean isIndexNotFound() {
-    return getType().equals(INDEX_NOT_FOUND);
+    return new ConvoyException(ErrorCode.INDEX_NOT_FOUND, "no such index [" + name + "]");
   }
 
   public static ConvoyException overloaded(String reason) {
-    return new ConvoyException(429, "rejected_execution_exception", reason);
+    return new ConvoyException(ErrorCode.OVERLOADED, reason);
   }
 
   public static ConvoyException shardUnavailable(String reason) {
-    return new ConvoyException(503, "unavailable_shards_exception", reason);
+    return new ConvoyException(ErrorCode.SHARD_UNAVAILABLE, reason);
   }
 
+  /** Returns an error of the same kind with {@code newReason}. */
+  public ConvoyException withReason(String newReason) {
+    return new ConvoyException(code, status, type, newReason);
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  public boolean hasCode(ErrorCode expectedCode) {
+    return code == expectedCode;
+  }
+
+  public boolean isIndexNotFound() {
+    return hasCode(ErrorCode.INDEX_NOT_FOUND);
+  }
+
+  /** Returns whether the request itself is invalid, so that every node would refuse it. */
+  public boolean isInvalidRequest() {
+    return status == 400;
+  }
+
+  /** Returns whether a node failed or was unavailable, so that the outcome may be unknown. */
+  public boolean isServerFailure() {
+    return status >= 500;
+  }
+
+  /** Returns whether a lack of memory, threads or disk space refused the request. */
+  public boolean isResourceExhausted() {
+    return status == 429;
+  }
+
+  /** Only for encoding the error. */
   public int getStatus() {
     return status;
   }
 
+  /** Only for encoding the error. */
   public String getType() {
     return type;
   }

@@ -1,0 +1,129 @@
+package dev.convoy.server.runtime;
+
+import dev.convoy.model.MemoryBudget;
+import dev.convoy.server.monitor.MonitorRegistry;
+import java.util.List;
+
+/**
+ * Divides one node's heap. The top-level shares add up to {@link #getTotalBytes}, which leaves room
+ * for the cluster state and the garbage collector. Budgets within {@link #requests} overlap, but
+ * none can take the whole of its parent, so each kind of request leaves some for the others.
+ */
+public final class HeapBudgets {
+  /** What a node needs whatever its heap. Small heaps take it from the share of the tails. */
+  private static final long BASE_HEAP_BYTES = 192 << 20;
+
+  private static final int MAX_TOTAL_PERCENT = 85;
+
+  public final long heapBytes;
+
+  /** Memory tails are flushed, largest first, once they take more than this together. */
+  public final long tailFlushBytes;
+
+  /** Above this, replication slows down. */
+  public final long tailThrottleBytes;
+
+  /** Above this, writes are refused and committed records stay encoded. */
+  public final long tailLimitBytes;
+
+  /** Records that wait for an fsync or to be applied. Above this, writes are refused. */
+  public final long recordQueueBytes;
+
+  /** The columns that running flushes and merges hold. */
+  public final long segmentWriterBytes;
+
+  /** The readers of mapped segments. */
+  public final long loadedSegmentBytes;
+
+  public final long searchCacheBytes;
+
+  /** The chunks in transfer to or from the object store. */
+  public final long storeTransferBytes;
+
+  /** The largest source of one document. It is a limit and no share. */
+  public final long maxDocumentBytes;
+
+  /** The ancestor of all the following budgets. */
+  public final MemoryBudget requests;
+
+  public final MemoryBudget writes;
+  public final MemoryBudget writeBodies;
+  public final MemoryBudget writeItems;
+  public final MemoryBudget forwardedWrites;
+
+  /** What a primary allocates beyond the request's bytes, such as the merged sources of updates. */
+  public final MemoryBudget preparedWrites;
+
+  public final MemoryBudget reads;
+
+  /** The bodies of all requests other than writes. */
+  public final MemoryBudget readBodies;
+
+  public final MemoryBudget searches;
+
+  /** Encoded responses that their clients have yet to read. */
+  public final MemoryBudget responses;
+
+  public HeapBudgets(long heapBytes) {
+    this.heapBytes = heapBytes;
+    long percent = heapBytes / 100;
+    tailFlushBytes = Math.max(10 * percent, (heapBytes - BASE_HEAP_BYTES) / 4);
+    tailThrottleBytes = tailFlushBytes * 7 / 6;
+    tailLimitBytes = tailFlushBytes * 4 / 3;
+    recordQueueBytes = Math.min(128 << 20, 4 * percent);
+    segmentWriterBytes = Math.min(1200 << 20, 10 * percent);
+    loadedSegmentBytes = Math.min(384 << 20, 5 * percent);
+    searchCacheBytes = percent;
+    storeTransferBytes = Math.min(128 << 20, 3 * percent);
+    maxDocumentBytes = heapBytes / 256;
+
+    requests = new MemoryBudget("requests", 31 * percent);
+    writes = requests.createChild("writes", 22 * percent);
+    writeBodies = writes.createChild("write_bodies", 12 * percent);
+    writeItems = writes.createChild("write_items", 10 * percent);
+    forwardedWrites = writes.createChild("forwarded_writes", 10 * percent);
+    preparedWrites = writes.createChild("prepared_writes", 10 * percent);
+    reads = requests.createChild("reads", 24 * percent);
+    readBodies = reads.createChild("read_bodies", percent);
+    searches = reads.createChild("searches", 22 * percent);
+    responses = reads.createChild("responses", 12 * percent);
+    if (getTotalBytes() > MAX_TOTAL_PERCENT * percent) {
+      throw new IllegalStateException(
+          "the budgets take %d of %d heap bytes".formatted(getTotalBytes(), heapBytes));
+    }
+  }
+
+  public static HeapBudgets ofMaxHeap() {
+    return new HeapBudgets(Runtime.getRuntime().maxMemory());
+  }
+
+  public long getTotalBytes() {
+    return tailLimitBytes
+        + recordQueueBytes
+        + segmentWriterBytes
+        + loadedSegmentBytes
+        + searchCacheBytes
+        + storeTransferBytes
+        + requests.getLimitBytes();
+  }
+
+  public void registerMetrics(MonitorRegistry monitor) {
+    for (MemoryBudget budget :
+        List.of(
+            requests,
+            writes,
+            writeBodies,
+            writeItems,
+            forwardedWrites,
+            preparedWrites,
+            reads,
+            readBodies,
+            searches,
+            responses)) {
+      monitor.addGauge(
+          "convoy.memory.budget.used.bytes", budget::getUsedBytes, "budget", budget.getName());
+      monitor.addGauge(
+          "convoy.memory.budget.limit.bytes", budget::getLimitBytes, "budget", budget.getName());
+    }
+  }
+}
