@@ -138,6 +138,7 @@ final class ControllerProcess {
     if (uncommittedDelta != null || queuedTasks.isEmpty()) {
       return;
     }
+    controller.advanceTime(loop.getNanoTime());
     drainTasks(queuedTasks);
     failover.tick();
     MetadataDelta delta = controller.takeDelta();

@@ -12,6 +12,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Names for reading several streams or indices. Followers mirror them like templates. */
 public final class Aliases {
+  private static final System.Logger LOGGER = System.getLogger(Aliases.class.getName());
+
   private Aliases() {}
 
   /** Returns the names that {@code alias} stands for. A follower may lack some of them. */
@@ -37,6 +39,42 @@ public final class Aliases {
         changeTarget(transaction, change.getAlias(), change.getTarget(), false);
       } else {
         addTarget(transaction, change.getAlias(), change.getTarget());
+      }
+    }
+  }
+
+  /** Returns the aliases that the templates give an index or a stream called {@code name}. */
+  static List<String> listTemplateAliases(ClusterState state, String name) {
+    IndexTemplate template = IndexTemplate.findMatching(state, name);
+    return template == null
+        ? List.of()
+        : template.composeContent(state).aliases().stream()
+            .map(alias -> alias.replace("{index}", name))
+            .toList();
+  }
+
+  /** Enters a new index or stream into its template's aliases and {@code requestedAliases}. */
+  static void addNewTarget(Transaction transaction, String name, List<String> requestedAliases) {
+    Lists.computeUnion(listTemplateAliases(transaction.getState(), name), requestedAliases)
+        .forEach(alias -> addTarget(transaction, alias, name));
+  }
+
+  /**
+   * Enters an adopted index or stream into the aliases of a new one called {@code originalName}. An
+   * adoption must not fail, so an alias that cannot be created is skipped.
+   */
+  static void addAdoptedTarget(Transaction transaction, String name, String originalName) {
+    for (String alias : listTemplateAliases(transaction.getState(), originalName)) {
+      try {
+        transaction.runAtomically(
+            transaction.getNowMillis(), _ -> addTarget(transaction, alias, name));
+      } catch (ConvoyException refusal) {
+        LOGGER.log(
+            System.Logger.Level.WARNING,
+            "adopted [{0}] cannot join alias [{1}]: {2}",
+            name,
+            alias,
+            refusal.getReason());
       }
     }
   }

@@ -107,7 +107,8 @@ public final class CatalogAdoption {
       if (local != null) {
         mergeMapping(transaction, local, remote);
       } else if (!CatalogExport.hasSeen(cluster.getCatalog(), remote)) {
-        unseen.put(remote.getUuid(), remote);
+        unseen.put(
+            remote.getUuid(), IndexAges.convertTimes(transaction, snapshot.getCluster(), remote));
       }
     }
     for (IndexInfo index : unseen.values()) {
@@ -153,7 +154,7 @@ public final class CatalogAdoption {
       }
       adoptIndex(
           transaction,
-          index.toBuilder().setStream(name).setRolledOverMillis(transaction.getNowMillis()),
+          IndexAges.markRolledOver(transaction, index.toBuilder().setStream(name)),
           uuids.isEmpty() ? null : transaction.getIndex(uuids.getLast()));
       uuids.add(position, index.getUuid());
     }

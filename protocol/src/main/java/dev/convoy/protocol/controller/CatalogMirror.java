@@ -218,7 +218,7 @@ public final class CatalogMirror {
   }
 
   private IndexInfo toFollowedIndex(IndexInfo remote, FollowInfo follow) {
-    return remote.toBuilder()
+    return IndexAges.convertTimes(transaction, leader, remote).toBuilder()
         .putAllSettings(follow.getLocalSettingsMap())
         .setFollow(
             follow.toBuilder().setRemoteCluster(leader.getName()).setListedEpoch(leader.getEpoch()))

@@ -26,6 +26,7 @@ public final class Controller {
   private final Transaction transaction;
   private final Rebalancer rebalancer = new Rebalancer();
   private final Lifecycle lifecycle = new Lifecycle();
+  private final RunningClock clock = new RunningClock();
 
   /** Resumes from {@code state}. If that is empty, the first delta creates the cluster. */
   public Controller(
@@ -51,6 +52,14 @@ public final class Controller {
     return transaction.getState();
   }
 
+  /**
+   * Advances the running time to a reading of the monotonic clock. Call it before each batch of
+   * changes. The {@code nowMillis} of the other methods is the wall-clock time.
+   */
+  public void advanceTime(long nowNanos) {
+    clock.advanceTime(nowNanos);
+  }
+
   /** Runs {@code command}, or throws a {@link ConvoyException} and changes nothing. */
   public CommandResult execute(Command command, long nowMillis) {
     CommandResult.Builder result = CommandResult.newBuilder();
@@ -60,6 +69,7 @@ public final class Controller {
 
   /** Runs {@code change} atomically: if it throws, the state is as before. */
   public void update(long nowMillis, Consumer<Transaction> change) {
+    clock.updateTransaction(transaction, nowMillis);
     transaction.runAtomically(nowMillis, change);
   }
 
@@ -82,7 +92,9 @@ public final class Controller {
 
   /** Takes the sizes that primaries measured, for lifecycle policies and load balancing. */
   public void recordSamples(Collection<ShardSample> samples, long nowMillis) {
-    transaction.getSamples().record(getState(), samples, nowMillis);
+    update(
+        nowMillis,
+        _ -> transaction.getSamples().record(getState(), samples, transaction.getRunningMillis()));
   }
 
   /** Returns whether some followed shard is stale or paused. Scans all indices. */
@@ -101,6 +113,7 @@ public final class Controller {
    * second.
    */
   public void tick(long nowMillis) {
+    update(nowMillis, RunningClock::storeTimeIfDue);
     update(nowMillis, Nodes::markLostNodes);
     update(nowMillis, ShardReconciler::reconcilePending);
     update(nowMillis, rebalancer::rebalanceIfDue);
@@ -114,6 +127,7 @@ public final class Controller {
 
   private void dispatch(Command command, CommandResult.Builder result) {
     switch (command.getKindCase()) {
+      case BATCH -> command.getBatch().getCommandsList().forEach(part -> dispatch(part, result));
       case PUT_RESOURCE -> Resources.put(transaction, command.getPutResource());
       case DELETE_RESOURCE -> Resources.delete(transaction, command.getDeleteResource());
       case UPDATE_ALIASES -> Aliases.update(transaction, command.getUpdateAliases());

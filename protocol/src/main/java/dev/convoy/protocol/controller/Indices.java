@@ -40,9 +40,7 @@ final class Indices {
         (template == null ? TemplateContent.EMPTY : template.composeContent(transaction.getState()))
             .overrideWith(
                 new TemplateContent(
-                    request.getSettingsMap(),
-                    List.of(request.getMappingJson()),
-                    request.getAliasesList()));
+                    request.getSettingsMap(), List.of(request.getMappingJson()), List.of()));
     String mapping = buildMapping(transaction, content, false);
     add(
         transaction,
@@ -51,7 +49,7 @@ final class Indices {
             .setMappingJson(mapping)
             .build(),
         null);
-    content.aliases().forEach(alias -> Aliases.addTarget(transaction, alias, name));
+    Aliases.addNewTarget(transaction, name, request.getAliasesList());
     checkShardLimit(transaction);
   }
 
@@ -83,12 +81,11 @@ final class Indices {
   static IndexInfo.Builder describeNewIndex(
       Transaction transaction, Map<String, String> settings, int defaultShardCount) {
     String shardCount = settings.get(IndexSettings.SHARD_COUNT);
-    return IndexInfo.newBuilder()
+    return IndexAges.markCreated(transaction, IndexInfo.newBuilder())
         .setUuid(transaction.generateIndexUuid())
         .setShardCount(shardCount == null ? defaultShardCount : Integer.parseInt(shardCount))
         .putAllSettings(settings)
         .setMappingVersion(1)
-        .setCreatedMillis(transaction.getNowMillis())
         .setOrigin(transaction.createOrigin());
   }
 

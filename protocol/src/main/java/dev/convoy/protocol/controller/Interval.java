@@ -1,6 +1,6 @@
 package dev.convoy.protocol.controller;
 
-/** Limits periodic work to once per period of a wall clock that may jump in either direction. */
+/** Limits periodic work to once per period of running time. */
 final class Interval {
   private final long periodMillis;
   private long lastRunMillis;

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
@@ -31,7 +32,7 @@ final class Lifecycle {
   private int rolloverCount;
 
   void runIfDue(Transaction transaction, long nowMillis) {
-    if ((resumeStream.isEmpty() && !streamInterval.isDue(nowMillis))
+    if ((resumeStream.isEmpty() && !streamInterval.isDue(transaction.getRunningMillis()))
         || transaction.isCatalogBlocked()) {
       return;
     }
@@ -58,7 +59,7 @@ final class Lifecycle {
             failure.getReason());
       }
     }
-    if (!policies.isEmpty() && plainIndexInterval.isDue(nowMillis)) {
+    if (!policies.isEmpty() && plainIndexInterval.isDue(transaction.getRunningMillis())) {
       transaction.runAtomically(nowMillis, this::deleteExpiredPlainIndices);
     }
   }
@@ -74,7 +75,8 @@ final class Lifecycle {
     if (needsHealthyNodes(transaction, writeIndex, shards)) {
       Streams.appendWriteIndex(transaction, stream);
     } else if (getPolicy(writeIndex)
-        .isRolloverDue(transaction.getNowMillis() - writeIndex.getCreatedMillis(), samples)) {
+        .isRolloverDue(
+            transaction.getRunningMillis() - RunningTime.getCreatedMillis(writeIndex), samples)) {
       Streams.appendWriteIndex(transaction, stream);
       rolloverCount++;
     }
@@ -84,7 +86,8 @@ final class Lifecycle {
             .subList(0, policies.isEmpty() ? 0 : stream.getIndexUuidsCount() - 1)) {
       IndexInfo index = transaction.getIndex(uuid);
       LifecyclePolicy policy = getPolicy(index);
-      if (policy.isExpired(transaction.getNowMillis() - index.getRolledOverMillis())) {
+      if (policy.isExpired(
+          transaction.getRunningMillis() - RunningTime.getRolledOverMillis(index))) {
         Indices.delete(transaction, uuid);
       } else if (policy.equals(getPolicy(writeIndex))) {
         // Later generations are younger, so the work per stream is constant.
@@ -121,7 +124,8 @@ final class Lifecycle {
     for (IndexInfo index : transaction.getState().indices().values()) {
       if (index.getStream().isEmpty()
           && !index.hasFollow()
-          && getPolicy(index).isExpired(transaction.getNowMillis() - index.getCreatedMillis())) {
+          && getPolicy(index)
+              .isExpired(transaction.getRunningMillis() - RunningTime.getCreatedMillis(index))) {
         transaction.removeIndex(index);
         Aliases.removeDeletedTarget(transaction, index.getName());
       }

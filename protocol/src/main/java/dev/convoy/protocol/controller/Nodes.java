@@ -40,7 +40,7 @@ public final class Nodes {
           node.toBuilder()
               .setAlive(alive)
               .setLost(false)
-              .setDeadSinceMillis(alive ? 0 : transaction.getNowMillis())
+              .setDeadSinceMillis(alive ? 0 : transaction.getRunningMillis())
               .build());
       replacePrimaries(transaction, "");
     }
@@ -50,7 +50,7 @@ public final class Nodes {
     for (NodeInfo node : transaction.getState().nodes().values()) {
       if (!node.getAlive()
           && !node.getLost()
-          && transaction.getNowMillis() - node.getDeadSinceMillis()
+          && transaction.getRunningMillis() - node.getDeadSinceMillis()
               >= ClusterSettings.getNodeLeftDelay(transaction.getCluster()).toMillis()) {
         transaction.putNode(node.toBuilder().setLost(true).build());
       }

@@ -26,7 +26,7 @@ final class Rebalancer {
 
   void rebalanceIfDue(Transaction transaction) {
     // A node that is dead but not lost is expected back, with its copies.
-    if (!interval.isDue(transaction.getNowMillis())
+    if (!interval.isDue(transaction.getRunningMillis())
         || !ClusterSettings.isRebalanceEnabled(transaction.getCluster())
         || transaction.getState().nodes().values().stream()
             .anyMatch(node -> node.getHoldsData() && !node.getAlive() && !node.getLost())

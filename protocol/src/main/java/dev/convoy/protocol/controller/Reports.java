@@ -39,7 +39,7 @@ final class Reports {
     ShardPlacement shard = transaction.getState().shards().get(ShardId.fromKey(command.getKey()));
     if (shard != null) {
       transaction.putShard(
-          StoreCommands.apply(shard, command, transaction.getNowMillis()).toBuilder());
+          StoreCommands.apply(shard, command, transaction.getRunningMillis()).toBuilder());
     }
   }
 

@@ -9,7 +9,6 @@ import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 
 /** Creates, rolls over and deletes data streams. */
 public final class Streams {
@@ -34,10 +33,7 @@ public final class Streams {
   static void create(Transaction transaction, String name) {
     Indices.checkCreatable(transaction, name);
     appendWriteIndex(transaction, StreamInfo.newBuilder().setName(name).build());
-    Objects.requireNonNull(IndexTemplate.findMatching(transaction.getState(), name))
-        .composeContent(transaction.getState())
-        .aliases()
-        .forEach(alias -> Aliases.addTarget(transaction, alias, name));
+    Aliases.addNewTarget(transaction, name, List.of());
     Indices.checkShardLimit(transaction);
   }
 
@@ -104,8 +100,7 @@ public final class Streams {
     IndexInfo created = index.setStream(stream.getName()).build();
     Indices.add(transaction, created, previous);
     if (previous != null) {
-      transaction.putIndex(
-          previous.toBuilder().setRolledOverMillis(transaction.getNowMillis()).build());
+      transaction.putIndex(IndexAges.markRolledOver(transaction, previous.toBuilder()).build());
     }
     transaction.putStream(updated.addIndexUuids(created.getUuid()).build());
     return created;

@@ -34,6 +34,7 @@ public final class Transaction {
   private ClusterState state;
   private Topology topology;
   private long nowMillis;
+  private long runningMillis;
   private boolean leaseHeld = true;
 
   Transaction(ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
@@ -58,8 +59,18 @@ public final class Transaction {
     return 1 + committedState.version();
   }
 
+  /** Returns the wall-clock time, which may be wrong. Ages and delays use running time. */
   public long getNowMillis() {
     return nowMillis;
+  }
+
+  /** Returns this cluster's current {@link dev.convoy.model.RunningTime}. */
+  public long getRunningMillis() {
+    return runningMillis;
+  }
+
+  void setRunningMillis(long millis) {
+    runningMillis = millis;
   }
 
   public void updateCluster(Consumer<ClusterInfo.Builder> change) {

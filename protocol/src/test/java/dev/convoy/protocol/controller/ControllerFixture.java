@@ -48,6 +48,7 @@ public final class ControllerFixture {
   private final List<ClusterState> states = new ArrayList<>(List.of(ClusterState.EMPTY));
   private final List<MetadataDelta> deltas = new ArrayList<>();
   private Controller controller;
+  private long nowNanos;
   private long nowMillis = 1_800_000_000_000L;
 
   /** Node {@code i} is called {@code NAME-i} and is in zone {@code i % 3}. */
@@ -195,6 +196,12 @@ public final class ControllerFixture {
 
   void advance(Duration duration) {
     nowMillis += duration.toMillis();
+    long endNanos = nowNanos + duration.toNanos();
+    controller.advanceTime(nowNanos);
+    while (nowNanos < endNanos) {
+      nowNanos = Math.min(endNanos, nowNanos + Duration.ofSeconds(5).toNanos());
+      controller.advanceTime(nowNanos);
+    }
     controller.tick(nowMillis);
   }
 

@@ -170,6 +170,7 @@ final class CommitLoop {
       Consumer<Controller> task = null;
       while (!stopped) {
         tickIntervalMillis = TICK_INTERVAL_MILLIS;
+        controller.advanceTime(System.nanoTime());
         runBatch(controller, task);
         runLogged(onBatch, controller);
         commitBatch(controller.takeDelta());

@@ -1,0 +1,88 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import java.util.Collection;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accumulates the cluster's {@link RunningTime} during one Raft term. It resumes from the stored
+ * value, so a controller failover loses time and never adds any.
+ */
+final class RunningClock {
+  /** A longer step means that the process was suspended, or that its monotonic clock jumped. */
+  private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long STORE_INTERVAL_MILLIS = TimeUnit.SECONDS.toMillis(10);
+
+  /** Covers an hourly rollover and the restart for an upgrade. */
+  private static final long MAX_UPGRADE_GAP_MILLIS = TimeUnit.HOURS.toMillis(2);
+
+  private boolean started;
+  private long startMillis;
+  private long elapsedNanos;
+  private @Nullable Long lastReadingNanos;
+
+  /** Adds the time since the previous reading of the monotonic clock. */
+  void advanceTime(long nowNanos) {
+    if (started && lastReadingNanos != null) {
+      elapsedNanos += Math.clamp(nowNanos - lastReadingNanos, 0, MAX_STEP_NANOS);
+    }
+    lastReadingNanos = nowNanos;
+  }
+
+  /** Gives {@code transaction} the current running time. Call it before each change. */
+  void updateTransaction(Transaction transaction, long wallMillis) {
+    if (!started) {
+      transaction.runAtomically(wallMillis, RunningClock::initializeStoredTime);
+      startMillis = RunningTime.getMillis(transaction.getCluster());
+      started = true;
+    }
+    transaction.setRunningMillis(startMillis + TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+  }
+
+  static void storeTimeIfDue(Transaction transaction) {
+    if (transaction.getRunningMillis() - RunningTime.getMillis(transaction.getCluster())
+        >= STORE_INTERVAL_MILLIS) {
+      storeTime(transaction);
+    }
+  }
+
+  static void storeTime(Transaction transaction) {
+    transaction.updateCluster(cluster -> cluster.setRunningMillis(transaction.getRunningMillis()));
+  }
+
+  /**
+   * Sets the clock of a new cluster, or of one that a controller of the first release has led since
+   * the time was stored. That release counts ages on the wall clock, so the clock continues from
+   * there. A wall clock far beyond the newest index event is either wrong or shows downtime, and
+   * then the clock continues from that event.
+   */
+  private static void initializeStoredTime(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (cluster.hasRunningMillis() && FeatureLevel.BRANCHES.isActive(cluster)) {
+      return;
+    }
+    Collection<IndexInfo> indices = transaction.getState().indices().values();
+    OptionalLong newestMillis =
+        indices.stream()
+            .filter(index -> !cluster.hasRunningMillis() || !index.hasCreatedRunningMillis())
+            .mapToLong(IndexInfo::getCreatedMillis)
+            .max();
+    long wallMillis = transaction.getNowMillis();
+    long eventMillis = newestMillis.orElse(wallMillis);
+    long initialMillis =
+        wallMillis - eventMillis <= MAX_UPGRADE_GAP_MILLIS ? wallMillis : eventMillis;
+    if (!cluster.hasRunningMillis()
+        || Math.min(newestMillis.orElse(Long.MIN_VALUE), initialMillis)
+            > cluster.getRunningMillis()) {
+      // Running times from before this step would overstate ages by its size.
+      indices.forEach(index -> transaction.putIndex(IndexAges.clearRunningTimes(index)));
+      transaction.updateCluster(updated -> updated.setRunningMillis(initialMillis));
+    }
+  }
+}
