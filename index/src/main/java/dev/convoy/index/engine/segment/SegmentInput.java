@@ -13,13 +13,19 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 
 /**
  * Maps a file that {@link SegmentOutput} wrote. It holds no file descriptor. A page is verified
  * before its first use, so opening a large file reads only its trailer.
+ *
+ * <p>A bad sector or a truncated file raises SIGBUS in a mapped read. The JVM turns that into an
+ * {@link InternalError}, except in the CRC32C intrinsic, where it crashes. Checksums are therefore
+ * computed over a copy on the heap.
  */
 final class SegmentInput implements Closeable {
   private static final int TYPICAL_TRAILER_BYTES = 32 << 10;
+  private static final int CHECKSUM_CHUNK_BYTES = 4 << 10;
 
   private final Path path;
   private final Arena arena = Arena.ofShared();
@@ -49,14 +55,15 @@ final class SegmentInput implements Closeable {
       checkFormat(
           footer.getInt() == computeChecksum(bodyLength, buffer.limit() - Integer.BYTES),
           "checksum mismatch in the trailer");
-      if (version != SegmentOutput.VERSION) {
-        throw new IOException(path + " has unsupported format version " + version);
-      }
+      SegmentOutput.READABLE_VERSIONS.checkVersion(version);
       verifiedPages = new boolean[Math.ceilDiv(bodyLength, PAGE_BYTES)];
       checksumsOffset = footerOffset - verifiedPages.length * Integer.BYTES;
     } catch (IOException | RuntimeException failure) {
       arena.close();
       throw failure;
+    } catch (InternalError fault) {
+      arena.close();
+      throw createReadFailure(path, fault);
     }
   }
 
@@ -82,6 +89,10 @@ final class SegmentInput implements Closeable {
     }
   }
 
+  void verifyAllPages() {
+    verifyRange(0, bodyLength);
+  }
+
   @Override
   public void close() {
     arena.close();
@@ -97,7 +108,24 @@ final class SegmentInput implements Closeable {
   }
 
   private int computeChecksum(int from, int to) {
-    return SegmentOutput.computeChecksum(buffer.slice(from, to - from));
+    var checksum = new CRC32C();
+    byte[] chunk = new byte[CHECKSUM_CHUNK_BYTES];
+    try {
+      for (int offset = from; offset < to; ) {
+        int length = Math.min(chunk.length, to - offset);
+        buffer.get(offset, chunk, 0, length);
+        checksum.update(chunk, 0, length);
+        offset += length;
+      }
+      return (int) checksum.getValue();
+    } catch (InternalError fault) {
+      throw createReadFailure(path, fault);
+    }
+  }
+
+  static CorruptDataException createReadFailure(Path path, InternalError fault) {
+    return new CorruptDataException(
+        "segment file " + path + " is unreadable: " + fault.getMessage());
   }
 
   private byte[] copyUnverified(int from, int to) {

@@ -1,6 +1,7 @@
 package dev.convoy.index.engine.segment;
 
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.format.VersionRange;
 import dev.convoy.storage.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import org.apache.lucene.util.IntsRefBuilder;
 final class SegmentOutput implements Closeable {
   static final int MAGIC = 0x47535643;
   static final int VERSION = 4;
+  static final VersionRange READABLE_VERSIONS = new VersionRange("a segment file", 4, VERSION);
   static final int PAGE_BYTES = 1 << 16;
   static final int FOOTER_BYTES = 4 * Integer.BYTES;
 

@@ -23,6 +23,10 @@ public final class ShardReadException extends RuntimeException {
       return read.get();
     } catch (IOException | UncheckedIOException | CorruptDataException failure) {
       throw new ShardReadException(shardId, failure);
+    } catch (InternalError fault) {
+      // The JVM reports an unreadable mapped page in this way.
+      throw new ShardReadException(
+          shardId, new CorruptDataException("a segment file is unreadable: " + fault.getMessage()));
     }
   }
 
