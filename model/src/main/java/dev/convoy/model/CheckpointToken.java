@@ -1,75 +1,168 @@
 package dev.convoy.model;
 
+import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.model.format.VersionRange;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The {@code _checkpoint} of a write response. A copy whose applied end has reached its shard's
- * entry holds the write, in any region, unless a promotion has forked the history.
- *
- * <p>The text is URL-safe Base64 of: version, epoch, entry count, (shard id, end) entries, CRC32C.
+ * The {@code _checkpoint} of one or more write responses. A copy in any region holds the writes if
+ * its high-water marks cover its shard's entry in {@code marks}. See docs/formats-index.md.
  *
  * @param epoch at most the epoch in which any of the writes was logged
+ * @param committedEnds the end of each shard's log after the writes. A forked log can reach it with
+ *     other operations, and a merged log can hold the writes without reaching it.
+ * @param hasPositions whether some writes are known by {@code committedEnds} alone, because they
+ *     come from a token of version 1
  */
-public record CheckpointToken(long epoch, Map<ShardId, Long> committedEnds) {
-  private static final int VERSION = 1;
+public record CheckpointToken(
+    long epoch,
+    Map<ShardId, Long> committedEnds,
+    Map<ShardId, HighWaterMarks> marks,
+    boolean hasPositions) {
+  private static final int POSITIONS_VERSION = 1;
+  private static final int MARKS_VERSION = 2;
+  private static final VersionRange VERSIONS =
+      new VersionRange("the token", POSITIONS_VERSION, MARKS_VERSION);
   private static final int TYPICAL_ENTRY_BYTES = 14;
+
+  /** Creates a token of version 1. */
+  public CheckpointToken(long epoch, Map<ShardId, Long> committedEnds) {
+    this(epoch, committedEnds, Map.of(), !committedEnds.isEmpty());
+  }
 
   /** Parses one token, or several separated by commas. Malformed text fails with status 400. */
   public static CheckpointToken parse(String text) {
-    Map<ShardId, Long> committedEnds = new LinkedHashMap<>();
-    long epoch = Long.MAX_VALUE;
+    var builder = new Builder(Long.MAX_VALUE);
     try {
       for (String token : text.split(",", -1)) {
-        var input = new ByteReader(Base64.getUrlDecoder().decode(token));
-        epoch = Math.min(epoch, readEntries(input, committedEnds));
+        readToken(new ByteReader(Base64.getUrlDecoder().decode(token)), builder);
       }
-    } catch (IllegalArgumentException | CorruptDataException malformed) {
+    } catch (IllegalArgumentException
+        | CorruptDataException
+        | UnsupportedFormatException malformed) {
       throw ConvoyException.illegalArgument(
           "[min_checkpoint] is not the [_checkpoint] of a write response: "
               + malformed.getMessage());
     }
-    return new CheckpointToken(epoch, Collections.unmodifiableMap(committedEnds));
+    return builder.build(/* usesMarks= */ true);
   }
 
   @Override
   public String toString() {
-    var output = new ByteWriter((committedEnds.size() + 1) * TYPICAL_ENTRY_BYTES);
-    output.writeByte(VERSION);
+    if (marks.isEmpty()) {
+      return formatPositions();
+    }
+    String text = formatToken(MARKS_VERSION, this::writeMarks);
+    return hasPositions ? text + "," + formatPositions() : text;
+  }
+
+  private String formatPositions() {
+    return formatToken(POSITIONS_VERSION, output -> writeEnds(committedEnds.entrySet(), output));
+  }
+
+  private String formatToken(int version, Consumer<ByteWriter> entryWriter) {
+    var output = new ByteWriter((committedEnds.size() + 3) * TYPICAL_ENTRY_BYTES);
+    output.writeByte(version);
     output.writeVarLong(epoch);
-    output.writeVarLong(committedEnds.size());
-    committedEnds.forEach(
-        (shardId, end) -> {
-          output.writeShardId(shardId);
-          output.writeVarLong(end);
-        });
+    entryWriter.accept(output);
     output.writeVarLong(computeChecksum(output.array(), output.length()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
 
-  /** Returns the token's epoch. */
-  private static long readEntries(ByteReader input, Map<ShardId, Long> committedEnds) {
-    int version = input.readByte();
-    if (version != VERSION) {
-      throw new CorruptDataException("unknown token version " + version);
+  /** Groups the entries by branch, since those of one response nearly always share theirs. */
+  private void writeMarks(ByteWriter output) {
+    Map<Branch, List<Map.Entry<ShardId, Long>>> groups = new LinkedHashMap<>();
+    for (var shard : marks.entrySet()) {
+      for (var mark : shard.getValue().getEnds().entrySet()) {
+        groups
+            .computeIfAbsent(mark.getKey(), _ -> new ArrayList<>())
+            .add(Map.entry(shard.getKey(), mark.getValue()));
+      }
     }
-    long epoch = input.readVarLong();
-    for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      committedEnds.merge(input.readShardId(), input.readVarLong(), Math::max);
+    output.writeVarLong(groups.size());
+    groups.forEach(
+        (branch, ends) -> {
+          branch.writeTo(output);
+          writeEnds(ends, output);
+        });
+  }
+
+  private static void writeEnds(Collection<Map.Entry<ShardId, Long>> ends, ByteWriter output) {
+    output.writeVarLong(ends.size());
+    for (var entry : ends) {
+      output.writeShardId(entry.getKey());
+      output.writeVarLong(entry.getValue());
+    }
+  }
+
+  private static void readToken(ByteReader input, Builder builder) {
+    boolean hasBranches = VERSIONS.checkVersion(input.readByte()) == MARKS_VERSION;
+    builder.epoch = Math.min(builder.epoch, input.readVarLong());
+    for (int groupCount = hasBranches ? input.readCount() : 1; groupCount > 0; groupCount--) {
+      Branch branch = hasBranches ? Branch.readFrom(input) : null;
+      for (int remaining = input.readCount(); remaining > 0; remaining--) {
+        builder.addShard(input.readShardId(), branch, input.readVarLong());
+      }
     }
     long expectedChecksum = computeChecksum(input.array(), input.position());
     if (input.readVarLong() != expectedChecksum || input.remaining() != 0) {
       throw new CorruptDataException("checksum mismatch");
     }
-    return epoch;
   }
 
   private static long computeChecksum(byte[] bytes, int length) {
     var checksum = new CRC32C();
     checksum.update(bytes, 0, length);
     return checksum.getValue();
+  }
+
+  /** Collects the shards of one token. Not thread-safe. */
+  public static final class Builder {
+    private final Map<ShardId, Long> committedEnds = new LinkedHashMap<>();
+    private final Map<ShardId, HighWaterMarks> marks = new LinkedHashMap<>();
+    private long epoch;
+    private boolean hasPositions;
+
+    public Builder(long epoch) {
+      this.epoch = epoch;
+    }
+
+    /**
+     * Adds a shard whose log has committed up to {@code end}.
+     *
+     * @param branch the branch of the operation before {@code end}, or null if it is unknown
+     */
+    public void addShard(ShardId shardId, @Nullable Branch branch, long end) {
+      committedEnds.merge(shardId, end, Math::max);
+      if (branch == null) {
+        hasPositions = true;
+      } else {
+        marks.put(shardId, marks.getOrDefault(shardId, HighWaterMarks.EMPTY).raise(branch, end));
+      }
+    }
+
+    public void addToken(CheckpointToken token) {
+      epoch = Math.min(epoch, token.epoch);
+      token.committedEnds.forEach((shardId, end) -> committedEnds.merge(shardId, end, Math::max));
+      token.marks.forEach((shardId, added) -> marks.merge(shardId, added, HighWaterMarks::union));
+      hasPositions |= token.hasPositions;
+    }
+
+    /** Returns a token of version 1 unless {@code usesMarks} is set. */
+    public CheckpointToken build(boolean usesMarks) {
+      Map<ShardId, Long> ends = Collections.unmodifiableMap(committedEnds);
+      return usesMarks
+          ? new CheckpointToken(epoch, ends, Collections.unmodifiableMap(marks), hasPositions)
+          : new CheckpointToken(epoch, ends);
+    }
   }
 }

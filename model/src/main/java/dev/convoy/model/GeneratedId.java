@@ -3,10 +3,20 @@ package dev.convoy.model;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
-/** A document id that derives from the operation's origin, so it is neither sent nor indexed. */
+/**
+ * A document id that derives from the operation's origin, so it is neither sent nor indexed.
+ *
+ * @param epoch 0 unless the branch has the initial feature level. Every promotion begins an
+ *     incarnation, which therefore identifies the branch alone.
+ * @param term the {@link Branch#incarnation}
+ */
 public record GeneratedId(ShardId shardId, long epoch, long term, long seqNo) {
   private static final int MAX_BYTES = 48;
   private static final int MIN_TEXT_LENGTH = 16;
+
+  public GeneratedId {
+    epoch = term < Branch.MIN_INCARNATION ? epoch : 0;
+  }
 
   /** Returns the id that {@code text} spells, or null if it is no generated id of that index. */
   public static @Nullable GeneratedId parse(String text, long indexUuid) {

@@ -22,12 +22,22 @@ public record RecordBatch(long firstSeqNo, int operationCount, byte[] bytes) {
     header.writeVarLong(body.length());
     header.writeVarLong(operationCount);
     header.writeVarLong(epoch);
-    header.writeVarLong(term);
+    if (epoch != RecordCursor.CONTINUED_BRANCH) {
+      header.writeVarLong(term);
+    }
     header.writeVarLong(requestId.sessionId());
     header.writeVarLong(requestId.number());
     byte[] bytes = Arrays.copyOf(header.array(), header.length() + body.length());
     System.arraycopy(body.array(), 0, bytes, header.length(), body.length());
     return new RecordBatch(firstSeqNo, operationCount, bytes);
+  }
+
+  /** Builds the next record of the log with {@code lineage}, omitting a branch that continues. */
+  public static RecordBatch ofNextRecord(
+      LogLineage lineage, int operationCount, Branch branch, RequestId requestId, ByteWriter body) {
+    boolean continuesBranch = !branch.isInitialLevel() && branch.equals(lineage.getLastBranch());
+    long epoch = continuesBranch ? RecordCursor.CONTINUED_BRANCH : branch.epoch();
+    return ofRecord(lineage.getEnd(), operationCount, epoch, branch.incarnation(), requestId, body);
   }
 
   public static RecordBatch empty(long seqNo) {

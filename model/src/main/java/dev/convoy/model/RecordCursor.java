@@ -7,10 +7,13 @@ import java.util.zip.CRC32C;
  *
  * <p>A record holds the operations of one shard request. It is never split or rewritten, so every
  * copy in every region stores the same bytes. Format, in varints: body length, operation count (at
- * least 1), origin epoch, origin term, request session, request number, then the body, which only
- * the index module interprets.
+ * least 1), epoch, incarnation, request session, request number, then the body, which only the
+ * index module interprets. A record that continues the previous record's branch has epoch 0 and no
+ * incarnation.
  */
 public final class RecordCursor {
+  static final long CONTINUED_BRANCH = 0;
+
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final ByteReader reader;
@@ -38,7 +41,7 @@ public final class RecordCursor {
     int bodyLength = reader.readVarInt();
     operationCount = reader.readVarInt();
     epoch = reader.readVarLong();
-    term = reader.readVarLong();
+    term = continuesBranch() ? 0 : reader.readVarLong();
     sessionId = reader.readVarLong();
     requestNumber = reader.readVarLong();
     bodyOffset = reader.skip(bodyLength);
@@ -71,10 +74,16 @@ public final class RecordCursor {
     return firstSeqNo + operationCount;
   }
 
+  /** Returns whether the header omits the branch, which {@link LogLineage#getBranch} then gives. */
+  public boolean continuesBranch() {
+    return epoch == CONTINUED_BRANCH;
+  }
+
   public long epoch() {
     return epoch;
   }
 
+  /** Returns the {@link Branch#incarnation}. */
   public long term() {
     return term;
   }

@@ -37,4 +37,36 @@ class CheckpointTokenTest {
       assertThatThrownBy(() -> CheckpointToken.parse(changed)).isInstanceOf(ConvoyException.class);
     }
   }
+
+  @Test
+  void keepsOneMarkPerShardAndBranch() {
+    var former = new Branch(1, Branch.MIN_INCARNATION);
+    var current = new Branch(2, Branch.MIN_INCARNATION + 1);
+
+    CheckpointToken token =
+        CheckpointToken.parse(createToken(former, 9) + "," + createToken(current, 4));
+
+    assertThat(token.hasPositions()).isFalse();
+    assertThat(token.marks())
+        .isEqualTo(Map.of(FIRST, HighWaterMarks.EMPTY.raise(former, 9).raise(current, 4)));
+    assertThat(CheckpointToken.parse(token.toString())).isEqualTo(token);
+    assertThat(HighWaterMarks.EMPTY.raise(current, 100).covers(token.marks().get(FIRST))).isFalse();
+  }
+
+  @Test
+  void combinesTokensOfBothVersions() {
+    CheckpointToken marked = createToken(new Branch(2, Branch.MIN_INCARNATION), 9);
+
+    CheckpointToken token = CheckpointToken.parse(TOKEN + "," + marked);
+
+    assertThat(token.hasPositions()).isTrue();
+    assertThat(token.marks()).isEqualTo(marked.marks());
+    assertThat(CheckpointToken.parse(token.toString())).isEqualTo(token);
+  }
+
+  private static CheckpointToken createToken(Branch branch, long end) {
+    var builder = new CheckpointToken.Builder(branch.epoch());
+    builder.addShard(FIRST, branch, end);
+    return builder.build(/* usesMarks= */ true);
+  }
 }
