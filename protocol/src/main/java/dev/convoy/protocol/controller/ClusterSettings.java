@@ -22,6 +22,7 @@ public final class ClusterSettings {
   private static final String TARGET_SHARD_RATE = "cluster.rollover.target_shard_write_rate";
   private static final String MAX_SHARDS = "cluster.max_shards";
   private static final String AUTO_CREATE = "action.auto_create_index";
+  private static final String DESTRUCTIVE_REQUIRES_NAME = "action.destructive_requires_name";
   private static final Pattern SEEDS_KEY = Pattern.compile("cluster\\.remote\\.([\\w-]+)\\.seeds");
   private static final Pattern ADDRESS = Pattern.compile("[^\\s,/]+:(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
@@ -32,6 +33,7 @@ public final class ClusterSettings {
           Map.entry(REBALANCE, Settings.requireOneOf("all", "none")),
           Map.entry(TARGET_SHARD_RATE, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(MAX_SHARDS, Settings.requireInteger(1, Integer.MAX_VALUE)),
+          Map.entry(DESTRUCTIVE_REQUIRES_NAME, Settings.requireOneOf("true", "false")),
           Map.entry(AUTO_CREATE, Settings.requireOneOf("true", "false")));
 
   private ClusterSettings() {}
@@ -51,6 +53,11 @@ public final class ClusterSettings {
               }
             });
     return seeds;
+  }
+
+  /** Returns whether a request may delete indices or streams that it selects by a wildcard. */
+  public static boolean isWildcardDeletionAllowed(ClusterInfo cluster) {
+    return cluster.getSettingsOrDefault(DESTRUCTIVE_REQUIRES_NAME, "true").equals("false");
   }
 
   static Duration getNodeLeftDelay(ClusterInfo cluster) {

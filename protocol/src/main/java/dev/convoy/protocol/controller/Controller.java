@@ -27,11 +27,15 @@ public final class Controller {
   private final Rebalancer rebalancer = new Rebalancer();
   private final Lifecycle lifecycle = new Lifecycle();
   private final RunningClock clock = new RunningClock();
+  private final Retention retention;
+  private final ShardExpiry shardExpiry;
 
   /** Resumes from {@code state}. If that is empty, the first delta creates the cluster. */
   public Controller(
       String clusterName, ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
     transaction = new Transaction(state, mappingMerger, random);
+    retention = new Retention(state);
+    shardExpiry = new ShardExpiry(state);
     if (state.cluster().getUuid().isEmpty()) {
       String uuid = ShardId.formatUuid(random.nextLong());
       transaction.updateCluster(
@@ -118,16 +122,25 @@ public final class Controller {
     update(nowMillis, ShardReconciler::reconcilePending);
     update(nowMillis, rebalancer::rebalanceIfDue);
     lifecycle.runIfDue(transaction, nowMillis);
+    update(nowMillis, retention::deleteExpiredIndices);
+    update(nowMillis, shardExpiry::removeExpiredEntries);
   }
 
   /** Returns every change since the last call as one delta, or null if there was none. */
   public @Nullable MetadataDelta takeDelta() {
-    return transaction.takeDelta();
+    MetadataDelta delta = transaction.takeDelta();
+    if (delta != null) {
+      retention.trackChanges(getState(), delta);
+      shardExpiry.trackChanges(getState(), delta);
+    }
+    return delta;
   }
 
   private void dispatch(Command command, CommandResult.Builder result) {
     switch (command.getKindCase()) {
       case BATCH -> command.getBatch().getCommandsList().forEach(part -> dispatch(part, result));
+      case CHECK_RESOURCE_ABSENT ->
+          Resources.checkAbsent(getState(), command.getCheckResourceAbsent());
       case PUT_RESOURCE -> Resources.put(transaction, command.getPutResource());
       case DELETE_RESOURCE -> Resources.delete(transaction, command.getDeleteResource());
       case UPDATE_ALIASES -> Aliases.update(transaction, command.getUpdateAliases());

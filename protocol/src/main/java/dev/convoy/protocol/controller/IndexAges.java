@@ -59,6 +59,24 @@ final class IndexAges {
     return converted.build();
   }
 
+  /** Returns whether {@code index} has a wall-clock time that the running clock has not reached. */
+  static boolean hasFutureTime(IndexInfo index, long runningMillis) {
+    return (!index.hasCreatedRunningMillis() && index.getCreatedMillis() > runningMillis)
+        || (!index.hasRolledOverRunningMillis() && index.getRolledOverMillis() > runningMillis);
+  }
+
+  /** Replaces future times by the present, so that rollover and retention do not wait for them. */
+  static IndexInfo clampFutureTimes(IndexInfo index, long runningMillis) {
+    IndexInfo.Builder clamped =
+        index.toBuilder()
+            .setCreatedRunningMillis(Math.min(runningMillis, RunningTime.getCreatedMillis(index)));
+    if (RunningTime.isRolledOver(index)) {
+      clamped.setRolledOverRunningMillis(
+          Math.min(runningMillis, RunningTime.getRolledOverMillis(index)));
+    }
+    return clamped.build();
+  }
+
   static IndexInfo clearRunningTimes(IndexInfo index) {
     return index.toBuilder().clearCreatedRunningMillis().clearRolledOverRunningMillis().build();
   }

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.CreateIndex;
@@ -7,11 +8,11 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SettingsChange;
-import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.UpdateIndexSettings;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ final class Indices {
             .setMappingJson(mapping)
             .build(),
         null);
+    if (request.containsSettings(IndexSettings.LIFECYCLE_NAME)) {
+      ClusterState state = transaction.getState();
+      new LifecyclePolicies(state)
+          .checkIndex(Objects.requireNonNull(state.indicesByName().get(name)));
+    }
     Aliases.addNewTarget(transaction, name, request.getAliasesList());
     checkShardLimit(transaction);
   }
@@ -126,19 +132,25 @@ final class Indices {
 
   static void delete(Transaction transaction, long uuid) {
     IndexInfo index = getWritableIndex(transaction, uuid);
-    StreamInfo stream = transaction.getState().streams().get(index.getStream());
-    if (stream != null && stream.getIndexUuidsList().getLast() == uuid) {
+    if (Streams.isWriteIndex(transaction.getState(), index)) {
       throw ConvoyException.illegalArgument(
           "index [%s] is the write index for data stream [%s] and cannot be deleted"
-              .formatted(index.getName(), stream.getName()));
+              .formatted(index.getName(), index.getStream()));
     }
+    remove(transaction, index);
+  }
+
+  /**
+   * Removes an index, which must not be a write index, from the catalog, its aliases and stream.
+   */
+  static void remove(Transaction transaction, IndexInfo index) {
     transaction.removeIndex(index);
     Aliases.removeDeletedTarget(transaction, index.getName());
     Streams.pruneIndices(transaction, index.getStream());
   }
 
   static void putMapping(Transaction transaction, PutMapping request) {
-    for (long uuid : request.getIndexUuidsList()) {
+    for (long uuid : skipDeletedIndices(transaction, request.getIndexUuidsList())) {
       IndexInfo index = getWritableIndex(transaction, uuid);
       String merged =
           transaction
@@ -168,8 +180,9 @@ final class Indices {
           "Can't update non dynamic settings [[%s]] for open indices"
               .formatted(IndexSettings.SHARD_COUNT));
     }
+    var policies = new LifecyclePolicies(transaction.getState());
     boolean isLocalChange = IndexSettings.LOCAL_KEYS.containsAll(keys);
-    for (long uuid : request.getIndexUuidsList()) {
+    for (long uuid : skipDeletedIndices(transaction, request.getIndexUuidsList())) {
       IndexInfo index =
           isLocalChange ? transaction.getIndex(uuid) : getWritableIndex(transaction, uuid);
       IndexInfo.Builder updated =
@@ -184,6 +197,9 @@ final class Indices {
                 Settings.applyChange(index.getFollow().getLocalSettingsMap(), change));
       }
       replace(transaction, index, updated.build());
+      if (change.containsUpdated(IndexSettings.LIFECYCLE_NAME)) {
+        policies.checkIndex(transaction.getIndex(uuid));
+      }
     }
   }
 
@@ -204,6 +220,16 @@ final class Indices {
     }
     Leadership.checkCatalogWritable(transaction);
     return index;
+  }
+
+  /**
+   * Omits the indices that retention has deleted since the caller resolved its target. If none is
+   * left, all are returned, so that the request fails.
+   */
+  private static List<Long> skipDeletedIndices(Transaction transaction, List<Long> uuids) {
+    List<Long> existing =
+        uuids.stream().filter(transaction.getState().indices()::containsKey).toList();
+    return existing.isEmpty() ? uuids : existing;
   }
 
   /** Replaces the templates that have the same name, and appends the others. */

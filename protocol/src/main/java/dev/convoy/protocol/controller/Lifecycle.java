@@ -3,28 +3,22 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Rolls streams over and deletes old indices. Followers mirror the result through the catalog. */
+/** Rolls streams over, by their policies or to leave failed nodes. {@link Retention} deletes. */
 final class Lifecycle {
   private static final System.Logger LOGGER = System.getLogger(Lifecycle.class.getName());
   private static final long STREAM_INTERVAL_MILLIS = 1_000;
-  private static final long PLAIN_INDEX_INTERVAL_MILLIS = 30_000;
 
   /** A bulk waits for each new shard that it writes to, so hundreds at once hold all writes. */
   static final int MAX_ROLLOVERS_PER_TICK = 32;
 
   private final Interval streamInterval = new Interval(STREAM_INTERVAL_MILLIS);
-  private final Interval plainIndexInterval = new Interval(PLAIN_INDEX_INTERVAL_MILLIS);
-  private final Map<String, LifecyclePolicy> policies = new HashMap<>();
 
   /** The first stream of the next tick, or empty if the last pass over the streams is complete. */
   private String resumeStream = "";
@@ -36,10 +30,7 @@ final class Lifecycle {
         || transaction.isCatalogBlocked()) {
       return;
     }
-    policies.clear();
-    for (Resource resource : transaction.getState().listResources(Resource.Kind.LIFECYCLE_POLICY)) {
-      policies.put(resource.getName(), LifecyclePolicy.parse(resource.getJson()));
-    }
+    var policies = new LifecyclePolicies(transaction.getState());
     Collection<StreamInfo> streams =
         transaction.getState().streams().tailMap(resumeStream).values();
     resumeStream = "";
@@ -50,7 +41,7 @@ final class Lifecycle {
         break;
       }
       try {
-        transaction.runAtomically(nowMillis, _ -> manageStream(transaction, stream));
+        transaction.runAtomically(nowMillis, _ -> rollOverIfDue(transaction, policies, stream));
       } catch (ConvoyException failure) {
         LOGGER.log(
             System.Logger.Level.WARNING,
@@ -59,12 +50,10 @@ final class Lifecycle {
             failure.getReason());
       }
     }
-    if (!policies.isEmpty() && plainIndexInterval.isDue(transaction.getRunningMillis())) {
-      transaction.runAtomically(nowMillis, this::deleteExpiredPlainIndices);
-    }
   }
 
-  private void manageStream(Transaction transaction, StreamInfo stream) {
+  private void rollOverIfDue(
+      Transaction transaction, LifecyclePolicies policies, StreamInfo stream) {
     IndexInfo writeIndex = transaction.getWriteIndex(stream);
     if (writeIndex.hasFollow()) {
       return;
@@ -74,25 +63,12 @@ final class Lifecycle {
         shards.stream().map(shard -> transaction.getSamples().getSample(shard.getKey())).toList();
     if (needsHealthyNodes(transaction, writeIndex, shards)) {
       Streams.appendWriteIndex(transaction, stream);
-    } else if (getPolicy(writeIndex)
+    } else if (policies
+        .getPolicy(writeIndex)
         .isRolloverDue(
             transaction.getRunningMillis() - RunningTime.getCreatedMillis(writeIndex), samples)) {
       Streams.appendWriteIndex(transaction, stream);
       rolloverCount++;
-    }
-    for (long uuid :
-        stream
-            .getIndexUuidsList()
-            .subList(0, policies.isEmpty() ? 0 : stream.getIndexUuidsCount() - 1)) {
-      IndexInfo index = transaction.getIndex(uuid);
-      LifecyclePolicy policy = getPolicy(index);
-      if (policy.isExpired(
-          transaction.getRunningMillis() - RunningTime.getRolledOverMillis(index))) {
-        Indices.delete(transaction, uuid);
-      } else if (policy.equals(getPolicy(writeIndex))) {
-        // Later generations are younger, so the work per stream is constant.
-        break;
-      }
     }
   }
 
@@ -118,22 +94,5 @@ final class Lifecycle {
       liveVoters.add(node);
     }
     return true;
-  }
-
-  private void deleteExpiredPlainIndices(Transaction transaction) {
-    for (IndexInfo index : transaction.getState().indices().values()) {
-      if (index.getStream().isEmpty()
-          && !index.hasFollow()
-          && getPolicy(index)
-              .isExpired(transaction.getRunningMillis() - RunningTime.getCreatedMillis(index))) {
-        transaction.removeIndex(index);
-        Aliases.removeDeletedTarget(transaction, index.getName());
-      }
-    }
-  }
-
-  private LifecyclePolicy getPolicy(IndexInfo index) {
-    return policies.getOrDefault(
-        index.getSettingsOrDefault(IndexSettings.LIFECYCLE_NAME, ""), LifecyclePolicy.NONE);
   }
 }

@@ -5,6 +5,7 @@ import dev.convoy.model.Quantities;
 import dev.convoy.model.proto.ShardSample;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
 /** The rollover and delete actions of an ILM policy. An absent limit is {@link Long#MAX_VALUE}. */
@@ -70,8 +71,14 @@ record LifecyclePolicy(
                             || shard.getSizeBytes() >= maxShardSizeBytes));
   }
 
-  boolean isExpired(long ageMillis) {
-    return ageMillis >= retentionMillis;
+  boolean hasRollover() {
+    return LongStream.of(
+            maxAgeMillis, maxDocuments, maxSizeBytes, maxShardDocuments, maxShardSizeBytes)
+        .anyMatch(limit -> limit != UNLIMITED);
+  }
+
+  boolean hasDelete() {
+    return retentionMillis != UNLIMITED;
   }
 
   private static long parseLimit(

@@ -4,12 +4,14 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 
 /** Stores and deletes templates, aliases, lifecycle policies, auto-follow patterns and keys. */
 final class Resources {
   private static final int MAX_JSON_LENGTH = 4 << 20;
+  private static final int MAX_TOTAL_JSON_LENGTH = 128 << 20;
   private static final int MAX_COUNT = 10_000;
 
   private Resources() {}
@@ -29,15 +31,13 @@ final class Resources {
     }
     checkWritable(transaction, resource);
     transaction.putResource(resource.toBuilder().clearFollowed().build());
-    if (resource.getJson().length() > MAX_JSON_LENGTH
-        || transaction.getState().resources().size() > MAX_COUNT) {
-      throw ConvoyException.illegalArgument(
-          "cannot store [%s]: the catalog holds at most %d documents of %d characters each"
-              .formatted(resource.getName(), MAX_COUNT, MAX_JSON_LENGTH));
-    }
+    checkLimits(transaction.getState(), resource);
     switch (resource.getKind()) {
       case INDEX_TEMPLATE -> checkTemplate(transaction, IndexTemplate.parse(resource));
-      case LIFECYCLE_POLICY -> LifecyclePolicy.parse(resource.getJson());
+      case LIFECYCLE_POLICY -> {
+        LifecyclePolicy.parse(resource.getJson());
+        new LifecyclePolicies(transaction.getState()).checkUsers(resource.getName());
+      }
       case AUTO_FOLLOW_PATTERN ->
           Following.startFollowing(transaction, AutoFollowPattern.parse(resource).remoteCluster());
       case COMPONENT_TEMPLATE -> {
@@ -65,8 +65,28 @@ final class Resources {
       checkStreamsKeepTemplates(transaction.getState(), IndexTemplate.parse(resource));
     } else if (key.getKind() == Resource.Kind.COMPONENT_TEMPLATE) {
       checkTemplatesComposedOf(transaction, key);
+    } else if (key.getKind() == Resource.Kind.LIFECYCLE_POLICY) {
+      new LifecyclePolicies(transaction.getState()).checkUnused(key.getName());
     } else if (key.getKind() == Resource.Kind.AUTO_FOLLOW_PATTERN) {
       Following.detachIfUnused(transaction);
+    }
+  }
+
+  static void checkAbsent(ClusterState state, Resource key) {
+    if (state.findResource(key.getKind(), key.getName()) != null) {
+      throw ConvoyException.illegalArgument("[" + key.getName() + "] already exists");
+    }
+  }
+
+  private static void checkLimits(ClusterState state, Resource added) {
+    Collection<Resource> resources = state.resources().values();
+    if (added.getJson().length() > MAX_JSON_LENGTH
+        || resources.size() > MAX_COUNT
+        || resources.stream().mapToLong(resource -> resource.getJson().length()).sum()
+            > MAX_TOTAL_JSON_LENGTH) {
+      throw ConvoyException.illegalArgument(
+          "cannot store [%s]: the catalog holds at most %d documents, of %d characters each and %d in total"
+              .formatted(added.getName(), MAX_COUNT, MAX_JSON_LENGTH, MAX_TOTAL_JSON_LENGTH));
     }
   }
 
@@ -89,6 +109,7 @@ final class Resources {
   private static void checkContent(Transaction transaction, IndexTemplate template) {
     Indices.buildMapping(
         transaction, template.composeContent(transaction.getState()), template.createsStream());
+    new LifecyclePolicies(transaction.getState()).checkTemplate(template);
   }
 
   private static void checkTemplate(Transaction transaction, IndexTemplate template) {

@@ -4,6 +4,7 @@ import dev.convoy.model.RunningTime;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
 import java.util.Collection;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,7 @@ final class RunningClock {
   void updateTransaction(Transaction transaction, long wallMillis) {
     if (!started) {
       transaction.runAtomically(wallMillis, RunningClock::initializeStoredTime);
+      transaction.runAtomically(wallMillis, RunningClock::clampNodeTimes);
       startMillis = RunningTime.getMillis(transaction.getCluster());
       started = true;
     }
@@ -83,6 +85,16 @@ final class RunningClock {
       // Running times from before this step would overstate ages by its size.
       indices.forEach(index -> transaction.putIndex(IndexAges.clearRunningTimes(index)));
       transaction.updateCluster(updated -> updated.setRunningMillis(initialMillis));
+    }
+  }
+
+  /** The first release dates a node's failure by the wall clock, which may have been ahead. */
+  private static void clampNodeTimes(Transaction transaction) {
+    long storedMillis = RunningTime.getMillis(transaction.getCluster());
+    for (NodeInfo node : transaction.getState().nodes().values()) {
+      if (node.getDeadSinceMillis() > storedMillis + STORE_INTERVAL_MILLIS) {
+        transaction.putNode(node.toBuilder().setDeadSinceMillis(storedMillis).build());
+      }
     }
   }
 }

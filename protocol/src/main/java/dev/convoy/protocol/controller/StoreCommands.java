@@ -25,18 +25,18 @@ public final class StoreCommands {
 
   /** Returns the placement after {@code command}, without expired pins. Idempotent. */
   public static ShardPlacement apply(
-      ShardPlacement placement, StoreCommand command, long nowMillis) {
+      ShardPlacement placement, StoreCommand command, long runningMillis) {
     ShardPlacement.Builder result = placement.toBuilder();
-    List<CommitPin> pins = new ArrayList<>(placement.getCommitPinsList());
+    List<CommitPin> pins = new ArrayList<>(listUnexpiredPins(placement, runningMillis));
     List<String> damagedObjects = new ArrayList<>(placement.getDamagedObjectsList());
-    pins.removeIf(pin -> pin.getExpiresMillis() <= nowMillis);
+
     switch (command.getKindCase()) {
       case RECORD_COMMIT -> {
         checkPreconditions(placement, command.getRecordCommit());
         result.setCommit(command.getRecordCommit().getCommit());
         damagedObjects.removeAll(command.getRecordCommit().getReplacedObjectsList());
       }
-      case ACQUIRE_PIN -> acquirePin(placement, pins, command.getAcquirePin(), nowMillis);
+      case ACQUIRE_PIN -> acquirePin(placement, pins, command.getAcquirePin(), runningMillis);
       case RELEASE_PIN -> pins.removeIf(pin -> pin.getHolder().equals(command.getReleasePin()));
       case REPORT_DAMAGE -> {
         String name = command.getReportDamage();
@@ -63,6 +63,12 @@ public final class StoreCommands {
         .orElse(placement.getCommit());
   }
 
+  static List<CommitPin> listUnexpiredPins(ShardPlacement placement, long runningMillis) {
+    return placement.getCommitPinsList().stream()
+        .filter(pin -> pin.getExpiresMillis() > runningMillis)
+        .toList();
+  }
+
   private static void checkPreconditions(ShardPlacement placement, RecordCommit request) {
     StoredCommit current = placement.getCommit();
     boolean baseIsCurrent =
@@ -83,7 +89,7 @@ public final class StoreCommands {
   }
 
   private static void acquirePin(
-      ShardPlacement placement, List<CommitPin> pins, String holder, long nowMillis) {
+      ShardPlacement placement, List<CommitPin> pins, String holder, long runningMillis) {
     StoredCommit commit = getPinnedCommit(placement, holder);
     if (commit.getManifestKey().isEmpty()) {
       throw ConvoyException.shardUnavailable("the shard has no commit in the object store yet");
@@ -96,7 +102,7 @@ public final class StoreCommands {
         CommitPin.newBuilder()
             .setHolder(holder)
             .setCommit(commit)
-            .setExpiresMillis(nowMillis + PIN_DURATION.toMillis())
+            .setExpiresMillis(runningMillis + PIN_DURATION.toMillis())
             .build());
   }
 }

@@ -106,6 +106,11 @@ public final class Streams {
     return created;
   }
 
+  static boolean isWriteIndex(ClusterState state, IndexInfo index) {
+    StreamInfo stream = state.streams().get(index.getStream());
+    return stream != null && stream.getIndexUuidsList().getLast() == index.getUuid();
+  }
+
   /** Drops the indices that no longer back stream {@code name}, and the stream if none is left. */
   static void pruneIndices(Transaction transaction, String name) {
     ClusterState state = transaction.getState();

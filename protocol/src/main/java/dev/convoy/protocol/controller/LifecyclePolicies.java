@@ -1,0 +1,114 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The lifecycle policies of one cluster state, and the rules for which indices may use them. */
+public final class LifecyclePolicies {
+  private final ClusterState state;
+  private final Map<String, LifecyclePolicy> parsedPolicies = new HashMap<>();
+
+  public LifecyclePolicies(ClusterState state) {
+    this.state = state;
+  }
+
+  /** Returns the name of the policy in {@code settings}, or an empty string. */
+  public static String getPolicyName(Map<String, String> settings) {
+    return settings.getOrDefault(IndexSettings.LIFECYCLE_NAME, "");
+  }
+
+  /** Returns why the policy that {@code index} names has no effect on it, or null. */
+  public @Nullable String findProblem(IndexInfo index) {
+    String name = getPolicyName(index.getSettingsMap());
+    if (!name.isEmpty() && state.findResource(Resource.Kind.LIFECYCLE_POLICY, name) == null) {
+      return "lifecycle policy [%s] of index [%s] does not exist".formatted(name, index.getName());
+    }
+    return index.getStream().isEmpty() ? findConflict(name, false, "index", index.getName()) : null;
+  }
+
+  /** Returns {@link LifecyclePolicy#NONE} if {@code index} names no policy or a missing one. */
+  LifecyclePolicy getPolicy(IndexInfo index) {
+    return getPolicy(getPolicyName(index.getSettingsMap()));
+  }
+
+  private LifecyclePolicy getPolicy(String name) {
+    return parsedPolicies.computeIfAbsent(
+        name,
+        _ -> {
+          Resource resource = state.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+          return resource == null
+              ? LifecyclePolicy.NONE
+              : LifecyclePolicy.parse(resource.getJson());
+        });
+  }
+
+  /** Fails if the policy of {@code index} cannot work. Any policy works after a rollover. */
+  void checkIndex(IndexInfo index) {
+    if (!RunningTime.isRolledOver(index)) {
+      checkTarget(index.getSettingsMap(), !index.getStream().isEmpty(), "index", index.getName());
+    }
+  }
+
+  /** Fails if the policy of {@code template} cannot work on what the template creates. */
+  void checkTemplate(IndexTemplate template) {
+    checkTarget(
+        template.composeContent(state).settings(),
+        template.createsStream(),
+        "index template",
+        template.name());
+  }
+
+  /** Fails if policy {@code name} cannot work on an index or a template that names it. */
+  void checkUsers(String name) {
+    listIndices(name).forEach(this::checkIndex);
+    IndexTemplate.listAll(state).stream()
+        .filter(template -> getPolicyName(template.composeContent(state).settings()).equals(name))
+        .forEach(this::checkTemplate);
+  }
+
+  void checkUnused(String name) {
+    List<String> examples = listIndices(name).map(IndexInfo::getName).limit(3).toList();
+    if (!examples.isEmpty()) {
+      throw ConvoyException.illegalArgument(
+          "cannot delete lifecycle policy [%s] while indices use it, such as %s"
+              .formatted(name, examples));
+    }
+  }
+
+  private Stream<IndexInfo> listIndices(String policyName) {
+    return state.indicesByName().values().stream()
+        .filter(index -> getPolicyName(index.getSettingsMap()).equals(policyName));
+  }
+
+  private void checkTarget(
+      Map<String, String> settings, boolean isStream, String targetKind, String targetName) {
+    String conflict = findConflict(getPolicyName(settings), isStream, targetKind, targetName);
+    if (conflict != null) {
+      throw ConvoyException.illegalArgument(conflict);
+    }
+  }
+
+  private @Nullable String findConflict(
+      String policyName, boolean isStream, String targetKind, String targetName) {
+    LifecyclePolicy policy = getPolicy(policyName);
+    String reason;
+    if (!isStream && policy.hasRollover()) {
+      reason = "its [rollover] action requires a data stream";
+    } else if (isStream && policy.hasDelete() && !policy.hasRollover()) {
+      reason =
+          "a data stream's write index is never deleted, so [delete] requires a [rollover] action";
+    } else {
+      return null;
+    }
+    return "lifecycle policy [%s] cannot manage %s [%s]: %s"
+        .formatted(policyName, targetKind, targetName, reason);
+  }
+}

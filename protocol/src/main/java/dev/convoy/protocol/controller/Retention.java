@@ -1,0 +1,94 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.Resource;
+import java.util.stream.Stream;
+
+/**
+ * Deletes each index once it has reached the age that its own policy names. Only the cluster that
+ * may write an index deletes it, and followers mirror the deletion.
+ */
+public final class Retention {
+  private static final int MAX_DELETIONS_PER_TICK = 200;
+
+  private final DeadlineQueue<Long> deadlines = new DeadlineQueue<>();
+  private LifecyclePolicies policies;
+
+  Retention(ClusterState state) {
+    policies = new LifecyclePolicies(state);
+    state.indices().keySet().forEach(uuid -> updateDeadline(state, uuid));
+  }
+
+  /** Returns the running time from which the {@code min_age} of a delete phase counts. */
+  public static long getAgeStartMillis(IndexInfo index) {
+    return RunningTime.isRolledOver(index)
+        ? RunningTime.getRolledOverMillis(index)
+        : RunningTime.getCreatedMillis(index);
+  }
+
+  /** Call it with every delta and the state after it. */
+  void trackChanges(ClusterState state, MetadataDelta delta) {
+    if (Stream.concat(delta.getResourcesList().stream(), delta.getRemovedResourcesList().stream())
+        .anyMatch(resource -> resource.getKind() == Resource.Kind.LIFECYCLE_POLICY)) {
+      policies = new LifecyclePolicies(state);
+      state.indices().keySet().forEach(uuid -> updateDeadline(state, uuid));
+    }
+    delta.getIndicesList().forEach(index -> updateDeadline(state, index.getUuid()));
+    delta.getRemovedIndicesList().forEach(uuid -> updateDeadline(state, uuid));
+  }
+
+  void deleteExpiredIndices(Transaction transaction) {
+    if (transaction.isCatalogBlocked()) {
+      return;
+    }
+    long nowMillis = transaction.getRunningMillis();
+    var currentPolicies = new LifecyclePolicies(transaction.getState());
+    for (long uuid : deadlines.listDueKeys(nowMillis, MAX_DELETIONS_PER_TICK)) {
+      // The queue does not reflect the changes of the current batch, so each index is checked
+      // again.
+      IndexInfo index = transaction.getState().indices().get(uuid);
+      if (index == null) {
+        continue;
+      }
+      if (hasFutureTime(transaction.getState(), index)) {
+        transaction.putIndex(IndexAges.clampFutureTimes(index, nowMillis));
+      } else if (computeDeadline(transaction.getState(), currentPolicies, index) <= nowMillis) {
+        Indices.remove(transaction, index);
+      } else {
+        updateDeadline(transaction.getState(), uuid);
+      }
+    }
+  }
+
+  private void updateDeadline(ClusterState state, long uuid) {
+    IndexInfo index = state.indices().get(uuid);
+    if (index == null) {
+      deadlines.setDeadline(uuid, DeadlineQueue.NEVER);
+    } else {
+      deadlines.setDeadline(
+          uuid,
+          hasFutureTime(state, index) ? Long.MIN_VALUE : computeDeadline(state, policies, index));
+    }
+  }
+
+  private static boolean hasFutureTime(ClusterState state, IndexInfo index) {
+    return !index.hasFollow()
+        && IndexAges.hasFutureTime(index, RunningTime.getMillis(state.cluster()));
+  }
+
+  private static long computeDeadline(
+      ClusterState state, LifecyclePolicies policies, IndexInfo index) {
+    if (index.hasFollow() || Streams.isWriteIndex(state, index)) {
+      return DeadlineQueue.NEVER;
+    }
+    LifecyclePolicy policy = policies.getPolicy(index);
+    boolean awaitsRollover =
+        !RunningTime.isRolledOver(index) && (policy.hasRollover() || !index.getStream().isEmpty());
+    return awaitsRollover
+        ? DeadlineQueue.NEVER
+        : DeadlineQueue.computeDeadline(getAgeStartMillis(index), policy.retentionMillis());
+  }
+}
