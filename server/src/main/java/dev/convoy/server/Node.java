@@ -1,8 +1,10 @@
 package dev.convoy.server;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.LinkTraffic;
 import dev.convoy.server.admin.AdminModule;
+import dev.convoy.server.admin.ControllerEndpoints;
 import dev.convoy.server.admin.DiskMonitor;
 import dev.convoy.server.admin.NodeMetrics;
 import dev.convoy.server.admin.NodeStatisticsService;
@@ -102,7 +104,11 @@ public final class Node implements Closeable {
         addComponent(NettyTransport.start(createTransportSettings(security)));
     MetadataNode metadata = addComponent(MetadataNode.start(config, transport));
     var joined = new CompletableFuture<Boolean>();
-    metadata.addListener((_, _) -> joined.complete(true));
+    metadata.addListener(
+        (state, _) -> {
+          transport.setMinPeerFeatureLevel(FeatureLevel.getActiveNumber(state.cluster()));
+          joined.complete(true);
+        });
     StoreModule store = addComponent(StoreModule.start(config, transport, metadata));
     DataNode shards =
         addComponent(DataNode.start(config, transport, metadata, store.getCommitStore()));
@@ -134,6 +140,9 @@ public final class Node implements Closeable {
     new FailoverEndpoints(metadata).registerRoutes(router);
     new MaintenanceEndpoints(metadata).registerRoutes(router);
     admin.registerRoutes(router);
+    new ControllerEndpoints(metadata, metadata.getControllerAdministration())
+        .registerRoutes(router);
+    monitor.addHealthCheck("controllers", metadata.getControllerAdministration()::findLocalProblem);
     new ConsoleModule(transport, metadata, shards).registerRoutes(router);
     security.registerRoutes(router, metadata);
     registerWriteRoutes(writes, admin);
@@ -205,7 +214,7 @@ public final class Node implements Closeable {
   /** Before it joins, a node has an empty catalog and would report existing indices as missing. */
   private Authorizer requireJoined(CompletableFuture<?> joined, Authorizer authorizer) {
     return (authorizationHeader, route) -> {
-      if (!joined.isDone()) {
+      if (!joined.isDone() && !ControllerEndpoints.isAvailableBeforeJoin(route)) {
         throw new ConvoyException(
             503,
             "cluster_manager_not_discovered_exception",

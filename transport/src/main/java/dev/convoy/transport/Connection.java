@@ -1,5 +1,6 @@
 package dev.convoy.transport;
 
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.transport.Action.Purpose;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -110,7 +111,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   final void sendHandshake(Purpose purpose) {
-    Frame frame = new Handshake(transport.getLocalPeer(), purpose).encode();
+    Frame frame =
+        new Handshake(transport.getLocalPeer(), purpose, FeatureLevel.LATEST.getNumber()).encode();
     int size = computeMaxEncodedBytes(frame);
     queuedBytes.addAndGet(size);
     writeFrames(List.of(frame), size);
@@ -144,8 +146,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         Principal subject = tlsHandler.engine().getSession().getPeerPrincipal();
         handshake =
             new Handshake(
-                TransportTls.authenticatePeer(subject, handshake.sender()), handshake.purpose());
+                TransportTls.authenticatePeer(subject, handshake.sender()),
+                handshake.purpose(),
+                handshake.featureLevel());
       }
+      transport.checkFeatureLevel(handshake);
       completeHandshake(handshake);
     } else if (frame.type() != Frame.Type.PING) {
       onFrame(peer, frame);

@@ -3,10 +3,16 @@ package dev.convoy.transport;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.transport.Action.Purpose;
 
-/** The first frame in each direction. The connecting side sends its own first. */
-record Handshake(Peer sender, Purpose purpose) {
+/**
+ * The first frame in each direction. The connecting side sends its own first.
+ *
+ * @param featureLevel the highest level that the sender supports. The first release omits it and
+ *     ignores it
+ */
+record Handshake(Peer sender, Purpose purpose, int featureLevel) {
   private static final String PROTOCOL = "convoy/1";
 
   Frame encode() {
@@ -17,6 +23,7 @@ record Handshake(Peer sender, Purpose purpose) {
     writer.writeString(sender.zone());
     writer.writeString(sender.address());
     writer.writeString(purpose.name());
+    writer.writeVarLong(featureLevel);
     return new Frame(Frame.Type.HANDSHAKE, 0, 0, writer.toByteArray());
   }
 
@@ -33,6 +40,7 @@ record Handshake(Peer sender, Purpose purpose) {
     return new Handshake(
         new Peer(
             reader.readString(), reader.readString(), reader.readString(), reader.readString()),
-        Purpose.valueOf(reader.readString()));
+        Purpose.valueOf(reader.readString()),
+        reader.remaining() == 0 ? FeatureLevel.INITIAL.getNumber() : reader.readVarInt());
   }
 }

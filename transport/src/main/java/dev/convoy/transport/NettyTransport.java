@@ -1,6 +1,7 @@
 package dev.convoy.transport;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.transport.OutboundConnection.ConnectionKey;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -51,6 +52,7 @@ public final class NettyTransport implements Transport, Closeable {
   private final Map<ConnectionKey, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final Set<ConnectionKey> unreachableKeys = ConcurrentHashMap.newKeySet();
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+  private volatile int minPeerFeatureLevel;
   private volatile boolean closed;
 
   /** Starts listening. Requests for an action without a handler yet fail as not delivered. */
@@ -94,6 +96,11 @@ public final class NettyTransport implements Transport, Closeable {
 
   public Peer getLocalPeer() {
     return localPeer;
+  }
+
+  /** Refuses new connections with nodes that do not support {@code level}. */
+  public void setMinPeerFeatureLevel(int level) {
+    minPeerFeatureLevel = level;
   }
 
   public TrafficCounters getTraffic() {
@@ -152,6 +159,18 @@ public final class NettyTransport implements Transport, Closeable {
       connection.execute(() -> connection.close(CLOSED_REASON));
     }
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  void checkFeatureLevel(Handshake handshake) {
+    if (handshake.featureLevel() < minPeerFeatureLevel) {
+      throw new UnsupportedFormatException(
+          "node [%s] of cluster [%s] supports feature level %d, but this cluster is at level %d; upgrade that node"
+              .formatted(
+                  handshake.sender().node(),
+                  handshake.sender().cluster(),
+                  handshake.featureLevel(),
+                  minPeerFeatureLevel));
+    }
   }
 
   Dispatcher getDispatcher() {

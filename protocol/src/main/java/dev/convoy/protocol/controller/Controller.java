@@ -164,6 +164,9 @@ public final class Controller {
               .forEach(report -> Reports.apply(transaction, report));
       case REGISTER_NODE ->
           result.mergeFrom(Nodes.register(transaction, command.getRegisterNode()));
+      case RAISE_FEATURE_LEVEL -> Upgrades.raiseLevel(transaction, command.getRaiseFeatureLevel());
+      case CHANGE_CONTROLLERS ->
+          ControllerMembership.change(transaction, command.getChangeControllers());
       case SET_NODE_DRAINING -> Nodes.setDraining(transaction, command.getSetNodeDraining());
       case SET_DISK_LEVEL -> Nodes.setDiskLevel(transaction, command.getSetDiskLevel());
       case STORE -> Reports.applyStoreCommand(transaction, command.getStore());

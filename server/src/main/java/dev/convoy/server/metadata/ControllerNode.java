@@ -1,56 +1,87 @@
 package dev.convoy.server.metadata;
 
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogRequest;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandRequest;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.protocol.controller.ControllerMembership;
 import dev.convoy.protocol.controller.FailureDetector;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.StopWitness;
+import dev.convoy.protocol.controller.Upgrades;
 import dev.convoy.server.config.NodeConfig;
-import dev.convoy.server.copy.FailStop;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
-import org.apache.ratis.server.protocol.TermIndex;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The controller role of a node: a Raft member that runs a {@link LeaderSession} while it leads.
  */
 final class ControllerNode implements Closeable {
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
-
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerNode.class);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration UPGRADE_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration LEADER_READY_DELAY = Duration.ofMillis(2);
 
   private final NodeConfig config;
-  private final Map<String, String> controllers;
+  private final ControllerDirectory controllers;
   private final Transport transport;
   private final StateHistory history = new StateHistory();
   private final StatePublisher publisher = new StatePublisher(history);
   private final Async timer = new Async("controller-timer");
-  private final RaftMember raft;
+  private final StopWitness stopWitness = new StopWitness();
+  private final RaftSupervisor supervisor;
   private final FailureDetector detector;
   private volatile @Nullable LeaderSession session;
+  private volatile Upgrades upgrades = new Upgrades(System.nanoTime());
+  private volatile List<String> upgradeBlockers = List.of();
+  private volatile boolean started;
   private volatile boolean closed;
 
-  /** Starts Raft. {@code controllers} maps node names to transport addresses. */
-  ControllerNode(NodeConfig config, Map<String, String> controllers, Transport transport)
+  /** Starts Raft. */
+  ControllerNode(NodeConfig config, ControllerDirectory controllers, Transport transport)
       throws IOException {
     this.config = config;
     this.controllers = controllers;
     this.transport = transport;
-    raft = new RaftMember(config, controllers, transport, history);
+    supervisor =
+        new RaftSupervisor(
+            config,
+            controllers,
+            transport,
+            history,
+            () -> timer.execute(this::startSessionWhenReady));
     detector = new FailureDetector(System.nanoTime());
+    transport.registerRequestHandler(Action.RAFT, this::handleRaftRequest);
     var prober =
         new NodeProber(
-            config.nodeName(), controllers, transport, raft, detector, timer, this::wakeSession);
+            config.nodeName(),
+            controllers,
+            transport,
+            supervisor,
+            detector,
+            timer,
+            this::wakeSession);
     transport.addDisconnectListener(
         address ->
             history.getState().nodes().values().stream()
                 .filter(node -> node.getTransportAddress().equals(address))
                 .forEach(prober::onDisconnect));
-    timer.execute(prober::pollControllers);
-    raft.setLeaderReadyListener(() -> timer.execute(this::startSessionWhenReady));
+    started = true;
     timer.scheduleRepeatedly(TICK_INTERVAL, this::tick);
+    timer.scheduleRepeatedly(UPGRADE_CHECK_INTERVAL, this::raiseFeatureLevelIfSupported);
   }
 
   /** Returns the session if this controller is the ready Raft leader. */
@@ -63,17 +94,30 @@ final class ControllerNode implements Closeable {
     return publisher;
   }
 
-  ControllerStatus handleHeartbeat(ControllerHeartbeat heartbeat) {
+  /**
+   * Returns why this controller, or one that it leads, does not replicate the metadata, or null.
+   */
+  @Nullable String findProblem() {
+    RaftMember raft = supervisor.findMember();
+    if (raft == null || raft.getLeaderTerm() == 0) {
+      return supervisor.findProblem();
+    }
+    return ControllerMembership.findProblem(
+        history.getState(), raft.getMembers(), raft.listLaggingFollowers());
+  }
+
+  void trustDisk() {
+    supervisor.trustDisk();
+  }
+
+  void recordCatalogRequest(Peer sender, CatalogRequest request) {
+    upgrades.recordRequest(sender.cluster(), request, System.nanoTime());
+  }
+
+  ControllerStatus handleHeartbeat(Peer sender, ControllerHeartbeat heartbeat) {
+    controllers.recordMessage(sender.node(), sender.address());
     if (heartbeat.getNode().isEmpty()) {
-      if (closed || !raft.isRunning()) {
-        throw RaftRpc.createUnavailableError("the Raft log is closed");
-      }
-      TermIndex lastEntry = raft.getLastEntry();
-      return ControllerStatus.newBuilder()
-          .setRaftTerm(raft.getTerm())
-          .setLastLogTerm(lastEntry.getTerm())
-          .setLastLogIndex(lastEntry.getIndex())
-          .build();
+      return handleProbe(sender, heartbeat);
     }
     if (heartbeat.getSessionId() != 0) {
       detector.recordHeartbeat(heartbeat.getNode(), heartbeat.getSessionId(), System.nanoTime());
@@ -83,9 +127,10 @@ final class ControllerNode implements Closeable {
       return current.getStatus();
     }
     // A term read from an old disk must not confirm a deposed leader.
-    long term = raft.getTerm();
+    RaftMember raft = supervisor.findMember();
+    long term = raft == null ? 0 : raft.getTerm();
     return ControllerStatus.newBuilder()
-        .setRaftTerm(raft.getVoteGuard().isTermCurrent(term) ? term : 0)
+        .setRaftTerm(raft != null && raft.getVoteGuard().isTermCurrent(term) ? term : 0)
         .build();
   }
 
@@ -95,32 +140,89 @@ final class ControllerNode implements Closeable {
     timer.close();
     publisher.close();
     closeSession();
-    raft.close();
+    supervisor.close();
+  }
+
+  private ControllerStatus handleProbe(Peer sender, ControllerHeartbeat probe) {
+    ControllerStatus.Builder status = closed ? null : supervisor.describeLog();
+    if (status == null) {
+      throw RaftRpc.createUnavailableError(
+          closed ? "the controller is stopping" : String.valueOf(supervisor.findProblem()));
+    }
+    status
+        .getMemberBuilder()
+        .addAllUpgradeBlockers(upgradeBlockers)
+        .setStopConfirmed(
+            probe.hasBoot() && stopWitness.recordMessage(sender.node(), probe.getBoot()));
+    return status.build();
+  }
+
+  private CompletableFuture<byte[]> handleRaftRequest(Peer sender, byte[] payload) {
+    controllers.recordControllerMessage(sender.node(), sender.address());
+    RaftMember raft = supervisor.findMember();
+    if (raft == null) {
+      throw RaftRpc.createUnavailableError("the Raft server is not running");
+    }
+    return raft.handleRequest(payload);
   }
 
   private synchronized void tick() {
-    detector.tick(System.nanoTime());
-    if (!closed && !raft.isRunning()) {
-      FailStop.haltNode(
-          "the Raft log", new IOException("Ratis stopped after the error logged above"));
+    if (closed) {
+      return;
     }
-    if (!closed && findSession() == null) {
+    detector.tick(System.nanoTime());
+    supervisor.tick();
+    RaftMember raft = supervisor.findMember();
+    if (findSession() == null) {
       closeSession();
-      long term = raft.getLeaderTerm();
-      if (term != 0) {
+      long term = raft == null ? 0 : raft.getLeaderTerm();
+      if (raft != null && term != 0) {
+        upgrades = new Upgrades(System.nanoTime());
         session =
             new LeaderSession(
                 new LeaderContext(
                     config.clusterName(), term, controllers, transport, raft, history, detector));
       }
+    } else if (raft != null) {
+      raft.changeMembers(
+          ControllerMembership.planNextMembers(history.getState(), raft.getMembers()));
     }
   }
 
   /** Ratis notifies just before it reports itself ready. */
   private void startSessionWhenReady() {
-    tick();
-    if (findSession() == null && raft.getLeaderName().equals(config.nodeName())) {
-      timer.schedule(LEADER_READY_DELAY, this::startSessionWhenReady);
+    if (started) {
+      tick();
+      RaftMember raft = supervisor.findMember();
+      if (findSession() != null
+          || raft == null
+          || !raft.getLeaderName().equals(config.nodeName())) {
+        return;
+      }
+    }
+    timer.schedule(LEADER_READY_DELAY, this::startSessionWhenReady);
+  }
+
+  private void raiseFeatureLevelIfSupported() {
+    LeaderSession current = findSession();
+    ClusterState state = history.getState();
+    if (current == null
+        || FeatureLevel.LATEST.isActive(state.cluster())
+        || !Leadership.isLeader(state.cluster())) {
+      upgradeBlockers = List.of();
+      return;
+    }
+    int level = FeatureLevel.LATEST.getNumber();
+    upgradeBlockers = upgrades.listBlockers(state, level, System.nanoTime());
+    if (upgradeBlockers.isEmpty()) {
+      LOGGER.info("every node supports feature level {}; raising the level", level);
+      // After a failure, the next check repeats the command.
+      var _ =
+          current.execute(
+              CommandRequest.newBuilder()
+                  .setCommandId(UUID.randomUUID().toString())
+                  .setCommand(Command.newBuilder().setRaiseFeatureLevel(level))
+                  .build());
     }
   }
 

@@ -7,8 +7,10 @@ import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ final class Heartbeats {
 
   private final String nodeName;
   private final Transport transport;
+  private final ControllerDirectory controllers;
+  private final Set<String> startedControllers = ConcurrentHashMap.newKeySet();
   private final LeaderClient client;
   private final Async timer;
   private final Supplier<@Nullable LeaderSession> localSession;
@@ -42,18 +46,25 @@ final class Heartbeats {
   Heartbeats(
       String nodeName,
       Transport transport,
+      ControllerDirectory controllers,
       LeaderClient client,
       Async timer,
       Supplier<@Nullable LeaderSession> localSession) {
     this.nodeName = nodeName;
     this.transport = transport;
+    this.controllers = controllers;
     this.client = client;
     this.timer = timer;
     this.localSession = localSession;
   }
 
-  void start(Map<String, String> controllers) {
-    controllers.forEach((name, address) -> sendHeartbeat(name, address, true));
+  /** Starts the heartbeats to each controller that gets none yet. */
+  void startMissing() {
+    for (String name : controllers.getAddresses().keySet()) {
+      if (startedControllers.add(name)) {
+        sendHeartbeat(name, true);
+      }
+    }
   }
 
   void setSessionId(long newSessionId) {
@@ -78,7 +89,8 @@ final class Heartbeats {
   }
 
   /** A node that hears no responses learns of no placement, so it must not count as alive. */
-  private void sendHeartbeat(String controller, String address, boolean previousWasAnswered) {
+  private void sendHeartbeat(String controller, boolean previousWasAnswered) {
+    String address = Objects.requireNonNull(controllers.getAddresses().get(controller));
     byte[] payload =
         ControllerHeartbeat.newBuilder()
             .setNode(nodeName)
@@ -96,7 +108,7 @@ final class Heartbeats {
               status.getLeader() || (session != null && session.needsConfirmationFrom(controller))
                   ? LEADER_INTERVAL
                   : STANDBY_INTERVAL,
-              () -> sendHeartbeat(controller, address, true));
+              () -> sendHeartbeat(controller, true));
           if (session != null && !controller.equals(nodeName)) {
             session.recordPeerTerm(controller, status.getRaftTerm(), sentAtNanos);
           }
@@ -104,7 +116,7 @@ final class Heartbeats {
             client.setLeader(address);
           }
         },
-        _ -> timer.schedule(LEADER_INTERVAL, () -> sendHeartbeat(controller, address, false)));
+        _ -> timer.schedule(LEADER_INTERVAL, () -> sendHeartbeat(controller, false)));
   }
 
   /** Returns whether the sender is the newest leader that this node has heard from. */

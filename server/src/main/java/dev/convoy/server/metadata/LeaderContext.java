@@ -2,17 +2,12 @@ package dev.convoy.server.metadata;
 
 import dev.convoy.protocol.controller.FailureDetector;
 import dev.convoy.transport.Transport;
-import java.util.Map;
 
-/**
- * What the parts of one {@link LeaderSession} share.
- *
- * @param controllers transport addresses by node name
- */
+/** What the parts of one {@link LeaderSession} share. */
 record LeaderContext(
     String clusterName,
     long raftTerm,
-    Map<String, String> controllers,
+    ControllerDirectory controllers,
     Transport transport,
     RaftMember raft,
     StateHistory history,

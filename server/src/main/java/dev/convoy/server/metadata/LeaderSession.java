@@ -15,6 +15,7 @@ import java.io.Closeable;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -89,13 +90,15 @@ final class LeaderSession implements Closeable {
         .thenApply(
             response ->
                 response.toBuilder()
-                    .addAllControllerAddresses(context.controllers().values())
+                    .addAllControllerAddresses(context.controllers().getAddresses().values())
                     .build());
   }
 
   /** Records another controller's answer to a heartbeat that was sent at {@code sentAtNanos}. */
   void recordPeerTerm(String peer, long term, long sentAtNanos) {
-    if (term == context.raftTerm()) {
+    Set<String> members = context.raft().getMembers();
+    confirmationsByPeer.keySet().retainAll(members);
+    if (term == context.raftTerm() && members.contains(peer)) {
       confirmationsByPeer.merge(peer, sentAtNanos, Math::max);
     }
   }
@@ -108,7 +111,7 @@ final class LeaderSession implements Closeable {
     return confirmationsByPeer.entrySet().stream()
             .filter(other -> other.getKey().compareTo(peer) < 0 && other.getValue() > oldestNanos)
             .count()
-        < context.controllers().size() / 2;
+        < context.raft().getMembers().size() / 2;
   }
 
   CompletableFuture<Boolean> confirmLeadership() {
@@ -173,7 +176,7 @@ final class LeaderSession implements Closeable {
    * Ratis's read index cannot tell this: it skips the check while the commit index is unchanged.
    */
   private OptionalLong getConfirmedAtNanos() {
-    int requiredPeerCount = context.controllers().size() / 2;
+    int requiredPeerCount = context.raft().getMembers().size() / 2;
     OptionalLong confirmed =
         requiredPeerCount == 0
             ? OptionalLong.of(System.nanoTime())

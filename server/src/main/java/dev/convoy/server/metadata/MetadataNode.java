@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
@@ -26,8 +27,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -50,33 +49,35 @@ public final class MetadataNode implements MetadataService, Closeable {
   private final LeaderClient client;
   private final StateReplica replica;
   private final Heartbeats heartbeats;
+  private final ControllerAdministration administration;
 
-  private MetadataNode(NodeConfig config, Transport transport, Map<String, String> controllers)
+  private MetadataNode(NodeConfig config, Transport transport, ControllerDirectory controllers)
       throws IOException {
     this.config = config;
     this.transport = transport;
     controller =
-        controllers.containsKey(config.nodeName())
+        controllers.getConfiguredNames().contains(config.nodeName())
             ? new ControllerNode(config, controllers, transport)
             : null;
-    client = new LeaderClient(transport, List.copyOf(controllers.values()));
+    client = new LeaderClient(transport, List.copyOf(controllers.getAddresses().values()));
     replica = new StateReplica(client);
-    heartbeats = new Heartbeats(config.nodeName(), transport, client, timer, this::findSession);
+    heartbeats =
+        new Heartbeats(config.nodeName(), transport, controllers, client, timer, this::findSession);
+    administration = new ControllerAdministration(transport, controllers, controller);
   }
 
   /** Starts the node's control plane. With no configured controller, this node is the only one. */
   public static MetadataNode start(NodeConfig config, Transport transport) throws IOException {
-    Map<String, String> controllers = new TreeMap<>();
-    config
-        .controllers()
-        .forEach(controller -> controllers.put(controller.name(), controller.address()));
-    if (controllers.isEmpty()) {
-      controllers.put(config.nodeName(), config.transport().advertisedAddress());
-    }
+    var controllers = new ControllerDirectory(config);
     var node = new MetadataNode(config, transport, controllers);
     node.registerHandlers();
     node.replica.addListener((state, _) -> node.heartbeats.recordStateVersion(state.version()));
-    node.heartbeats.start(controllers);
+    node.replica.addListener(
+        (state, _) -> {
+          controllers.recordState(state);
+          node.heartbeats.startMissing();
+        });
+    node.heartbeats.startMissing();
     return node;
   }
 
@@ -110,6 +111,7 @@ public final class MetadataNode implements MetadataService, Closeable {
         .setZone(config.zone())
         .setTransportAddress(config.transport().advertisedAddress())
         .setHttpAddress(config.http().advertisedAddress())
+        .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
         .setHoldsData(config.holdsData());
     return sendWithRetries(CommandRequest.newBuilder().setCommand(command), REGISTRATION_TIMEOUT)
         .thenCompose(
@@ -158,6 +160,10 @@ public final class MetadataNode implements MetadataService, Closeable {
     return lease.epoch() == cluster.getEpoch() ? lease.expiresAtNanos() - System.nanoTime() : 0;
   }
 
+  public ControllerAdministration getControllerAdministration() {
+    return administration;
+  }
+
   /** Returns the transport address of the controller that this node takes for the Raft leader. */
   public String getControllerLeaderAddress() {
     return client.listAddresses().getFirst();
@@ -180,12 +186,13 @@ public final class MetadataNode implements MetadataService, Closeable {
   private void registerHandlers() {
     transport.registerRequestHandler(
         Action.CONTROLLER_HEARTBEAT,
-        (_, payload) ->
+        (sender, payload) ->
             CompletableFuture.completedFuture(
                 controller == null
                     ? new byte[0]
                     : controller
-                        .handleHeartbeat(MetadataCodec.parse(ControllerHeartbeat.parser(), payload))
+                        .handleHeartbeat(
+                            sender, MetadataCodec.parse(ControllerHeartbeat.parser(), payload))
                         .toByteArray()));
     transport.registerRequestHandler(
         Action.CONTROLLER_COMMAND,
@@ -207,13 +214,11 @@ public final class MetadataNode implements MetadataService, Closeable {
         Action.CATALOG_FETCH,
         (sender, payload) ->
             callLeader(
-                session ->
-                    requireNonNull(controller)
-                        .getPublisher()
-                        .fetchCatalog(
-                            session,
-                            sender,
-                            MetadataCodec.parse(CatalogRequest.parser(), payload))));
+                session -> {
+                  CatalogRequest request = MetadataCodec.parse(CatalogRequest.parser(), payload);
+                  requireNonNull(controller).recordCatalogRequest(sender, request);
+                  return controller.getPublisher().fetchCatalog(session, sender, request);
+                }));
     transport.registerRequestHandler(
         Action.FAILOVER,
         (sender, payload) ->

@@ -9,11 +9,15 @@ import dev.convoy.model.proto.MetadataEntry;
 import dev.convoy.storage.DurableFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -28,6 +32,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +46,16 @@ final class MetadataStateMachine extends BaseStateMachine {
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final StateHistory history;
+  private final CheckedConsumer<List<String>, IOException> membersWriter;
   private final LinkedHashMap<String, CommandReceipt> receipts = new LinkedHashMap<>();
 
   private volatile boolean logFailed;
   private volatile Runnable leaderReadyListener = () -> {};
 
-  MetadataStateMachine(StateHistory history) {
+  /** {@code membersWriter} durably stores the Raft members whenever an entry names them. */
+  MetadataStateMachine(
+      StateHistory history, CheckedConsumer<List<String>, IOException> membersWriter) {
+    this.membersWriter = membersWriter;
     this.history = history;
   }
 
@@ -64,6 +73,21 @@ final class MetadataStateMachine extends BaseStateMachine {
   @Override
   public void notifyLeaderReady() {
     leaderReadyListener.run();
+  }
+
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    try {
+      membersWriter.accept(
+          Stream.concat(
+                  configuration.getPeersList().stream(), configuration.getOldPeersList().stream())
+              .map(peer -> peer.getId().toStringUtf8())
+              .toList());
+    } catch (IOException failure) {
+      // This stops Ratis before a snapshot can replace the entry.
+      throw new UncheckedIOException(failure);
+    }
   }
 
   boolean hasLogFailed() {

@@ -4,6 +4,7 @@ import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.FailureDetector;
+import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportException;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,13 +26,12 @@ final class NodeProber {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProber.class);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(15);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int REQUIRED_REFUSALS = 3;
 
   private final String nodeName;
-  private final Map<String, String> controllers;
+  private final ControllerDirectory controllers;
   private final Transport transport;
-  private final RaftMember raft;
+  private final RaftSupervisor supervisor;
   private final FailureDetector detector;
   private final Async timer;
   private final Runnable onRefusal;
@@ -40,36 +39,19 @@ final class NodeProber {
 
   NodeProber(
       String nodeName,
-      Map<String, String> controllers,
+      ControllerDirectory controllers,
       Transport transport,
-      RaftMember raft,
+      RaftSupervisor supervisor,
       FailureDetector detector,
       Async timer,
       Runnable onRefusal) {
     this.nodeName = nodeName;
     this.controllers = controllers;
     this.transport = transport;
-    this.raft = raft;
+    this.supervisor = supervisor;
     this.detector = detector;
     this.timer = timer;
     this.onRefusal = onRefusal;
-  }
-
-  /** Polls the other controllers until the {@link VoteGuard} has enough answers. */
-  void pollControllers() {
-    if (raft.getVoteGuard().isPollComplete()) {
-      return;
-    }
-    controllers.forEach(
-        (name, address) -> {
-          if (!name.equals(nodeName)) {
-            Async.addCallbacks(
-                sendProbe(address),
-                status -> raft.getVoteGuard().recordPeer(name, status),
-                _ -> {});
-          }
-        });
-    timer.schedule(POLL_INTERVAL, this::pollControllers);
   }
 
   void onDisconnect(NodeInfo node) {
@@ -93,27 +75,32 @@ final class NodeProber {
             onRefusal.run();
           }
           probedNodes.remove(node.getName());
-          if (!detector.isConnected(node.getName())
+          RaftMember raft = supervisor.findMember();
+          if (raft != null
+              && !detector.isConnected(node.getName())
               && raft.getLeaderName().equals(node.getName())) {
-            timer.execute(() -> replaceLeader(node.getName()));
+            timer.execute(() -> replaceLeader(raft, node.getName()));
           }
         });
   }
 
-  private void replaceLeader(String deadLeader) {
-    TermIndex lastEntry = raft.getLastEntry();
+  private void replaceLeader(RaftMember raft, String deadLeader) {
+    Set<String> members = raft.getMembers();
+    LogEntryId lastEntry = raft.getLastEntry();
     CompletableFuture<Integer> supporterCount = CompletableFuture.completedFuture(1);
-    for (Map.Entry<String, String> peer : controllers.entrySet()) {
-      if (!peer.getKey().equals(nodeName) && !peer.getKey().equals(deadLeader)) {
+    for (Map.Entry<String, String> peer : controllers.getAddresses().entrySet()) {
+      if (members.contains(peer.getKey())
+          && !peer.getKey().equals(nodeName)
+          && !peer.getKey().equals(deadLeader)) {
         CompletableFuture<Integer> support =
             sendProbe(peer.getValue())
                 .thenApply(
                     status -> {
-                      int order = lastEntry.compareTo(VoteGuard.getLastEntry(status));
+                      int order = lastEntry.compareTo(LogEntryId.fromStatus(status));
                       // One better peer vetoes, so that two survivors never split the vote.
                       return order > 0 || (order == 0 && nodeName.compareTo(peer.getKey()) < 0)
                           ? 1
-                          : -controllers.size();
+                          : -members.size();
                     })
                 .exceptionally(_ -> 0);
         supporterCount = supporterCount.thenCombine(support, Integer::sum);
@@ -125,7 +112,7 @@ final class NodeProber {
             timer.execute(
                 () -> {
                   try {
-                    if (count > controllers.size() / 2 && raft.getLeaderName().equals(deadLeader)) {
+                    if (count > members.size() / 2 && raft.getLeaderName().equals(deadLeader)) {
                       raft.replaceLeader(deadLeader);
                     }
                   } catch (IOException failure) {
@@ -136,12 +123,13 @@ final class NodeProber {
   }
 
   private CompletableFuture<ControllerStatus> sendProbe(String address) {
+    return sendProbe(transport, address, ControllerHeartbeat.getDefaultInstance());
+  }
+
+  static CompletableFuture<ControllerStatus> sendProbe(
+      Transport transport, String address, ControllerHeartbeat probe) {
     return transport
-        .request(
-            address,
-            Action.CONTROLLER_HEARTBEAT,
-            ControllerHeartbeat.getDefaultInstance().toByteArray(),
-            PROBE_TIMEOUT)
+        .request(address, Action.CONTROLLER_HEARTBEAT, probe.toByteArray(), PROBE_TIMEOUT)
         .thenApply(bytes -> MetadataCodec.parse(ControllerStatus.parser(), bytes));
   }
 }

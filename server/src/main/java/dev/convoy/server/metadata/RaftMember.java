@@ -3,20 +3,29 @@ package dev.convoy.server.metadata;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataEntry;
-import dev.convoy.server.config.NodeConfig;
-import dev.convoy.transport.Transport;
+import dev.convoy.protocol.controller.VoteGuard;
+import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
+import dev.convoy.server.metadata.RaftDirectory.RaftGroupInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -26,6 +35,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -49,8 +59,10 @@ final class RaftMember implements Closeable {
 
   private static final int MAX_ELECTION_TIMEOUT_MILLIS = 900;
   private static final int ENTRIES_PER_SNAPSHOT = 4_096;
+  private static final int MAX_FOLLOWER_SILENCE_MILLIS = 3_000;
+  private static final int MAX_FOLLOWER_LAG_ENTRIES = 200;
 
-  private final RaftDirectory directory;
+  private final RaftRpc rpc;
 
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -59,52 +71,43 @@ final class RaftMember implements Closeable {
   private final RaftGroupId groupId;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong lastCallId = new AtomicLong();
+  private final AtomicBoolean isChangingMembers = new AtomicBoolean();
+  private volatile @Nullable LogEntryId lastEntryAtClose;
 
-  /** Starts the server. {@code controllers} maps node names to transport addresses. */
+  /** Starts the server on the files of {@code group}, which need not exist yet. */
   RaftMember(
-      NodeConfig config, Map<String, String> controllers, Transport transport, StateHistory history)
+      String nodeName,
+      RaftDirectory directory,
+      RaftGroupInfo group,
+      RaftRpc rpc,
+      VoteGuard voteGuard,
+      StateHistory history)
       throws IOException {
-    directory = new RaftDirectory(config, controllers.keySet());
-
-    voteGuard = new VoteGuard(controllers.size(), directory.takeTrustFile());
-    groupId = RaftGroupId.valueOf(directory.getGroupUuid());
+    this.rpc = rpc;
+    this.voteGuard = voteGuard;
+    groupId = RaftGroupId.valueOf(group.uuid());
+    directory.prepareGroup(group);
+    history.reset(ClusterState.EMPTY, 0);
     var parameters = new Parameters();
-    parameters.put(
-        TransportRpcType.FACTORY_PARAMETER,
-        new RaftRpc(transport, controllers, voteGuard),
-        ServerFactory.class);
-    List<RaftPeer> peers =
-        controllers.keySet().stream()
-            .map(name -> RaftPeer.newBuilder().setId(name).build())
-            .toList();
-    RaftServer.Builder builder =
+    parameters.put(TransportRpcType.FACTORY_PARAMETER, rpc, ServerFactory.class);
+    server =
         RaftServer.newBuilder()
-            .setServerId(RaftPeerId.valueOf(config.nodeName()))
-            .setGroup(RaftGroup.valueOf(groupId, peers))
-            .setStateMachineRegistry(_ -> new MetadataStateMachine(history))
-            .setProperties(createProperties(directory.getRoot(), controllers.size()))
+            .setServerId(RaftPeerId.valueOf(nodeName))
+            .setGroup(RaftGroup.valueOf(groupId, toPeers(group.members())))
+            .setStateMachineRegistry(
+                _ ->
+                    new MetadataStateMachine(
+                        history, members -> directory.writeMembers(group.uuid(), members)))
+            .setProperties(createProperties(directory.getRoot(), group.members().size()))
             .setParameters(parameters)
-            .setOption(RaftStorage.StartupOption.RECOVER);
-    if (directory.hasQuarantinedFiles()) {
-      voteGuard.requireExistingLog();
-    }
-    RaftServer started;
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
     try {
-      started = startServer(builder, directory.getRoot());
-    } catch (IOException failure) {
-      if (controllers.size() == 1) {
-        directory.close();
-        throw failure;
-      }
-      LOGGER.error(
-          "moved the Raft files to {}; copying the metadata from the other controllers",
-          directory.quarantineFiles(),
-          failure);
-      history.reset(ClusterState.EMPTY, 0);
-      voteGuard.requireExistingLog();
-      started = startServer(builder, directory.getRoot());
+      server.start();
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure;
     }
-    server = started;
     division = server.getDivision(groupId);
     stateMachine = (MetadataStateMachine) division.getStateMachine();
   }
@@ -114,18 +117,71 @@ final class RaftMember implements Closeable {
     return division.getInfo().isAlive() && !stateMachine.hasLogFailed();
   }
 
-  private static RaftServer startServer(RaftServer.Builder builder, Path root) throws IOException {
-    RaftServer server = null;
-    try {
-      server = builder.build();
-      server.start();
-      return server;
-    } catch (IOException | RuntimeException failure) {
-      if (server != null) {
-        server.close();
-      }
-      throw new IOException("cannot read the Raft files in " + root + ": " + failure, failure);
+  CompletableFuture<byte[]> handleRequest(byte[] payload) {
+    return rpc.handleRequest(payload);
+  }
+
+  UUID getGroupUuid() {
+    return groupId.getUuid();
+  }
+
+  /** Returns the voting members by name. During a change, these are the old and the new ones. */
+  Set<String> getMembers() {
+    return division.getRaftConf().getAllPeers().stream()
+        .map(peer -> peer.getId().toString())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** On the leader, starts a change to {@code members}. The caller repeats it until it succeeds. */
+  void changeMembers(Set<String> members) {
+    if (members.equals(getMembers()) || !isChangingMembers.compareAndSet(false, true)) {
+      return;
     }
+    var request =
+        new SetConfigurationRequest(
+            clientId, server.getId(), groupId, lastCallId.incrementAndGet(), toPeers(members));
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            RaftClientReply reply = server.setConfiguration(request);
+            if (!reply.isSuccess()) {
+              throw reply.getException();
+            }
+            LOGGER.info("the controllers are now {}", members);
+          } catch (IOException failure) {
+            LOGGER.warn("cannot change the controllers to {} yet: {}", members, failure.toString());
+          } finally {
+            isChangingMembers.set(false);
+          }
+        });
+  }
+
+  /** On the leader, returns the members that do not answer or are far behind. */
+  List<String> listLaggingFollowers() {
+    long minCommitIndex = division.getRaftLog().getLastCommittedIndex() - MAX_FOLLOWER_LAG_ENTRIES;
+    Set<String> members = getMembers();
+    return Stream.concat(
+            division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .filter(
+                    follower -> follower.getLastRpcElapsedTimeMs() > MAX_FOLLOWER_SILENCE_MILLIS)
+                .map(ServerRpcProto::getId),
+            division.getCommitInfos().stream()
+                .filter(info -> info.getCommitIndex() < minCommitIndex)
+                .map(CommitInfoProto::getServer))
+        .map(peer -> peer.getId().toStringUtf8())
+        .filter(members::contains)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Returns whether the files hold all that this boot's poll has shown, so that the next boot can
+   * do without one. They may lack a vote that an older boot cast in their term.
+   */
+  boolean hasCaughtUp() {
+    return voteGuard.isTermCurrent(getTerm())
+        && voteGuard.maySupport(getLastEntry(), getTerm(), true);
   }
 
   void setLeaderReadyListener(Runnable listener) {
@@ -156,9 +212,16 @@ final class RaftMember implements Closeable {
     return Objects.toString(division.getInfo().getLeaderId(), "");
   }
 
-  TermIndex getLastEntry() {
-    return Objects.requireNonNullElse(
-        division.getRaftLog().getLastEntryTermIndex(), stateMachine.getLastAppliedTermIndex());
+  /** After {@link #close}, returns the last entry from just before it. */
+  LogEntryId getLastEntry() {
+    LogEntryId finalEntry = lastEntryAtClose;
+    if (finalEntry != null) {
+      return finalEntry;
+    }
+    TermIndex entry =
+        Objects.requireNonNullElse(
+            division.getRaftLog().getLastEntryTermIndex(), stateMachine.getLastAppliedTermIndex());
+    return new LogEntryId(entry.getTerm(), entry.getIndex());
   }
 
   /** Blocks until {@code entry} is applied here. After a failure its outcome is unknown. */
@@ -183,6 +246,7 @@ final class RaftMember implements Closeable {
 
   /** Starts an election at once, as if {@code deadLeader} had transferred its leadership here. */
   void replaceLeader(String deadLeader) throws IOException {
+    LogEntryId lastEntry = getLastEntry();
     server.startLeaderElection(
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(
@@ -190,14 +254,16 @@ final class RaftMember implements Closeable {
                     .setRequestorId(ByteString.copyFromUtf8(deadLeader))
                     .setReplyId(server.getId().toByteString())
                     .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId)))
-            .setLeaderLastEntry(getLastEntry().toProto())
+            .setLeaderLastEntry(TermIndex.valueOf(lastEntry.term(), lastEntry.index()).toProto())
             .build());
   }
 
   @Override
   public void close() throws IOException {
-    try (directory) {
-      server.close();
+    try (server) {
+      if (isRunning()) {
+        lastEntryAtClose = getLastEntry();
+      }
     }
   }
 
@@ -231,5 +297,9 @@ final class RaftMember implements Closeable {
 
   private static TimeDuration toDuration(int millis) {
     return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+
+  private static List<RaftPeer> toPeers(Set<String> names) {
+    return names.stream().sorted().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
   }
 }

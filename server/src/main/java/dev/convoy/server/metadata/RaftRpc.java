@@ -3,6 +3,8 @@ package dev.convoy.server.metadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.protocol.controller.VoteGuard;
+import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.ByteArrayInputStream;
@@ -12,7 +14,6 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -45,7 +46,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final Transport transport;
-  private final Map<String, String> addressesByName;
+  private final ControllerDirectory controllers;
   private final VoteGuard voteGuard;
 
   /** Ratis's handlers block. Each peer has one request of a kind in flight. */
@@ -55,9 +56,9 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
 
   private @Nullable RaftServer server;
 
-  RaftRpc(Transport transport, Map<String, String> addressesByName, VoteGuard voteGuard) {
+  RaftRpc(Transport transport, ControllerDirectory controllers, VoteGuard voteGuard) {
     this.transport = transport;
-    this.addressesByName = addressesByName;
+    this.controllers = controllers;
     this.voteGuard = voteGuard;
   }
 
@@ -69,16 +70,26 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public void start() {
-    transport.registerRequestHandler(
-        Action.RAFT,
-        (_, payload) -> CompletableFuture.supplyAsync(() -> handleRequest(payload), handlers));
+    // ControllerNode owns the transport's handler, which outlives this server.
+  }
+
+  CompletableFuture<byte[]> handleRequest(byte[] payload) {
+    return CompletableFuture.supplyAsync(() -> dispatchRequest(payload), handlers);
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     RaftRpcRequestProto header = request.getServerRequest();
-    voteGuard.checkCandidate(request);
-    return RequestVoteReplyProto.parseFrom(sendRequest(REQUEST_VOTE, header, request));
+    checkCandidate(request);
+    // A removed controller keeps running, so that it can be added again.
+    RequestVoteReplyProto.Builder reply =
+        RequestVoteReplyProto.parseFrom(sendRequest(REQUEST_VOTE, header, request)).toBuilder()
+            .clearShouldShutdown();
+    if (voteGuard.isDiskTrusted()) {
+      // Ratis ignores a vote that names an empty log, but counts one that names none.
+      reply.clearLastEntry();
+    }
+    return reply.build();
   }
 
   @Override
@@ -114,7 +125,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {
-    // Addresses come from the node's configuration.
+    // Addresses come from the ControllerDirectory.
   }
 
   @Override
@@ -131,7 +142,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     return new ConvoyException(503, "raft_exception", reason);
   }
 
-  private byte[] handleRequest(byte[] payload) {
+  private byte[] dispatchRequest(byte[] payload) {
     RaftServer target = requireNonNull(server);
     if (target.getLifeCycleState() != LifeCycle.State.RUNNING) {
       throw createUnavailableError("the Raft server is " + target.getLifeCycleState());
@@ -143,12 +154,12 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
           switch (kind) {
             case REQUEST_VOTE -> {
               RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(input);
-              voteGuard.checkCandidate(request);
+              checkCandidate(request);
               yield target.requestVote(request);
             }
             case APPEND_ENTRIES -> {
               AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(input);
-              voteGuard.checkLeader(request.getLeaderTerm());
+              checkLeader(request.getLeaderTerm());
               yield target.appendEntries(request);
             }
             case INSTALL_SNAPSHOT ->
@@ -163,12 +174,29 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     }
   }
 
+  private void checkCandidate(RequestVoteRequestProto request) throws RpcFailure {
+    var lastEntry =
+        new LogEntryId(
+            request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
+    if (!voteGuard.maySupport(lastEntry, request.getCandidateTerm(), request.getPreVote())) {
+      throw new RpcFailure(
+          "abstaining from the election of a candidate with %s in term %d"
+              .formatted(lastEntry, request.getCandidateTerm()));
+    }
+  }
+
+  private void checkLeader(long term) throws RpcFailure {
+    if (!voteGuard.isTermCurrent(term)) {
+      throw new RpcFailure("the other controllers have not confirmed term " + term);
+    }
+  }
+
   private byte[] sendRequest(int kind, RaftRpcRequestProto header, MessageLite request)
       throws IOException {
     String name = header.getReplyId().toStringUtf8();
-    String address = addressesByName.get(name);
+    String address = controllers.getAddresses().get(name);
     if (address == null) {
-      throw new RpcFailure("controller [" + name + "] is not in the node's configuration");
+      throw new RpcFailure("the address of controller [" + name + "] is unknown");
     }
     var output = new ByteArrayOutputStream(request.getSerializedSize() + 1);
     output.write(kind);

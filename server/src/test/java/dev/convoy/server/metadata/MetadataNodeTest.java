@@ -113,11 +113,7 @@ class MetadataNodeTest {
       assertThatThrownBy(() -> registration.get(4, TimeUnit.SECONDS))
           .isInstanceOf(TimeoutException.class);
 
-      // Ratis counts no vote from an empty log, so the operator copies the surviving one.
-      cluster.stopAll();
-      Files.move(cluster.getDataDirectory(1), directory.resolve("discarded"));
-      copyFiles(cluster.getDataDirectory(2), cluster.getDataDirectory(1));
-      cluster.startAll();
+      cluster.getNode(2).getControllerAdministration().trustLocalLog();
 
       InProcessCluster.register(cluster.getNode(0), 0);
       assertThat(cluster.getNode(0).getState().indicesByName()).containsOnlyKeys("orders");
@@ -157,8 +153,7 @@ class MetadataNodeTest {
       cluster.execute(createIndex("orders"));
       cluster.stopAll();
       for (int index = 0; index < 2; index++) {
-        Files.createFile(cluster.getDataDirectory(index).resolve("raft/trust-local-log"));
-        cluster.start(index);
+        cluster.start(index).getControllerAdministration().trustLocalLog();
       }
 
       InProcessCluster.register(cluster.getNode(0), 0);

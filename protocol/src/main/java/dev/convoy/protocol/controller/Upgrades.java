@@ -1,0 +1,105 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogRequest;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.RetentionLease;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when the leader cluster raises the {@link FeatureLevel}. Thread-safe.
+ *
+ * <p>Every registered node of the leader, of each member of its group and of each follower must
+ * support the level. Other clusters announce theirs in catalog requests. A cluster that is down is
+ * still known, from the group or from its retention leases, and holds the level back.
+ */
+public final class Upgrades {
+  /** Within this time a running follower requests the catalog. An older request is outdated. */
+  static final long ANNOUNCEMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Map<String, Announcement> announcementsByCluster = new TreeMap<>();
+  private final long startNanos;
+
+  /** {@code startNanos} is the time from which catalog requests are recorded. */
+  public Upgrades(long startNanos) {
+    this.startNanos = startNanos;
+  }
+
+  /** Adds the identity and the supported level of the cluster of {@code state} to its request. */
+  public static CatalogRequest.Builder describeReader(
+      ClusterState state, CatalogRequest.Builder request) {
+    return request
+        .setClusterUuid(state.cluster().getUuid())
+        .setSupportedFeatureLevel(getSupportedLevel(state));
+  }
+
+  public static int getSupportedLevel(NodeInfo node) {
+    return Math.max(FeatureLevel.INITIAL.getNumber(), node.getSupportedFeatureLevel());
+  }
+
+  public synchronized void recordRequest(String cluster, CatalogRequest request, long nowNanos) {
+    announcementsByCluster.put(
+        cluster,
+        new Announcement(request.getClusterUuid(), request.getSupportedFeatureLevel(), nowNanos));
+  }
+
+  /** Returns what keeps the leader from raising the level to {@code level}. Scans all shards. */
+  public synchronized List<String> listBlockers(ClusterState state, int level, long nowNanos) {
+    List<String> blockers = new ArrayList<>();
+    if (nowNanos - startNanos < ANNOUNCEMENT_TIMEOUT_NANOS) {
+      blockers.add("the first catalog requests of followers");
+    }
+    for (NodeInfo node : state.nodes().values()) {
+      if (getSupportedLevel(node) < level) {
+        blockers.add("node [" + node.getName() + "]");
+      }
+    }
+    Set<String> clusters = new TreeSet<>(state.cluster().getFailover().getGroupList());
+    Set<String> leaseHolders = new TreeSet<>();
+    state.shards().values().stream()
+        .flatMap(shard -> shard.getLeasesList().stream())
+        .map(RetentionLease::getClusterUuid)
+        .forEach(leaseHolders::add);
+    clusters.remove(state.cluster().getName());
+    leaseHolders.remove(state.cluster().getUuid());
+    announcementsByCluster
+        .values()
+        .removeIf(announcement -> nowNanos - announcement.timeNanos > ANNOUNCEMENT_TIMEOUT_NANOS);
+    announcementsByCluster.forEach(
+        (cluster, announcement) -> {
+          leaseHolders.remove(announcement.clusterUuid);
+          if (announcement.supportedLevel < level) {
+            clusters.add(cluster);
+          } else {
+            clusters.remove(cluster);
+          }
+        });
+    clusters.forEach(cluster -> blockers.add("cluster [" + cluster + "]"));
+    leaseHolders.forEach(
+        uuid -> blockers.add("the retention leases of cluster UUID [" + uuid + "]"));
+    return blockers;
+  }
+
+  /** Checks this cluster's nodes again, because one may have registered since the decision. */
+  static void raiseLevel(Transaction transaction, int level) {
+    if (level > FeatureLevel.getActiveNumber(transaction.getCluster())
+        && level <= getSupportedLevel(transaction.getState())) {
+      transaction.updateCluster(cluster -> cluster.setFeatureLevel(level));
+    }
+  }
+
+  private static int getSupportedLevel(ClusterState state) {
+    return state.nodes().values().stream()
+        .mapToInt(Upgrades::getSupportedLevel)
+        .reduce(FeatureLevel.LATEST.getNumber(), Math::min);
+  }
+
+  private record Announcement(String clusterUuid, int supportedLevel, long timeNanos) {}
+}

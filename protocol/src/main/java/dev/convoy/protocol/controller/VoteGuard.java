@@ -1,0 +1,158 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.proto.ControllerStatus;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a controller that booted from an old or empty disk from electing a Raft leader that lacks
+ * committed entries. One instance serves one boot. Thread-safe.
+ *
+ * <p>A boot cannot tell whether its disk is current. It first polls enough other members to meet
+ * every majority that it may have been part of, and then supports only candidates, itself included,
+ * whose log reaches the best one that it saw.
+ *
+ * <p>A clean stop can replace the poll. The stopping controller names witnesses, so many that every
+ * complete poll includes one. If all of them confirm that no boot has followed the stop that the
+ * disk records, the controller has not taken part in Raft since, and the disk is current.
+ */
+public final class VoteGuard {
+  private final String nodeName;
+  private final Set<String> polledPeers = new TreeSet<>();
+  private final Set<String> confirmingPeers = new TreeSet<>();
+  private Set<String> witnesses = Set.of();
+
+  /** The Raft members according to the log that ends at {@link #membersEntry}. */
+  private Set<String> members = Set.of();
+
+  private LogEntryId membersEntry = LogEntryId.NONE;
+  private LogEntryId minLastEntry = LogEntryId.NONE;
+  private long highestTerm;
+  private long localTerm;
+  private boolean isDiskTrusted;
+
+  /** Abstains until {@link #recordLocalLog} has been called and the poll is complete. */
+  public VoteGuard(String nodeName) {
+    this.nodeName = nodeName;
+  }
+
+  /**
+   * Returns the witnesses of a clean stop, or an empty list if {@code informedPeers} has too few of
+   * the other {@code memberCount - 1} members.
+   */
+  public static List<String> selectWitnesses(int memberCount, List<String> informedPeers) {
+    int witnessCount = memberCount - getRequiredPeerCount(memberCount);
+    return informedPeers.size() < witnessCount ? List.of() : informedPeers.subList(0, witnessCount);
+  }
+
+  /** {@code stopWitnesses} is empty unless the disk records a clean stop with this same log. */
+  public synchronized void recordLocalLog(
+      Collection<String> localMembers,
+      long term,
+      LogEntryId lastEntry,
+      Collection<String> stopWitnesses) {
+    localTerm = term;
+    if (lastEntry.compareTo(membersEntry) >= 0) {
+      members = Set.copyOf(localMembers);
+      membersEntry = lastEntry;
+    }
+    witnesses = Set.copyOf(stopWitnesses);
+  }
+
+  public synchronized void recordPeer(String name, ControllerStatus status) {
+    if (isPollComplete()) {
+      return;
+    }
+    LogEntryId lastEntry = LogEntryId.fromStatus(status);
+    polledPeers.add(name);
+    if (status.getMember().getStopConfirmed()) {
+      confirmingPeers.add(name);
+    }
+    if (lastEntry.compareTo(minLastEntry) > 0) {
+      minLastEntry = lastEntry;
+    }
+    if (lastEntry.compareTo(membersEntry) > 0 && status.getMember().getMembersCount() > 0) {
+      members = Set.copyOf(status.getMember().getMembersList());
+      membersEntry = lastEntry;
+    }
+    highestTerm = Math.max(highestTerm, status.getRaftTerm());
+  }
+
+  /** Call after discarding a corrupt log, so that controllers cannot found a new, empty cluster. */
+  public synchronized void requireExistingLog() {
+    minLastEntry = new LogEntryId(1, 0);
+  }
+
+  /** Ends the poll on an operator's word. What the answers so far have shown still applies. */
+  public synchronized void trustDisk() {
+    isDiskTrusted = true;
+  }
+
+  public synchronized boolean isDiskTrusted() {
+    return isDiskTrusted;
+  }
+
+  public synchronized boolean isPollComplete() {
+    return isDiskTrusted
+        || (!witnesses.isEmpty() && confirmingPeers.containsAll(witnesses))
+        || (!members.isEmpty() && countMissingAnswers() <= 0);
+  }
+
+  /** A disk that forgot a newer term would let a deposed leader of {@code term} commit again. */
+  public synchronized boolean isTermCurrent(long term) {
+    return isPollComplete() && term >= highestTerm;
+  }
+
+  /** Returns whether this controller may support a candidate, which may be itself. */
+  public synchronized boolean maySupport(LogEntryId lastEntry, long term, boolean isPreVote) {
+    // A lost disk may have held a vote in any term that a peer, or an earlier poll, has shown.
+    return isPollComplete()
+        && lastEntry.compareTo(minLastEntry) >= 0
+        && (isPreVote || term > Math.max(highestTerm, localTerm));
+  }
+
+  /** Returns why the poll is incomplete, or null if it is complete. */
+  public synchronized @Nullable String describeAbstention() {
+    if (isPollComplete()) {
+      return null;
+    }
+    Set<String> silentPeers = new TreeSet<>(members);
+    silentPeers.remove(nodeName);
+    silentPeers.removeAll(polledPeers);
+    return "the controller abstains until %d of the controllers %s have answered"
+        .formatted(countMissingAnswers(), silentPeers);
+  }
+
+  private long countMissingAnswers() {
+    int memberCount = members.size() + (members.contains(nodeName) ? 0 : 1);
+    return getRequiredPeerCount(memberCount)
+        - polledPeers.stream().filter(members::contains).count();
+  }
+
+  private static int getRequiredPeerCount(int memberCount) {
+    int majority = memberCount / 2 + 1;
+    return Math.min(memberCount - 1, memberCount - majority + 1);
+  }
+
+  /** The term and index of a Raft entry. Raft prefers the log whose last entry is greater. */
+  public record LogEntryId(long term, long index) implements Comparable<LogEntryId> {
+    /** The last entry of an empty log. */
+    public static final LogEntryId NONE = new LogEntryId(0, -1);
+
+    private static final Comparator<LogEntryId> ORDER =
+        Comparator.comparingLong(LogEntryId::term).thenComparingLong(LogEntryId::index);
+
+    public static LogEntryId fromStatus(ControllerStatus status) {
+      return new LogEntryId(status.getLastLogTerm(), status.getLastLogIndex());
+    }
+
+    @Override
+    public int compareTo(LogEntryId other) {
+      return ORDER.compare(this, other);
+    }
+  }
+}
