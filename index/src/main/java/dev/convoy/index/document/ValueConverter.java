@@ -193,7 +193,7 @@ final class ValueConverter {
     }
   }
 
-  private static long parseDate(MappedField field, byte[] text, int start, int end) {
+  static long parseDate(MappedField field, byte[] text, int start, int end) {
     // The default format reads four digits as a year.
     if (field.dateFormat().isEpochMillisAllowed()
         && end - start > 4

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Controller {
   private final Transaction transaction;
+  private final Generations generations = new Generations();
   private final Rebalancer rebalancer = new Rebalancer();
   private final Lifecycle lifecycle = new Lifecycle();
   private final RunningClock clock = new RunningClock();
@@ -120,6 +121,7 @@ public final class Controller {
     update(nowMillis, RunningClock::storeTimeIfDue);
     update(nowMillis, Nodes::markLostNodes);
     update(nowMillis, ShardReconciler::reconcilePending);
+    update(nowMillis, generations::shrinkWindowsIfDue);
     update(nowMillis, rebalancer::rebalanceIfDue);
     lifecycle.runIfDue(transaction, nowMillis);
     update(nowMillis, retention::deleteExpiredIndices);
@@ -150,6 +152,8 @@ public final class Controller {
       case DELETE_STREAM -> Streams.delete(transaction, command.getDeleteStream());
       case DELETE_INDEX -> Indices.delete(transaction, command.getDeleteIndex());
       case ROLLOVER -> result.mergeFrom(Streams.rollOver(transaction, command.getRollover()));
+      case RECORD_TIME_RANGES ->
+          Generations.recordTimeRanges(transaction, command.getRecordTimeRanges());
       case PUT_MAPPING -> Indices.putMapping(transaction, command.getPutMapping());
       case UPDATE_INDEX_SETTINGS ->
           Indices.updateSettings(transaction, command.getUpdateIndexSettings());

@@ -59,7 +59,9 @@ public final class RoleChanges {
         .filter(index -> index.getStream().isEmpty())
         .forEach(writeTargets::add);
     for (StreamInfo stream : state.streams().values()) {
-      writeTargets.addAll(RetryWindow.listGenerations(state, stream, transaction.getNowMillis()));
+      IndexInfo writeIndex = transaction.getWriteIndex(stream);
+      writeTargets.addAll(RetryWindow.listWindow(state, writeIndex));
+      writeTargets.add(writeIndex);
     }
     for (IndexInfo index : writeTargets) {
       if (needsChange(state.cluster(), change, index)) {

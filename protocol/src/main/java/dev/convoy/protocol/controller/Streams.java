@@ -103,7 +103,7 @@ public final class Streams {
       transaction.putIndex(IndexAges.markRolledOver(transaction, previous.toBuilder()).build());
     }
     transaction.putStream(updated.addIndexUuids(created.getUuid()).build());
-    return created;
+    return Generations.recordWindow(transaction, stream.getName());
   }
 
   static boolean isWriteIndex(ClusterState state, IndexInfo index) {

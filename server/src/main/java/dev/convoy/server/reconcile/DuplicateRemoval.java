@@ -94,18 +94,17 @@ final class DuplicateRemoval {
     }
     ClusterState state = node.metadata().getState();
     IndexInfo index = getIndex(state, indexUuid);
-    if (RetryWindow.isOpen(index, System.currentTimeMillis() - RetryWindow.DURATION.toMillis())) {
-      // After this read barrier, whichever rollover replaces the write index follows the import.
-      // Shards that recover together therefore share one.
-      node.submitCommand(Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()));
-      StreamInfo stream = getStream(node.metadata().getState(), index);
-      var rollover =
-          Rollover.newBuilder()
-              .setStream(stream.getName())
-              .setExpectedWriteIndex(stream.getIndexUuidsList().getLast())
-              .setForRecovery(true);
-      node.submitCommand(Command.newBuilder().setRollover(rollover));
-    }
+
+    // After this read barrier, whichever rollover replaces the write index follows the import.
+    // Shards that recover together therefore share one.
+    node.submitCommand(Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()));
+    StreamInfo stream = getStream(node.metadata().getState(), index);
+    var rollover =
+        Rollover.newBuilder()
+            .setStream(stream.getName())
+            .setExpectedWriteIndex(stream.getIndexUuidsList().getLast())
+            .setForRecovery(true);
+    node.submitCommand(Command.newBuilder().setRollover(rollover));
     needsFence = false;
   }
 
@@ -117,8 +116,7 @@ final class DuplicateRemoval {
     return getStream(state, index).getIndexUuidsList().stream()
         .map(uuid -> getIndex(state, uuid))
         .filter(other -> other.getOrigin().getEpoch() != index.getOrigin().getEpoch())
-        .filter(other -> RetryWindow.isOpen(index, other.getCreatedMillis()))
-        .filter(other -> RetryWindow.isOpen(other, index.getCreatedMillis()))
+        .filter(other -> RetryWindow.areCheckedById(state, index, other))
         .toList();
   }
 

@@ -181,10 +181,11 @@ final class ItemRouter {
 
     List<IndexInfo> getGenerations(ClusterState state) {
       if (generations == null) {
-        generations =
-            stream == null
-                ? List.of()
-                : RetryWindow.listGenerations(state, stream, System.currentTimeMillis());
+        generations = new ArrayList<>();
+        if (stream != null && index != null) {
+          generations.addAll(RetryWindow.listWindow(state, index));
+          generations.add(index);
+        }
       }
       return generations;
     }

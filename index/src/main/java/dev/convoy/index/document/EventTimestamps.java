@@ -1,0 +1,87 @@
+package dev.convoy.index.document;
+
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
+import java.nio.charset.StandardCharsets;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Reads the {@code @timestamp} of a source as its index would, and no other field. Thread-safe. */
+public final class EventTimestamps {
+  private final @Nullable MappedField field;
+
+  private EventTimestamps(@Nullable MappedField field) {
+    this.field = field;
+  }
+
+  public static EventTimestamps forIndex(IndexInfo index) {
+    return new EventTimestamps(
+        Mapping.parse(index.getMappingJson()).findField(Mapping.TIMESTAMP_FIELD));
+  }
+
+  /** Returns epoch milliseconds, or nothing if the source has no valid timestamp. */
+  public OptionalLong findMillis(byte[] source, int offset, int length) {
+    return findMillis(source, offset, length, false);
+  }
+
+  /** Returns the timestamp that {@code item} writes. An update may leave it unchanged. */
+  public OptionalLong findMillis(WriteItem item) {
+    return item.sourceLength() == 0
+        ? OptionalLong.empty()
+        : findMillis(
+            item.buffer(),
+            item.sourceOffset(),
+            item.sourceLength(),
+            item.type() == WriteItem.Type.UPDATE);
+  }
+
+  private OptionalLong findMillis(byte[] buffer, int offset, int length, boolean isUpdateBody) {
+    if (field == null) {
+      return OptionalLong.empty();
+    }
+    try (JsonParser parser = Json.MAPPER.createParser(buffer, offset, length)) {
+      parser.nextToken();
+      boolean found =
+          (!isUpdateBody || seekMember(parser, "doc"))
+              && seekMember(parser, Mapping.TIMESTAMP_FIELD);
+      String text = found ? readFirstValue(parser, field) : null;
+      if (text == null) {
+        return OptionalLong.empty();
+      }
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      return OptionalLong.of(ValueConverter.parseDate(field, bytes, 0, bytes.length));
+    } catch (JacksonException | ConvoyException | IllegalArgumentException malformed) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** Advances from the start of an object to the value of member {@code name}, if it has one. */
+  private static boolean seekMember(JsonParser parser, String name) {
+    if (!parser.isExpectedStartObjectToken()) {
+      return false;
+    }
+    for (String member = parser.nextName(); member != null; member = parser.nextName()) {
+      parser.nextToken();
+      if (member.equals(name)) {
+        return true;
+      }
+      parser.skipChildren();
+    }
+    return false;
+  }
+
+  /** A single value may be wrapped in arrays, and a null may have a substitute. */
+  private static @Nullable String readFirstValue(JsonParser parser, MappedField field) {
+    while (parser.isExpectedStartArrayToken()) {
+      parser.nextToken();
+    }
+    return parser.hasToken(JsonToken.VALUE_NULL) ? field.nullValue() : parser.getValueAsString();
+  }
+}
