@@ -1,76 +1,77 @@
 package dev.convoy.index.write;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.SourceObject;
 import dev.convoy.model.WriteItem;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The body of an update request. */
 final class UpdateBody {
-  private final JsonNode body;
+  private final SourceObject changes;
+  private final @Nullable SourceObject upsert;
+  private final boolean detectsNoop;
 
-  private UpdateBody(JsonNode body) {
-    this.body = body;
+  private UpdateBody(SourceObject body) {
+    for (String name : body.getMemberNames()) {
+      if (!List.of("doc", "upsert", "doc_as_upsert", "detect_noop").contains(name)) {
+        throw createParseError("field [" + name + "] is not supported");
+      }
+    }
+    SourceObject document = readObject(body, "doc");
+    SourceObject explicitUpsert = readObject(body, "upsert");
+    if (document == null) {
+      throw PrimaryWriter.createValidationError("doc is missing");
+    }
+    changes = document;
+    upsert = readBoolean(body, "doc_as_upsert", false) ? document : explicitUpsert;
+    detectsNoop = readBoolean(body, "detect_noop", true);
   }
 
   static UpdateBody parse(WriteItem item) {
-    JsonNode body;
     try {
-      body = Json.MAPPER.readTree(item.buffer(), item.sourceOffset(), item.sourceLength());
-    } catch (JacksonException e) {
-      throw createParseError(e.getOriginalMessage());
+      return new UpdateBody(
+          SourceObject.parse(item.buffer(), item.sourceOffset(), item.sourceLength()));
+    } catch (JacksonException malformed) {
+      throw createParseError(Json.describeError(malformed));
     }
-    body.forEachEntry(UpdateBody::checkParameter);
-    if (!body.has("doc")) {
-      throw PrimaryWriter.createValidationError("doc is missing");
-    }
-    return new UpdateBody(body);
   }
 
   /** Returns the source to index if the document does not exist, or null if that is an error. */
   byte @Nullable [] getUpsertSource() {
-    JsonNode source = body.get(body.path("doc_as_upsert").asBoolean(false) ? "doc" : "upsert");
-    return source == null ? null : Json.MAPPER.writeValueAsBytes(source);
+    return upsert == null ? null : upsert.toBytes();
   }
 
   /** Returns the merged source, or null if the update is a detected no-op. */
   byte @Nullable [] applyTo(byte[] currentSource) {
-    var current = (ObjectNode) Json.MAPPER.readTree(currentSource);
-    ObjectNode merged = current.deepCopy();
-    mergeInto(merged, body.path("doc"));
-    boolean isNoop = body.path("detect_noop").asBoolean(true) && merged.equals(current);
-    return isNoop ? null : Json.MAPPER.writeValueAsBytes(merged);
+    SourceObject merged = SourceObject.parse(currentSource);
+    return merged.mergeFrom(changes) || !detectsNoop ? merged.toBytes() : null;
   }
 
-  /** Merges objects recursively. Any other value, an array too, replaces the current one. */
-  private static void mergeInto(ObjectNode target, JsonNode changes) {
-    changes.forEachEntry(
-        (name, value) -> {
-          if (value.isObject() && target.get(name) instanceof ObjectNode child) {
-            mergeInto(child, value);
-          } else {
-            target.set(name, value);
-          }
-        });
-  }
-
-  private static void checkParameter(String name, JsonNode value) {
-    boolean valid =
-        switch (name) {
-          case "doc", "upsert" -> value.isObject();
-          case "doc_as_upsert", "detect_noop" -> value.asString("").matches("true|false");
-          default -> throw createParseError("field [" + name + "] is not supported");
-        };
-    if (!valid) {
-      throw createParseError(
-          "field [" + name + "] does not accept a value of type " + value.getNodeType());
+  private static @Nullable SourceObject readObject(SourceObject body, String name) {
+    SourceObject object = body.findObject(name);
+    if (object == null && body.getMemberNames().contains(name)) {
+      throw createParseError("field [" + name + "] must be an object");
     }
+    return object;
+  }
+
+  private static boolean readBoolean(SourceObject body, String name, boolean defaultValue) {
+    byte[] json = body.findValue(List.of(name));
+    return json == null
+        ? defaultValue
+        : switch (new String(json, StandardCharsets.UTF_8)) {
+          case "true", "\"true\"" -> true;
+          case "false", "\"false\"" -> false;
+          default -> throw createParseError("field [" + name + "] must be true or false");
+        };
   }
 
   private static ConvoyException createParseError(String reason) {
-    return new ConvoyException(400, "x_content_parse_exception", "[UpdateRequest] " + reason);
+    return new ConvoyException(ErrorCode.CONTENT_PARSE, "[UpdateRequest] " + reason);
   }
 }
