@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.RoleChange;
 import dev.convoy.model.proto.StreamInfo;
@@ -23,6 +24,16 @@ public final class Leadership {
 
   public static boolean hasGroup(ClusterInfo cluster) {
     return cluster.getFailover().getGroupCount() > 0;
+  }
+
+  /** Returns the UUID of the cluster that leads the current epoch, or "" if it is unknown. */
+  public static String getLeaderUuid(ClusterInfo cluster) {
+    for (EpochRecord record : cluster.getLeadership().getEpochsList().reversed()) {
+      if (record.getEpoch() == cluster.getEpoch()) {
+        return record.getLeaderUuid();
+      }
+    }
+    return "";
   }
 
   /** Returns whether this cluster was told to follow and has not yet reached the other one. */
@@ -65,6 +76,7 @@ public final class Leadership {
             cluster.getCatalogBuilder().setLineage(cluster.getUuid());
           }
         });
+    Incarnations.beginAbove(transaction, 0);
     RoleChanges.startChange(
         transaction,
         RoleChange.newBuilder()

@@ -98,6 +98,10 @@ public final class Transaction {
     return mappingMerger;
   }
 
+  RandomGenerator getRandom() {
+    return random;
+  }
+
   ShardCounts getCounts() {
     return counts;
   }

@@ -4,6 +4,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.protocol.controller.ClusterSettings;
+import dev.convoy.protocol.controller.Incarnations;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.RoleChanges;
 import dev.convoy.protocol.controller.Transaction;
@@ -128,6 +129,9 @@ public final class FailoverAgent {
    * @param isBehind whether following is paused or stale here, which ranks this cluster last
    */
   public List<PeerRequest> tick(Transaction transaction, long nowNanos, BooleanSupplier isBehind) {
+    if (transaction.getCluster().getIncarnation() == 0) {
+      Incarnations.beginAbove(transaction, 0);
+    }
     RoleChanges.applyBatch(transaction);
     fence.tick(transaction, nowNanos);
     if (promotion != null) {

@@ -1,0 +1,56 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * An incarnation is a period in which a leader has forgotten none of its own writes. Its value
+ * orders as (number, random id), exceeds every shard term and stays below 2^53, so that JavaScript
+ * clients can hold it as {@code _primary_term}.
+ */
+public final class Incarnations {
+  private static final int ID_BITS = 20;
+
+  /** Bound the wall clock's part, so that no wrong clock leaves the range or exhausts it. */
+  private static final long MIN_CLOCK_SECONDS = 1L << 20;
+
+  private static final long MAX_CLOCK_SECONDS = (1L << 33) - (1L << 30);
+
+  private Incarnations() {}
+
+  /**
+   * Begins an incarnation above the current one and {@code lowerBound}. Its number is at least the
+   * wall-clock time in seconds, which orders it after those that a restored cluster has forgotten.
+   * Does nothing below {@link FeatureLevel#BRANCHES}.
+   */
+  public static void beginAbove(Transaction transaction, long lowerBound) {
+    if (!FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
+      return;
+    }
+    long highest = Math.max(lowerBound, transaction.getCluster().getIncarnation());
+    long clockSeconds = TimeUnit.MILLISECONDS.toSeconds(transaction.getNowMillis());
+    long number =
+        Math.max(
+            (highest >>> ID_BITS) + 1,
+            Math.clamp(clockSeconds, MIN_CLOCK_SECONDS, MAX_CLOCK_SECONDS));
+    long incarnation = number << ID_BITS | transaction.getRandom().nextInt(1 << ID_BITS);
+    transaction.updateCluster(cluster -> cluster.setIncarnation(incarnation));
+  }
+
+  /**
+   * Takes note of an incarnation that another cluster has seen. If it is higher, a leader begins
+   * one above it, and a follower remembers it.
+   */
+  public static void observeIncarnation(Transaction transaction, long incarnation) {
+    ClusterInfo current = transaction.getCluster();
+    if (incarnation <= current.getIncarnation() || !FeatureLevel.BRANCHES.isActive(current)) {
+      return;
+    }
+    if (Leadership.isLeader(current)) {
+      beginAbove(transaction, incarnation);
+    } else {
+      transaction.updateCluster(cluster -> cluster.setIncarnation(incarnation));
+    }
+  }
+}
