@@ -26,7 +26,8 @@ public record ClusterState(
     PSortedMap<String, IndexInfo> indicesByName,
     PSortedMap<String, StreamInfo> streams,
     PSortedMap<ShardId, ShardPlacement> shards,
-    PSortedMap<String, Resource> resources) {
+    PSortedMap<String, Resource> resources,
+ PSortedMap<String, CatalogChange> changes) {
 
   public static final ClusterState EMPTY =
       new ClusterState(
@@ -37,18 +38,18 @@ public record ClusterState(
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
-          TreePMap.empty());
+          TreePMap.empty(), TreePMap.empty());
 
   /** Applies removals, then insertions. The caller checks the delta's base version. */
   public ClusterState apply(MetadataDelta delta) {
     PSortedMap<String, IndexInfo> byName = indicesByName;
     for (long uuid : delta.getRemovedIndicesList()) {
       IndexInfo removed = indices.get(uuid);
-      byName = removed == null ? byName : byName.minus(removed.getName());
+      byName = removed == null || !isVisible(removed) ? byName : byName.minus(removed.getName());
     }
     for (IndexInfo index : delta.getIndicesList()) {
       IndexInfo previous = indices.get(index.getUuid());
-      if (previous != null && !previous.getName().equals(index.getName())) {
+      if (previous != null && isVisible(previous) && !(isVisible(index) && previous.getName().equals(index.getName()))) {
         byName = byName.minus(previous.getName());
       }
     }
@@ -57,7 +58,7 @@ public record ClusterState(
         delta.hasCluster() ? delta.getCluster() : cluster,
         update(nodes, delta.getRemovedNodesList(), delta.getNodesList(), NodeInfo::getName),
         update(indices, delta.getRemovedIndicesList(), delta.getIndicesList(), IndexInfo::getUuid),
-        update(byName, List.of(), delta.getIndicesList(), IndexInfo::getName),
+        update(byName, List.of(), delta.getIndicesList().stream().filter(ClusterState::isVisible).toList(), IndexInfo::getName),
         update(streams, delta.getRemovedStreamsList(), delta.getStreamsList(), StreamInfo::getName),
         update(
             shards,
@@ -68,7 +69,8 @@ public record ClusterState(
             resources,
             delta.getRemovedResourcesList().stream().map(ClusterState::formatResourceKey).toList(),
             delta.getResourcesList(),
-            ClusterState::formatResourceKey));
+            ClusterState::formatResourceKey),
+ update(changes, delta.getRemovedChangesList(), delta.getChangesList(), CatalogChange::getKey));
   }
 
   /** Returns the delta that turns {@link #EMPTY} into this state. */
@@ -81,6 +83,7 @@ public record ClusterState(
         .addAllStreams(streams.values())
         .addAllShards(shards.values())
         .addAllResources(resources.values())
+.addAllChanges(changes.values())
         .build();
   }
 
@@ -109,6 +112,11 @@ public record ClusterState(
       result = result.plus(keyFunction.apply(value), value);
     }
     return result;
+  }
+
+  /** Returns whether names resolve to {@code index}: it has not been merged into another one. */
+  public static boolean isVisible(IndexInfo index) {
+    return index.getMergedInto() == 0;
   }
 
   /** Returns the name that clients and privileges use: the stream of a backing index. */

@@ -39,6 +39,7 @@ public final class CatalogExport {
     boolean isLeader = Leadership.isLeader(state.cluster());
     delta.getIndicesList().stream()
         .filter(index -> isLeader || index.hasFollow())
+        .map(LocalSettings::removeOverrides)
         .forEach(update::addIndices);
     if (isLeader) {
       delta.getResourcesList().stream()

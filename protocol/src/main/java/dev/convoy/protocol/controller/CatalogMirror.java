@@ -77,7 +77,7 @@ public final class CatalogMirror {
           && isNew(index.getUuid())
           && isSelected.test(index.getName())
           && releaseName(index.getName())) {
-        Indices.add(transaction, toFollowedIndex(index, FollowInfo.getDefaultInstance()), null);
+        Indices.add(transaction, toFollowedIndex(index, IndexInfo.getDefaultInstance()), null);
       }
     }
     update.getStreamsList().forEach(this::mirrorStream);
@@ -139,7 +139,7 @@ public final class CatalogMirror {
     IndexInfo local = findFollowedIndex(remote.getUuid());
     if (local != null
         && (local.getName().equals(remote.getName()) || releaseName(remote.getName()))) {
-      Indices.replace(transaction, local, toFollowedIndex(remote, local.getFollow()));
+      Indices.replace(transaction, local, toFollowedIndex(remote, local));
       if (!local.getStream().equals(remote.getStream())) {
         streamsToPrune.add(local.getStream());
       }
@@ -159,14 +159,11 @@ public final class CatalogMirror {
       return;
     }
     // A paused stream stays paused across the leader's rollovers.
-    FollowInfo follow =
-        local == null
-            ? FollowInfo.getDefaultInstance()
-            : transaction.getWriteIndex(local).getFollow();
+    IndexInfo predecessor = local == null ? IndexInfo.getDefaultInstance() : transaction.getWriteIndex(local);
     IndexInfo previous = local == null ? null : transaction.getWriteIndex(local);
     for (long uuid : remote.getIndexUuidsList()) {
       if (isNew(uuid)) {
-        IndexInfo index = toFollowedIndex(requireNonNull(updatedIndices.get(uuid)), follow);
+        IndexInfo index = toFollowedIndex(requireNonNull(updatedIndices.get(uuid)), predecessor);
         releaseName(index.getName());
         Indices.add(transaction, index, previous);
       }
@@ -217,11 +214,14 @@ public final class CatalogMirror {
     return index != null && index.hasFollow() ? index : null;
   }
 
-  private IndexInfo toFollowedIndex(IndexInfo remote, FollowInfo follow) {
-    return IndexAges.convertTimes(transaction, leader, remote).toBuilder()
-        .putAllSettings(follow.getLocalSettingsMap())
-        .setFollow(
-            follow.toBuilder().setRemoteCluster(leader.getName()).setListedEpoch(leader.getEpoch()))
-        .build();
+  /** The pause and the overrides come from {@code predecessor}, the local index or generation. */
+  private IndexInfo toFollowedIndex(IndexInfo remote, IndexInfo predecessor) {
+    IndexInfo.Builder index = IndexAges.convertTimes(transaction, leader, remote).toBuilder();
+    index
+        .getFollowBuilder()
+        .setRemoteCluster(leader.getName())
+        .setListedEpoch(leader.getEpoch())
+        .setPaused(predecessor.getFollow().getPaused());
+    return LocalSettings.inherit(index, predecessor).build();
   }
 }

@@ -18,6 +18,7 @@ public final class ChangedKeys {
   private final Set<String> streams = new LinkedHashSet<>();
   private final Set<ShardId> shards = new LinkedHashSet<>();
   private final Set<Resource> resources = new LinkedHashSet<>();
+  private final Set<String> changes = new LinkedHashSet<>();
 
   /**
    * Returns the net change from {@code base} to {@code target}.
@@ -44,6 +45,8 @@ public final class ChangedKeys {
     delta.getShardsList().forEach(shard -> shards.add(ShardId.fromKey(shard.getKey())));
     resources.addAll(delta.getRemovedResourcesList());
     delta.getResourcesList().forEach(resource -> resources.add(Resources.toKey(resource)));
+    changes.addAll(delta.getRemovedChangesList());
+    delta.getChangesList().forEach(change -> changes.add(change.getKey()));
   }
 
   private MetadataDelta compareStates(ClusterState base, ClusterState target) {
@@ -78,6 +81,7 @@ public final class ChangedKeys {
         key -> target.findResource(key.getKind(), key.getName()),
         delta::addResources,
         delta::addRemovedResources);
+    compareValues(changes, base.changes()::get, target.changes()::get, delta::addChanges, delta::addRemovedChanges);
     return delta.build();
   }
 

@@ -68,7 +68,8 @@ public final class Controller {
   /** Runs {@code command}, or throws a {@link ConvoyException} and changes nothing. */
   public CommandResult execute(Command command, long nowMillis) {
     CommandResult.Builder result = CommandResult.newBuilder();
-    update(nowMillis, _ -> dispatch(command, result));
+    compute(nowMillis, _ -> transaction.runCommand(() -> dispatch(command, result)))
+        .ifPresent(result::setCatalogOrigin);
     return result.setVersion(getState().version()).build();
   }
 

@@ -185,18 +185,7 @@ final class Indices {
     for (long uuid : skipDeletedIndices(transaction, request.getIndexUuidsList())) {
       IndexInfo index =
           isLocalChange ? transaction.getIndex(uuid) : getWritableIndex(transaction, uuid);
-      IndexInfo.Builder updated =
-          index.toBuilder()
-              .clearSettings()
-              .putAllSettings(Settings.applyChange(index.getSettingsMap(), change));
-      if (index.hasFollow()) {
-        updated
-            .getFollowBuilder()
-            .clearLocalSettings()
-            .putAllLocalSettings(
-                Settings.applyChange(index.getFollow().getLocalSettingsMap(), change));
-      }
-      replace(transaction, index, updated.build());
+      replace(transaction, index, LocalSettings.update(transaction, index, change));
       if (change.containsUpdated(IndexSettings.LIFECYCLE_NAME)) {
         policies.checkIndex(transaction.getIndex(uuid));
       }

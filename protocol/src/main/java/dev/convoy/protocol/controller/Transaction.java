@@ -30,6 +30,7 @@ public final class Transaction {
   private final ShardSamples samples = new ShardSamples();
   private final RepairQueue repairQueue = new RepairQueue();
   private final List<MetadataDelta> steps = new ArrayList<>();
+  private final Set<String> declaredChanges = new HashSet<>();
   private ClusterState committedState;
   private ClusterState state;
   private Topology topology;
@@ -126,20 +127,29 @@ public final class Transaction {
     return uuid;
   }
 
-  /**
-   * Returns the origin of an index that enters the catalog now. Its version also advances with the
-   * wall clock, so that a cluster restored from an old disk reuses none that a follower has seen.
-   */
+  /** Returns the origin of a catalog change that is made now. */
   IndexOrigin createOrigin() {
-    String uuid = getCluster().getUuid();
-    long version =
-        Math.max(nowMillis, getCluster().getCatalog().getSeenVersionsOrDefault(uuid, 0) + 1);
-    updateCluster(cluster -> cluster.getCatalogBuilder().putSeenVersions(uuid, version));
-    return IndexOrigin.newBuilder()
-        .setClusterUuid(uuid)
-        .setVersion(version)
-        .setEpoch(getCluster().getEpoch())
-        .build();
+    return CatalogMarks.createOrigin(this);
+  }
+
+  /**
+   * Runs a client's command, and records an origin for each resource that it changed and a
+   * tombstone for each stream or index that it deleted.
+   *
+   * @return the origin that a majority of clusters must hold before the acknowledgement, if any
+   */
+  Optional<IndexOrigin> runCommand(Runnable command) {
+    ClusterState before = state;
+    int firstStep = steps.size();
+    declaredChanges.clear();
+    command.run();
+    return CatalogChanges.recordCommand(
+        this, before, List.copyOf(steps.subList(firstStep, steps.size())), declaredChanges);
+  }
+
+  /** Counts the value of a {@link ChangeKeys} key as set by the running command, changed or not. */
+  void recordChange(String key) {
+    declaredChanges.add(key);
   }
 
   IndexInfo getIndex(long uuid) {
@@ -188,6 +198,8 @@ public final class Transaction {
       samples.remove(ShardId.fromKey(shard.getKey()));
     }
     applyStep(step);
+    removeOwnedChanges(ChangeKeys.forSetting(index.getUuid(), ""));
+    removeOwnedChanges(ChangeKeys.forAlias("", index.getName()));
   }
 
   void putStream(StreamInfo stream) {
@@ -198,6 +210,7 @@ public final class Transaction {
 
   void removeStream(String name) {
     applyStep(MetadataDelta.newBuilder().addRemovedStreams(name));
+    removeOwnedChanges(ChangeKeys.forAlias("", name));
   }
 
   void putShard(ShardPlacement.Builder builder) {
@@ -213,6 +226,16 @@ public final class Transaction {
 
   void removeResource(Resource resource) {
     applyStep(MetadataDelta.newBuilder().addRemovedResources(Resources.toKey(resource)));
+  }
+
+  void putChange(CatalogChange change) {
+    applyStep(MetadataDelta.newBuilder().addChanges(change));
+  }
+
+  void removeChanges(Collection<String> keys) {
+    if (!keys.isEmpty()) {
+      applyStep(MetadataDelta.newBuilder().addAllRemovedChanges(keys));
+    }
   }
 
   void runAtomically(long nowMillis, Consumer<Transaction> change) {
@@ -240,6 +263,13 @@ public final class Transaction {
     steps.clear();
     committedState = state;
     return delta;
+  }
+
+  /** A follower's change records are the leader's, so it removes none by itself. */
+  private void removeOwnedChanges(String keyPrefix) {
+    if (Leadership.isLeader(getCluster())) {
+      removeChanges(CatalogChanges.listKeys(state, keyPrefix));
+    }
   }
 
   private void applyNodeStep(MetadataDelta.Builder step) {

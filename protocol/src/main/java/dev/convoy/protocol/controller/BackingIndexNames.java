@@ -1,0 +1,32 @@
+package dev.convoy.protocol.controller;
+
+/** Names backing indices so that two branches never produce the same name. */
+public final class BackingIndexNames {
+  private static final int BRANCH_HASH_BITS = 40;
+
+  private BackingIndexNames() {}
+
+  /**
+   * Returns {@code .ds-STREAM-000007} in the branch that began the catalog, and otherwise that name
+   * followed by the epoch's number and a hash of the branch.
+   */
+  public static String format(String stream, long generation, ClusterInfo cluster) {
+    return String.format(
+        Locale.ROOT, "%s%s-%06d%s", Names.BACKING_INDEX_PREFIX, stream, generation, formatSuffix(cluster));
+  }
+
+  private static String formatSuffix(ClusterInfo cluster) {
+    long epochNumber = Epochs.getNumber(cluster.getEpoch());
+    if (!FeatureLevel.BRANCHES.isActive(cluster)) {
+      return epochNumber > 1 ? "-e" + epochNumber : "";
+    }
+    String branchKey = CatalogMarks.formatKey(CatalogMarks.getBranchStart(cluster));
+    if (epochNumber == 1
+        && cluster.getCatalog().getSeenVersionsMap().keySet().stream().allMatch(branchKey::equals)) {
+      return "";
+    }
+    long hash = UUID.nameUUIDFromBytes(branchKey.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
+    return "-e%s-%s"
+        .formatted(epochNumber, Long.toString(hash >>> (Long.SIZE - BRANCH_HASH_BITS), Character.MAX_RADIX));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.convoy.protocol.controller;
+
+/**
+ * Records the origin of each value that a user's command changed, so that the catalogs of two
+ * leaders can be merged. A record whose value is absent is a tombstone.
+ */
+final class CatalogChanges {
+  private CatalogChanges() {}
+
+  /**
+   * Records the changes of one command under one origin.
+   *
+   * @param steps the deltas that the command applied to {@code before}
+   * @param declaredKeys the changes that the command passed to {@link Transaction#recordChange}
+   * @return the origin if the command's acknowledgement needs a majority of clusters
+   */
+  static Optional<IndexOrigin> recordCommand(
+      Transaction transaction, ClusterState before, List<MetadataDelta> steps, Set<String> declaredKeys) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (!FeatureLevel.BRANCHES.isActive(cluster) || !Leadership.isLeader(cluster)) {
+      return Optional.empty();
+    }
+    Set<String> keys = new TreeSet<>(declaredKeys);
+    steps.forEach(step -> collectKeys(before, transaction.getState(), step, keys));
+    if (keys.isEmpty() && steps.stream().noneMatch(step -> changesMapping(before, step))) {
+      return Optional.empty();
+    }
+    IndexOrigin origin = transaction.createOrigin();
+    boolean needsMajority = false;
+    for (String key : keys) {
+      if (!isAliasOfAbsentTarget(transaction.getState(), key)) {
+        transaction.putChange(CatalogChange.newBuilder().setKey(key).setOrigin(origin).build());
+        // A new stream or index joins its aliases as a part of its creation.
+        needsMajority |= !isAliasOfAbsentTarget(before, key);
+      }
+    }
+    return needsMajority ? Optional.of(origin) : Optional.empty();
+  }
+
+  /** Returns the origin of the last change of {@code key}, or the least origin if there is none. */
+  static IndexOrigin getOrigin(ClusterState state, String key) {
+    return state.changes().getOrDefault(key, CatalogChange.getDefaultInstance()).getOrigin();
+  }
+
+  /** Returns the keys that start with {@code prefix}, which ends with a slash. */
+  static Set<String> listKeys(ClusterState state, String prefix) {
+    // '0' is the character after '/'.
+    return state.changes().subMap(prefix, prefix.substring(0, prefix.length() - 1) + "0").keySet();
+  }
+
+  static List<String> listAliasTargets(ClusterState state, String alias) {
+    Resource resource = state.findResource(Resource.Kind.ALIAS, alias);
+    return resource == null ? List.of() : Aliases.listTargets(resource);
+  }
+
+  private static void collectKeys(
+      ClusterState before, ClusterState after, MetadataDelta step, Set<String> keys) {
+    for (Resource resource : Lists.computeUnion(step.getResourcesList(), step.getRemovedResourcesList())) {
+      if (resource.getKind() == Resource.Kind.ALIAS) {
+        Set<String> changedTargets = new HashSet<>(listAliasTargets(before, resource.getName()));
+        for (String target : listAliasTargets(after, resource.getName())) {
+          if (!changedTargets.remove(target)) {
+            changedTargets.add(target);
+          }
+        }
+        changedTargets.forEach(target -> keys.add(ChangeKeys.forAlias(resource.getName(), target)));
+      } else if (Resources.isInCatalog(resource)) {
+        keys.add(ChangeKeys.forResource(resource));
+      }
+    }
+    for (long uuid : step.getRemovedIndicesList()) {
+      IndexInfo index = before.indices().get(uuid);
+      if (index != null) {
+        // One tombstone covers all generations of a deleted stream.
+        keys.add(
+            ChangeKeys.forDeletion(
+                after.streams().containsKey(index.getStream())
+                    ? index.getName()
+                    : ClusterState.getAccessName(index)));
+      }
+    }
+  }
+
+  private static boolean changesMapping(ClusterState before, MetadataDelta step) {
+    return step.getIndicesList().stream()
+        .anyMatch(
+            index ->
+                before.indices().getOrDefault(index.getUuid(), index).getMappingVersion()
+                    != index.getMappingVersion());
+  }
+
+  private static boolean isAliasOfAbsentTarget(ClusterState state, String key) {
+    ChangeKeys.Parts parts = ChangeKeys.parse(key);
+    return parts.type() == ChangeKeys.Type.ALIAS && !Names.isUsed(state, parts.owner());
+  }
+}

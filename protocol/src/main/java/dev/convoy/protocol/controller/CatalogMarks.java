@@ -1,0 +1,61 @@
+package dev.convoy.protocol.controller;
+
+/**
+ * The origins of catalog changes, and a catalog's high-water marks: for each branch, the version up
+ * to which the catalog reflects that branch's changes.
+ */
+public final class CatalogMarks {
+  static final Comparator<IndexOrigin> BRANCH_ORDER =
+      Comparator.comparingLong(IndexOrigin::getEpoch).thenComparingLong(IndexOrigin::getIncarnation);
+
+  public static final Comparator<IndexOrigin> ORIGIN_ORDER =
+      BRANCH_ORDER.thenComparingLong(IndexOrigin::getVersion);
+
+  private CatalogMarks() {}
+
+  public static boolean covers(Map<String, Long> marks, IndexOrigin origin) {
+    return marks.getOrDefault(formatKey(origin), 0L) >= origin.getVersion();
+  }
+
+  static boolean coversAll(Map<String, Long> marks, Map<String, Long> otherMarks) {
+    return otherMarks.entrySet().stream()
+        .allMatch(mark -> marks.getOrDefault(mark.getKey(), 0L) >= mark.getValue());
+  }
+
+  static void raiseMark(CatalogInfo.Builder catalog, String key, long version) {
+    catalog.putSeenVersions(key, Math.max(version, catalog.getSeenVersionsOrDefault(key, 0)));
+  }
+
+  /** Returns the origin that precedes every change of the current branch of {@code cluster}. */
+  static IndexOrigin getBranchStart(ClusterInfo cluster) {
+    return IndexOrigin.newBuilder()
+        .setClusterUuid(cluster.getUuid())
+        .setEpoch(cluster.getEpoch())
+        .setIncarnation(FeatureLevel.BRANCHES.isActive(cluster) ? cluster.getIncarnation() : 0)
+        .build();
+  }
+
+  /** Returns the origin of a change that {@code transaction} makes now, and advances the mark. */
+  static IndexOrigin createOrigin(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    IndexOrigin start = getBranchStart(cluster);
+    if (!Leadership.isLeader(cluster)) {
+      // A follower's own index is outside the catalog, and gets an origin when it enters it.
+      return start;
+    }
+    String key = formatKey(start);
+    long nextVersion = cluster.getCatalog().getSeenVersionsOrDefault(key, 0) + 1;
+    // Without incarnations, only the wall clock keeps a restored cluster from reusing a version.
+    long version =
+        start.getIncarnation() == 0 ? Math.max(transaction.getNowMillis(), nextVersion) : nextVersion;
+    transaction.updateCluster(updated -> raiseMark(updated.getCatalogBuilder(), key, version));
+    return start.toBuilder().setVersion(version).build();
+  }
+
+  /** Returns the key of the mark. Origins without an incarnation have one mark per cluster. */
+  static String formatKey(IndexOrigin origin) {
+    return origin.getIncarnation() == 0
+        ? origin.getClusterUuid()
+        : Long.toHexString(origin.getEpoch()) + "." + Long.toHexString(origin.getIncarnation());
+  }
+}

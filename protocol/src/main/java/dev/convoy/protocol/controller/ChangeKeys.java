@@ -1,0 +1,58 @@
+package dev.convoy.protocol.controller;
+
+/**
+ * The keys of {@link dev.convoy.model.proto.CatalogChange}s. Each names one value that clusters
+ * merge independently of all others. A key is {@code TYPE/owner/item}; only the item may contain a
+ * slash.
+ */
+final class ChangeKeys {
+  enum Type {
+    /** The owner is a resource kind and the item a resource name. */
+    RESOURCE,
+    /** The owner is a stream or an index, and the item an alias that includes it or does not. */
+    ALIAS,
+    /** The owner is an index UUID and the item a setting. */
+    SETTING,
+    /** The owner is the name of a stream or an index that a user deleted. */
+    DELETION
+  }
+
+  record Parts(Type type, String owner, String item) {
+    Resource.Kind getResourceKind() {
+      return Resource.Kind.valueOf(owner);
+    }
+
+    long getIndexUuid() {
+      return Long.parseLong(owner);
+    }
+  }
+
+  private ChangeKeys() {}
+
+  static String forResource(Resource resource) {
+    return formatKey(Type.RESOURCE, resource.getKind(), resource.getName());
+  }
+
+  /** With an empty {@code alias}, returns the prefix of all alias keys of {@code target}. */
+  static String forAlias(String alias, String target) {
+    return formatKey(Type.ALIAS, target, alias);
+  }
+
+  /** With an empty {@code setting}, returns the prefix of all setting keys of the index. */
+  static String forSetting(long indexUuid, String setting) {
+    return formatKey(Type.SETTING, indexUuid, setting);
+  }
+
+  static String forDeletion(String name) {
+    return formatKey(Type.DELETION, name, "");
+  }
+
+  static Parts parse(String key) {
+    String[] parts = key.split("/", 3);
+    return new Parts(Type.valueOf(parts[0]), parts[1], parts[2]);
+  }
+
+  private static String formatKey(Type type, Object owner, String item) {
+    return type + "/" + owner + "/" + item;
+  }
+}
