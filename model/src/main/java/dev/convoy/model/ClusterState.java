@@ -1,5 +1,6 @@
 package dev.convoy.model;
 
+import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
@@ -27,7 +28,7 @@ public record ClusterState(
     PSortedMap<String, StreamInfo> streams,
     PSortedMap<ShardId, ShardPlacement> shards,
     PSortedMap<String, Resource> resources,
- PSortedMap<String, CatalogChange> changes) {
+    PSortedMap<String, CatalogChange> changes) {
 
   public static final ClusterState EMPTY =
       new ClusterState(
@@ -38,7 +39,8 @@ public record ClusterState(
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
-          TreePMap.empty(), TreePMap.empty());
+          TreePMap.empty(),
+          TreePMap.empty());
 
   /** Applies removals, then insertions. The caller checks the delta's base version. */
   public ClusterState apply(MetadataDelta delta) {
@@ -49,7 +51,9 @@ public record ClusterState(
     }
     for (IndexInfo index : delta.getIndicesList()) {
       IndexInfo previous = indices.get(index.getUuid());
-      if (previous != null && isVisible(previous) && !(isVisible(index) && previous.getName().equals(index.getName()))) {
+      if (previous != null
+          && isVisible(previous)
+          && !(isVisible(index) && previous.getName().equals(index.getName()))) {
         byName = byName.minus(previous.getName());
       }
     }
@@ -58,7 +62,11 @@ public record ClusterState(
         delta.hasCluster() ? delta.getCluster() : cluster,
         update(nodes, delta.getRemovedNodesList(), delta.getNodesList(), NodeInfo::getName),
         update(indices, delta.getRemovedIndicesList(), delta.getIndicesList(), IndexInfo::getUuid),
-        update(byName, List.of(), delta.getIndicesList().stream().filter(ClusterState::isVisible).toList(), IndexInfo::getName),
+        update(
+            byName,
+            List.of(),
+            delta.getIndicesList().stream().filter(ClusterState::isVisible).toList(),
+            IndexInfo::getName),
         update(streams, delta.getRemovedStreamsList(), delta.getStreamsList(), StreamInfo::getName),
         update(
             shards,
@@ -70,7 +78,8 @@ public record ClusterState(
             delta.getRemovedResourcesList().stream().map(ClusterState::formatResourceKey).toList(),
             delta.getResourcesList(),
             ClusterState::formatResourceKey),
- update(changes, delta.getRemovedChangesList(), delta.getChangesList(), CatalogChange::getKey));
+        update(
+            changes, delta.getRemovedChangesList(), delta.getChangesList(), CatalogChange::getKey));
   }
 
   /** Returns the delta that turns {@link #EMPTY} into this state. */
@@ -83,7 +92,7 @@ public record ClusterState(
         .addAllStreams(streams.values())
         .addAllShards(shards.values())
         .addAllResources(resources.values())
-.addAllChanges(changes.values())
+        .addAllChanges(changes.values())
         .build();
   }
 

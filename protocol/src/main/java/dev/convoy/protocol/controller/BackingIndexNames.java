@@ -1,5 +1,12 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.Epochs;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.UUID;
+
 /** Names backing indices so that two branches never produce the same name. */
 public final class BackingIndexNames {
   private static final int BRANCH_HASH_BITS = 40;
@@ -12,7 +19,12 @@ public final class BackingIndexNames {
    */
   public static String format(String stream, long generation, ClusterInfo cluster) {
     return String.format(
-        Locale.ROOT, "%s%s-%06d%s", Names.BACKING_INDEX_PREFIX, stream, generation, formatSuffix(cluster));
+        Locale.ROOT,
+        "%s%s-%06d%s",
+        Names.BACKING_INDEX_PREFIX,
+        stream,
+        generation,
+        formatSuffix(cluster));
   }
 
   private static String formatSuffix(ClusterInfo cluster) {
@@ -22,11 +34,15 @@ public final class BackingIndexNames {
     }
     String branchKey = CatalogMarks.formatKey(CatalogMarks.getBranchStart(cluster));
     if (epochNumber == 1
-        && cluster.getCatalog().getSeenVersionsMap().keySet().stream().allMatch(branchKey::equals)) {
+        && cluster.getCatalog().getSeenVersionsMap().keySet().stream()
+            .allMatch(branchKey::equals)) {
       return "";
     }
-    long hash = UUID.nameUUIDFromBytes(branchKey.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
+    long hash =
+        UUID.nameUUIDFromBytes(branchKey.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
     return "-e%s-%s"
-        .formatted(epochNumber, Long.toString(hash >>> (Long.SIZE - BRANCH_HASH_BITS), Character.MAX_RADIX));
+        .formatted(
+            epochNumber,
+            Long.toString(hash >>> (Long.SIZE - BRANCH_HASH_BITS), Character.MAX_RADIX));
   }
 }

@@ -1,5 +1,20 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.Resource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
 /**
  * Records the origin of each value that a user's command changed, so that the catalogs of two
  * leaders can be merged. A record whose value is absent is a tombstone.
@@ -15,7 +30,10 @@ final class CatalogChanges {
    * @return the origin if the command's acknowledgement needs a majority of clusters
    */
   static Optional<IndexOrigin> recordCommand(
-      Transaction transaction, ClusterState before, List<MetadataDelta> steps, Set<String> declaredKeys) {
+      Transaction transaction,
+      ClusterState before,
+      List<MetadataDelta> steps,
+      Set<String> declaredKeys) {
     ClusterInfo cluster = transaction.getCluster();
     if (!FeatureLevel.BRANCHES.isActive(cluster) || !Leadership.isLeader(cluster)) {
       return Optional.empty();
@@ -55,7 +73,9 @@ final class CatalogChanges {
 
   private static void collectKeys(
       ClusterState before, ClusterState after, MetadataDelta step, Set<String> keys) {
-    for (Resource resource : Lists.computeUnion(step.getResourcesList(), step.getRemovedResourcesList())) {
+    for (Resource resource :
+        Stream.concat(step.getResourcesList().stream(), step.getRemovedResourcesList().stream())
+            .toList()) {
       if (resource.getKind() == Resource.Kind.ALIAS) {
         Set<String> changedTargets = new HashSet<>(listAliasTargets(before, resource.getName()));
         for (String target : listAliasTargets(after, resource.getName())) {

@@ -1,12 +1,20 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogInfo;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import java.util.Comparator;
+import java.util.Map;
+
 /**
  * The origins of catalog changes, and a catalog's high-water marks: for each branch, the version up
  * to which the catalog reflects that branch's changes.
  */
 public final class CatalogMarks {
   static final Comparator<IndexOrigin> BRANCH_ORDER =
-      Comparator.comparingLong(IndexOrigin::getEpoch).thenComparingLong(IndexOrigin::getIncarnation);
+      Comparator.comparingLong(IndexOrigin::getEpoch)
+          .thenComparingLong(IndexOrigin::getIncarnation);
 
   public static final Comparator<IndexOrigin> ORIGIN_ORDER =
       BRANCH_ORDER.thenComparingLong(IndexOrigin::getVersion);
@@ -47,7 +55,9 @@ public final class CatalogMarks {
     long nextVersion = cluster.getCatalog().getSeenVersionsOrDefault(key, 0) + 1;
     // Without incarnations, only the wall clock keeps a restored cluster from reusing a version.
     long version =
-        start.getIncarnation() == 0 ? Math.max(transaction.getNowMillis(), nextVersion) : nextVersion;
+        start.getIncarnation() == 0
+            ? Math.max(transaction.getNowMillis(), nextVersion)
+            : nextVersion;
     transaction.updateCluster(updated -> raiseMark(updated.getCatalogBuilder(), key, version));
     return start.toBuilder().setVersion(version).build();
   }

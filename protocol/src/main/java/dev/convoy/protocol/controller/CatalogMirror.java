@@ -6,7 +6,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
@@ -159,7 +158,8 @@ public final class CatalogMirror {
       return;
     }
     // A paused stream stays paused across the leader's rollovers.
-    IndexInfo predecessor = local == null ? IndexInfo.getDefaultInstance() : transaction.getWriteIndex(local);
+    IndexInfo predecessor =
+        local == null ? IndexInfo.getDefaultInstance() : transaction.getWriteIndex(local);
     IndexInfo previous = local == null ? null : transaction.getWriteIndex(local);
     for (long uuid : remote.getIndexUuidsList()) {
       if (isNew(uuid)) {

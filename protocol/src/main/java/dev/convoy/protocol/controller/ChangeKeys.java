@@ -1,5 +1,7 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.proto.Resource;
+
 /**
  * The keys of {@link dev.convoy.model.proto.CatalogChange}s. Each names one value that clusters
  * merge independently of all others. A key is {@code TYPE/owner/item}; only the item may contain a

@@ -19,6 +19,7 @@ public final class ChangedKeys {
   private final Set<ShardId> shards = new LinkedHashSet<>();
   private final Set<Resource> resources = new LinkedHashSet<>();
   private final Set<String> changes = new LinkedHashSet<>();
+  private final boolean includesUnchanged;
 
   /**
    * Returns the net change from {@code base} to {@code target}.
@@ -27,12 +28,22 @@ public final class ChangedKeys {
    */
   public static MetadataDelta mergeDeltas(
       ClusterState base, ClusterState target, Collection<MetadataDelta> deltas) {
-    var keys = new ChangedKeys();
-    deltas.forEach(keys::add);
-    return keys.compareStates(base, target);
+    return new ChangedKeys(deltas, false).compareStates(base, target);
   }
 
-  private ChangedKeys() {}
+  /**
+   * As {@link #mergeDeltas}, but includes the entities whose changes cancel out. The result leads
+   * to {@code target} for a reader that has applied any part of {@code deltas}.
+   */
+  public static MetadataDelta restateDeltas(
+      ClusterState base, ClusterState target, Collection<MetadataDelta> deltas) {
+    return new ChangedKeys(deltas, true).compareStates(base, target);
+  }
+
+  private ChangedKeys(Collection<MetadataDelta> deltas, boolean includesUnchanged) {
+    this.includesUnchanged = includesUnchanged;
+    deltas.forEach(this::add);
+  }
 
   private void add(MetadataDelta delta) {
     nodes.addAll(delta.getRemovedNodesList());
@@ -52,7 +63,7 @@ public final class ChangedKeys {
   private MetadataDelta compareStates(ClusterState base, ClusterState target) {
     var delta =
         MetadataDelta.newBuilder().setBaseVersion(base.version()).setVersion(target.version());
-    if (!base.cluster().equals(target.cluster())) {
+    if (includesUnchanged || !base.cluster().equals(target.cluster())) {
       delta.setCluster(target.cluster());
     }
     compareValues(
@@ -81,11 +92,16 @@ public final class ChangedKeys {
         key -> target.findResource(key.getKind(), key.getName()),
         delta::addResources,
         delta::addRemovedResources);
-    compareValues(changes, base.changes()::get, target.changes()::get, delta::addChanges, delta::addRemovedChanges);
+    compareValues(
+        changes,
+        base.changes()::get,
+        target.changes()::get,
+        delta::addChanges,
+        delta::addRemovedChanges);
     return delta.build();
   }
 
-  private static <K, V> void compareValues(
+  private <K, V> void compareValues(
       Set<K> keys,
       Function<K, @Nullable V> base,
       Function<K, @Nullable V> target,
@@ -94,9 +110,9 @@ public final class ChangedKeys {
     for (K key : keys) {
       V before = base.apply(key);
       V after = target.apply(key);
-      if (after != null && !after.equals(before)) {
+      if (after != null && (includesUnchanged || !after.equals(before))) {
         onChanged.accept(after);
-      } else if (after == null && before != null) {
+      } else if (after == null && (includesUnchanged || before != null)) {
         onRemoved.accept(key);
       }
     }

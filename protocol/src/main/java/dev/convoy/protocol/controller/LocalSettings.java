@@ -1,5 +1,11 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexInfoOrBuilder;
+import dev.convoy.model.proto.SettingsChange;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * A cluster's own overrides of index settings. {@code IndexInfo.settings} holds the effective
  * values, and the catalog's values of the overridden keys are stored beside it. Overrides are never
@@ -17,7 +23,8 @@ final class LocalSettings {
     Map<String, String> catalogSettings = getCatalogSettings(index);
     Map<String, String> overrides = new TreeMap<>(getOverrides(index));
     if (Following.isReadOnly(transaction.getCluster(), index)) {
-      return store(index.toBuilder(), catalogSettings, Settings.applyChange(overrides, change)).build();
+      return store(index.toBuilder(), catalogSettings, Settings.applyChange(overrides, change))
+          .build();
     }
     for (String key : change.getRemovedList()) {
       if (overrides.remove(key) == null) {
@@ -49,7 +56,9 @@ final class LocalSettings {
   /** Applies the overrides of {@code previous} to {@code index}, which has none. */
   static IndexInfo.Builder inherit(IndexInfo.Builder index, IndexInfo previous) {
     Map<String, String> overrides = getOverrides(previous);
-    return overrides.isEmpty() ? index : store(index, new TreeMap<>(index.getSettingsMap()), overrides);
+    return overrides.isEmpty()
+        ? index
+        : store(index, new TreeMap<>(index.getSettingsMap()), overrides);
   }
 
   /** Keeps the overrides of {@code current} in {@code updated}, the same index in another role. */
@@ -65,7 +74,9 @@ final class LocalSettings {
   }
 
   private static Map<String, String> getOverrides(IndexInfoOrBuilder index) {
-    return index.hasFollow() ? index.getFollow().getLocalSettingsMap() : index.getLocalSettingsMap();
+    return index.hasFollow()
+        ? index.getFollow().getLocalSettingsMap()
+        : index.getLocalSettingsMap();
   }
 
   private static IndexInfo.Builder store(

@@ -99,22 +99,18 @@ final class CatalogFetcher implements Closeable {
           .execute(loop::wakeUp);
     }
     long baseVersion = source.knownVersion;
-    byte[] request =
+    CatalogRequest request =
         CatalogRequest.newBuilder()
             .setLineage(position.lineage())
             .setEpoch(position.epoch())
             .setKnownVersion(source.knownVersion)
             .setKnownVersionTag(source.knownVersionTag)
-            .build()
-            .toByteArray();
+            .build();
     loop.runAfterCommit(
         () -> {
           long sentAtNanos = System.nanoTime();
           loop.runOnCompletion(
-              remotes
-                  .getClient(name)
-                  .request(Action.CATALOG_FETCH, request, REQUEST_TIMEOUT)
-                  .thenApplyAsync(CatalogFetcher::decodeResponse, decoder),
+              fetchResponse(remotes.getClient(name), request),
               (controller, response) -> {
                 source.inFlightCount--;
                 if (response.isEmpty()) {
@@ -174,11 +170,19 @@ final class CatalogFetcher implements Closeable {
     }
   }
 
-  private static CatalogResponse decodeResponse(byte[] bytes) {
-    CatalogResponse response = MetadataCodec.decompress(CatalogResponse.parser(), bytes);
-    return response.toBuilder()
-        .setUpdate(MetadataCodec.internMappings(response.getUpdate()))
-        .build();
+  private CompletableFuture<CatalogResponse> fetchResponse(
+      LeaderClient client, CatalogRequest request) {
+    return MessageParts.fetchMessage(
+            sendRequest(client, request),
+            part -> sendRequest(client, CatalogRequest.newBuilder().setNextPart(part).build()))
+        .thenApplyAsync(
+            bytes -> MetadataCodec.decompress(bytes, CatalogResponse.newBuilder()).build(),
+            decoder);
+  }
+
+  private static CompletableFuture<byte[]> sendRequest(
+      LeaderClient client, CatalogRequest request) {
+    return client.request(Action.CATALOG_FETCH, request.toByteArray(), REQUEST_TIMEOUT);
   }
 
   /** The persisted state that a fetch continues from. If it changes, the response is discarded. */

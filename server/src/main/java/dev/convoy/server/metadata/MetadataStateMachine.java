@@ -2,6 +2,7 @@ package dev.convoy.server.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CommandReceipt;
 import dev.convoy.model.proto.CommandResult;
@@ -46,6 +47,7 @@ final class MetadataStateMachine extends BaseStateMachine {
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final StateHistory history;
+  private final MessageParts parts = new MessageParts();
   private final CheckedConsumer<List<String>, IOException> membersWriter;
   private final LinkedHashMap<String, CommandReceipt> receipts = new LinkedHashMap<>();
 
@@ -64,6 +66,11 @@ final class MetadataStateMachine extends BaseStateMachine {
       CommandReceipt receipt = receipts.get(commandId);
       return receipt == null ? null : receipt.getResult();
     }
+  }
+
+  /** Returns the Raft entries that together hold {@code entry}. */
+  List<ByteString> encodeEntry(MetadataEntry entry) {
+    return MessageParts.split(MetadataCodec.compress(entry, history.getState().cluster()));
   }
 
   void setLeaderReadyListener(Runnable listener) {
@@ -127,9 +134,15 @@ final class MetadataStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logEntry = transaction.getLogEntry();
+    ByteString bytes =
+        parts.add(
+            ByteString.copyFrom(
+                logEntry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer()));
+    // Only the last part of a large entry has an effect.
     MetadataEntry entry =
-        MetadataCodec.decompress(
-            MetadataEntry.parser(), logEntry.getStateMachineLogEntry().getLogData().toByteArray());
+        bytes == null
+            ? MetadataEntry.getDefaultInstance()
+            : MetadataCodec.decompress(bytes, MetadataEntry.newBuilder()).build();
     boolean isCurrent =
         entry.getRaftTerm() == logEntry.getTerm()
             && (!entry.hasDelta()
@@ -137,7 +150,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     if (isCurrent) {
       addReceipts(entry);
       if (entry.hasDelta()) {
-        history.append(MetadataCodec.internMappings(entry.getDelta()), entry.getVersionTag());
+        history.append(entry.getDelta(), entry.getVersionTag());
       }
     }
     updateLastAppliedTermIndex(logEntry.getTerm(), logEntry.getIndex());
@@ -153,11 +166,12 @@ final class MetadataStateMachine extends BaseStateMachine {
     synchronized (receipts) {
       snapshot.addAllReceipts(receipts.values());
     }
-    byte[] bytes = MetadataCodec.compress(snapshot.build());
+    snapshot.addAllPendingParts(parts.getPendingParts());
+    ByteString bytes = MetadataCodec.compress(snapshot.build(), whole.result().cluster());
     File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
     var output = new AtomicFileOutputStream(file);
     try {
-      output.write(bytes);
+      bytes.writeTo(output);
     } catch (IOException failure) {
       // Closing would publish the partial file.
       output.abort();
@@ -176,11 +190,12 @@ final class MetadataStateMachine extends BaseStateMachine {
     if (info != null) {
       MetadataEntry snapshot =
           MetadataCodec.decompress(
-              MetadataEntry.parser(), Files.readAllBytes(info.getFile().getPath()));
+                  ByteString.copyFrom(Files.readAllBytes(info.getFile().getPath())),
+                  MetadataEntry.newBuilder())
+              .build();
+      parts.setPendingParts(snapshot.getPendingPartsList());
       addReceipts(snapshot);
-      history.reset(
-          ClusterState.EMPTY.apply(MetadataCodec.internMappings(snapshot.getDelta())),
-          snapshot.getVersionTag());
+      history.reset(ClusterState.EMPTY.apply(snapshot.getDelta()), snapshot.getVersionTag());
       setLastAppliedTermIndex(info.getTermIndex());
     }
   }

@@ -226,6 +226,16 @@ final class RaftMember implements Closeable {
 
   /** Blocks until {@code entry} is applied here. After a failure its outcome is unknown. */
   void commit(MetadataEntry entry) throws IOException {
+    Message outcome = Message.EMPTY;
+    for (var part : stateMachine.encodeEntry(entry)) {
+      outcome = commitBytes(ByteString.copyFrom(part.asReadOnlyByteBuffer()));
+    }
+    if (!outcome.getContent().equals(MetadataStateMachine.APPLIED.getContent())) {
+      throw new IOException("the entry of Raft term " + entry.getRaftTerm() + " was not applied");
+    }
+  }
+
+  private Message commitBytes(ByteString bytes) throws IOException {
     RaftClientReply reply =
         server.submitClientRequest(
             RaftClientRequest.newBuilder()
@@ -234,14 +244,12 @@ final class RaftMember implements Closeable {
                 .setGroupId(groupId)
                 .setCallId(lastCallId.incrementAndGet())
                 .setType(RaftClientRequest.writeRequestType())
-                .setMessage(Message.valueOf(ByteString.copyFrom(MetadataCodec.compress(entry))))
+                .setMessage(Message.valueOf(bytes))
                 .build());
-    if (!reply.isSuccess()
-        || !reply.getMessage().getContent().equals(MetadataStateMachine.APPLIED.getContent())) {
-      throw new IOException(
-          "the entry of Raft term " + entry.getRaftTerm() + " was not applied",
-          reply.getException());
+    if (!reply.isSuccess()) {
+      throw new IOException("Raft refused an entry: " + reply.getException(), reply.getException());
     }
+    return reply.getMessage();
   }
 
   /** Starts an election at once, as if {@code deadLeader} had transferred its leadership here. */

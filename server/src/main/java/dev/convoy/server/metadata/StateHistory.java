@@ -3,21 +3,39 @@ package dev.convoy.server.metadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.ChangedKeys;
+import dev.convoy.server.runtime.HeapBudgets;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The committed state and its recent versions, from which readers get deltas. Thread-safe. */
 final class StateHistory {
   private static final int MAX_RETAINED_VERSIONS = 4_096;
-  private static final int MAX_RETAINED_ENTITIES = 100_000;
 
+  /** The objects of an entity, and the tree nodes that a change of it copies. */
+  private static final int ENTITY_OVERHEAD_BYTES = 1_024;
+
+  private final long maxRetainedBytes;
   private final VersionWaiters waiters = new VersionWaiters();
   private final TreeMap<Long, Step> stepsByBaseVersion = new TreeMap<>();
   private volatile ClusterState state = ClusterState.EMPTY;
   private long versionTag;
-  private int retainedEntityCount;
+  private long retainedBytes;
+
+  StateHistory() {
+    this(Math.min(128 << 20, HeapBudgets.ofMaxHeap().heapBytes / 50));
+  }
+
+  /** Retains the latest change, and earlier ones of up to {@code maxRetainedBytes} of heap. */
+  StateHistory(long maxRetainedBytes) {
+    this.maxRetainedBytes = maxRetainedBytes;
+  }
 
   ClusterState getState() {
     return state;
@@ -31,12 +49,12 @@ final class StateHistory {
     ClusterState next = state.apply(delta);
     synchronized (this) {
       while (stepsByBaseVersion.size() >= MAX_RETAINED_VERSIONS
-          || retainedEntityCount > MAX_RETAINED_ENTITIES) {
-        retainedEntityCount -=
-            countEntities(requireNonNull(stepsByBaseVersion.pollFirstEntry()).getValue().delta());
+          || retainedBytes > maxRetainedBytes) {
+        Step oldest = requireNonNull(stepsByBaseVersion.pollFirstEntry()).getValue();
+        retainedBytes -= estimateRetainedBytes(oldest.base(), oldest.delta());
       }
       stepsByBaseVersion.put(state.version(), new Step(state, versionTag, next, nextTag, delta));
-      retainedEntityCount += countEntities(delta);
+      retainedBytes += estimateRetainedBytes(state, delta);
       state = next;
       versionTag = nextTag;
     }
@@ -46,7 +64,7 @@ final class StateHistory {
   void reset(ClusterState snapshot, long snapshotTag) {
     synchronized (this) {
       stepsByBaseVersion.clear();
-      retainedEntityCount = 0;
+      retainedBytes = 0;
       state = snapshot;
       versionTag = snapshotTag;
     }
@@ -90,12 +108,29 @@ final class StateHistory {
         ChangedKeys.mergeDeltas(base, current, steps.stream().map(Step::delta).toList()));
   }
 
-  private static int countEntities(MetadataDelta delta) {
-    return delta.getIndicesCount()
-        + delta.getShardsCount()
-        + delta.getRemovedShardsCount()
-        + delta.getStreamsCount()
-        + delta.getResourcesCount();
+  /** Returns the heap that {@code base} does not share with its successor. */
+  private static long estimateRetainedBytes(ClusterState base, MetadataDelta delta) {
+    Set<String> replacedTexts = new HashSet<>();
+    for (IndexInfo index : delta.getIndicesList()) {
+      String mapping = base.indices().getOrDefault(index.getUuid(), index).getMappingJson();
+      if (!mapping.equals(index.getMappingJson())) {
+        replacedTexts.add(mapping);
+      }
+    }
+    for (long uuid : delta.getRemovedIndicesList()) {
+      replacedTexts.add(
+          base.indices().getOrDefault(uuid, IndexInfo.getDefaultInstance()).getMappingJson());
+    }
+    Stream.concat(delta.getResourcesList().stream(), delta.getRemovedResourcesList().stream())
+        .flatMap(key -> Stream.ofNullable(base.findResource(key.getKind(), key.getName())))
+        .forEach(resource -> replacedTexts.add(resource.getJson()));
+    long entityCount =
+        delta.getAllFields().values().stream()
+            .mapToLong(value -> value instanceof List<?> list ? list.size() : 1)
+            .sum();
+    return entityCount * ENTITY_OVERHEAD_BYTES
+        + delta.getStreamsList().stream().mapToLong(StreamInfo::getSerializedSize).sum()
+        + replacedTexts.stream().mapToLong(String::length).sum();
   }
 
   /** {@code delta} turns {@code base} into {@code result}. */

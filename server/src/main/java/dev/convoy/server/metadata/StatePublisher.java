@@ -1,15 +1,18 @@
 package dev.convoy.server.metadata;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
+import dev.convoy.model.proto.MessagePart;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.protocol.controller.CatalogExport;
 import dev.convoy.transport.Peer;
 import java.io.Closeable;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,6 +25,7 @@ final class StatePublisher implements Closeable {
   private static final Duration CATALOG_POLL_TIMEOUT = Duration.ofMillis(40);
 
   private final StateHistory history;
+  private final PartCache partCache = new PartCache();
   private final Async deltaThread = new Async("metadata-deltas");
 
   /** A snapshot takes up to a second to encode, which must not delay the deltas. */
@@ -36,17 +40,24 @@ final class StatePublisher implements Closeable {
 
   /** Completes with a compressed {@link MetadataDelta}, or with no bytes if nothing changed. */
   CompletableFuture<byte[]> fetchState(MetadataFetchRequest request) {
+    if (request.hasNextPart()) {
+      return fetchPart(request.getNextPart());
+    }
     return history
         .getWaiters()
         .waitUntil(request.getMinVersion(), NODE_POLL_TIMEOUT)
         .thenApplyAsync(
-            changed -> changed ? encodeChange(request) : new byte[0],
+            changed ->
+                partCache.publishParts(changed ? encodeChange(request) : List.of(ByteString.EMPTY)),
             selectThread(request.getKnownVersion()));
   }
 
   /** Completes with a {@link CatalogResponse} for the cluster of {@code sender}. */
   CompletableFuture<byte[]> fetchCatalog(
       LeaderSession session, Peer sender, CatalogRequest request) {
+    if (request.hasNextPart()) {
+      return fetchPart(request.getNextPart());
+    }
     String reader = sender.cluster();
     long arrivalNanos = System.nanoTime();
     checkReadable(history.getState(), reader, request);
@@ -74,7 +85,9 @@ final class StatePublisher implements Closeable {
                   .setUpdate(
                       CatalogFilter.limitToScope(update, change.result(), sender.followScope()));
           freshAtNanos.ifPresent(nanos -> response.setFreshOffsetNanos(nanos - arrivalNanos));
-          return MetadataCodec.compress(response.build());
+          return partCache.publishParts(
+              MessageParts.split(
+                  MetadataCodec.compress(response.build(), change.result().cluster())));
         },
         selectThread(baseVersion));
   }
@@ -83,6 +96,10 @@ final class StatePublisher implements Closeable {
   public void close() {
     deltaThread.close();
     snapshotThread.close();
+  }
+
+  private CompletableFuture<byte[]> fetchPart(MessagePart request) {
+    return CompletableFuture.supplyAsync(() -> partCache.getPart(request), deltaThread);
   }
 
   private static void checkReadable(ClusterState state, String reader, CatalogRequest request) {
@@ -101,27 +118,31 @@ final class StatePublisher implements Closeable {
   }
 
   /** Most nodes ask for the same change, so it is compressed once. */
-  private byte[] encodeChange(MetadataFetchRequest request) {
+  private List<ByteString> encodeChange(MetadataFetchRequest request) {
     long baseVersion =
         history.isRetained(request.getKnownVersion()) ? request.getKnownVersion() : 0;
     EncodedDelta cached = baseVersion == 0 ? lastSnapshot : lastDelta;
     if (cached.baseVersion() == baseVersion
         && cached.version() >= request.getMinVersion()
         && history.isRetained(cached.version())) {
-      return cached.bytes();
+      return cached.parts();
     }
-    MetadataDelta delta = history.getChangeSince(baseVersion).delta();
+    StateHistory.Step change = history.getChangeSince(baseVersion);
+    MetadataDelta delta = change.delta();
     var encoded =
-        new EncodedDelta(delta.getBaseVersion(), delta.getVersion(), MetadataCodec.compress(delta));
+        new EncodedDelta(
+            delta.getBaseVersion(),
+            delta.getVersion(),
+            MessageParts.split(MetadataCodec.compress(delta, change.result().cluster())));
     if (encoded.baseVersion() == 0) {
       lastSnapshot = encoded;
     } else {
       lastDelta = encoded;
     }
-    return encoded.bytes();
+    return encoded.parts();
   }
 
-  private record EncodedDelta(long baseVersion, long version, byte[] bytes) {
-    static final EncodedDelta NONE = new EncodedDelta(-1, -1, new byte[0]);
+  private record EncodedDelta(long baseVersion, long version, List<ByteString> parts) {
+    static final EncodedDelta NONE = new EncodedDelta(-1, -1, List.of());
   }
 }

@@ -9,17 +9,15 @@ import java.io.Closeable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
 
 /** A node's copy of the cluster state, which it keeps current by long-polling the Raft leader. */
 final class StateReplica implements Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StateReplica.class);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
 
   private final LeaderClient client;
   private final Async thread = new Async("metadata-listeners");
-  private final List<MetadataService.Listener> listeners = new ArrayList<>();
+  private final List<ListenerSubscription> subscriptions = new ArrayList<>();
   private final VersionWaiters waiters = new VersionWaiters();
   private volatile ClusterState state = ClusterState.EMPTY;
 
@@ -39,31 +37,33 @@ final class StateReplica implements Closeable {
   void addListener(MetadataService.Listener listener) {
     thread.execute(
         () -> {
-          listeners.add(listener);
+          var subscription = new ListenerSubscription(listener);
+          subscriptions.add(subscription);
           if (state.version() > 0) {
-            listener.onStateChanged(state, state.toSnapshot());
+            subscription.deliverChange(state, state.toSnapshot());
           }
         });
   }
 
   /** Fetches a state of at least {@code minVersion}, and then every later one. */
   void fetchFrom(long minVersion) {
-    byte[] request =
+    var request =
         MetadataFetchRequest.newBuilder()
             .setKnownVersion(state.version())
-            .setMinVersion(Math.max(minVersion, state.version() + 1))
-            .build()
-            .toByteArray();
+            .setMinVersion(Math.max(minVersion, state.version() + 1));
     Async.addCallbacks(
-        client.request(Action.METADATA_FETCH, request, FETCH_TIMEOUT),
+        MessageParts.fetchMessage(
+            sendRequest(request),
+            part -> sendRequest(MetadataFetchRequest.newBuilder().setNextPart(part))),
         response ->
             thread.execute(
                 () -> {
                   try {
-                    if (response.length > 0) {
+                    if (response.isEmpty()) {
+                      subscriptions.forEach(subscription -> subscription.retryFailedChange(state));
+                    } else {
                       applyDelta(
-                          MetadataCodec.internMappings(
-                              MetadataCodec.decompress(MetadataDelta.parser(), response)));
+                          MetadataCodec.decompress(response, MetadataDelta.newBuilder()).build());
                     }
                   } finally {
                     fetchFrom(minVersion);
@@ -77,6 +77,10 @@ final class StateReplica implements Closeable {
     thread.close();
   }
 
+  private CompletableFuture<byte[]> sendRequest(MetadataFetchRequest.Builder request) {
+    return client.request(Action.METADATA_FETCH, request.build().toByteArray(), FETCH_TIMEOUT);
+  }
+
   private void applyDelta(MetadataDelta received) {
     ClusterState previous = state;
     boolean replacesState = received.getBaseVersion() != previous.version();
@@ -86,13 +90,7 @@ final class StateReplica implements Closeable {
             ? ChangedKeys.mergeDeltas(previous, next, List.of(previous.toSnapshot(), received))
             : received;
     state = next;
-    for (MetadataService.Listener listener : listeners) {
-      try {
-        listener.onStateChanged(next, delta);
-      } catch (RuntimeException failure) {
-        LOGGER.error("a listener failed on state version {}", next.version(), failure);
-      }
-    }
+    subscriptions.forEach(subscription -> subscription.deliverChange(next, delta));
     waiters.advance(next.version());
   }
 }

@@ -52,7 +52,10 @@ class MetadataScaleBenchmark {
           "%d shards: %d MB heap per copy of the state, %d kB snapshot",
           home.getNode(0).getState().shards().size(),
           (measureHeapBytes() - emptyHeapBytes) / 6_000_000,
-          MetadataCodec.compress(home.getNode(0).getState().toSnapshot()).length / 1_000);
+          MetadataCodec.compress(
+                      home.getNode(0).getState().toSnapshot(), home.getNode(0).getState().cluster())
+                  .size()
+              / 1_000);
 
       long startNanos = System.nanoTime();
       east.follow(home);
