@@ -12,6 +12,7 @@ public final class CopyStatus {
   private volatile boolean stale;
   private volatile boolean activePrimary;
   private volatile long upstreamMatchedTerm;
+  private volatile long followerEnd;
 
   // The last term in which this copy became the active primary, and its log end at that time.
   private long activatedTerm;
@@ -58,6 +59,15 @@ public final class CopyStatus {
 
   void recordUpstreamMatch(long term) {
     upstreamMatchedTerm = term;
+  }
+
+  /** Returns the highest end that a follower of this primary has committed in its cluster, or 0. */
+  public long getFollowerEnd() {
+    return followerEnd;
+  }
+
+  synchronized void raiseFollowerEnd(long end) {
+    followerEnd = Math.max(followerEnd, end);
   }
 
   public long getKnownCommittedEnd() {
@@ -115,6 +125,7 @@ public final class CopyStatus {
     if (term != activatedTerm) {
       activatedTerm = term;
       inheritedEnd = logEnd;
+      followerEnd = 0;
     }
   }
 

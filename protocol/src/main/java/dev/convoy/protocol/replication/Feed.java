@@ -155,7 +155,7 @@ final class Feed {
   void onAcknowledged(long end) {
     if (state == State.STARTED) {
       activateCopy();
-      acknowledgedEnd = end;
+      setAcknowledgedEnd(end);
       getSource().updateCommittedEnd();
     }
   }
@@ -196,6 +196,13 @@ final class Feed {
     }
   }
 
+  private void setAcknowledgedEnd(long end) {
+    acknowledgedEnd = end;
+    if (mode == Wire.Mode.FOLLOWER) {
+      getSource().status.raiseFollowerEnd(end);
+    }
+  }
+
   private void start(@Nullable Long digest) {
     if (digest == null || (mode == Wire.Mode.FOLLOWER && digest != subscriberLog.endDigest())) {
       refuse(Wire.Refusal.DIVERGED);
@@ -211,7 +218,7 @@ final class Feed {
     if (mode == Wire.Mode.VOTER) {
       session.expectAcknowledgement(this, sentEnd);
     } else {
-      acknowledgedEnd = subscriberLog.committedEnd();
+      setAcknowledgedEnd(subscriberLog.committedEnd());
     }
   }
 

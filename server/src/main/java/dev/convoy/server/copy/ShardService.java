@@ -66,6 +66,13 @@ public interface ShardService {
     long getKnownCommittedEnd();
 
     /**
+     * Returns the highest end that a follower of this primary has committed in its cluster, or 0.
+     */
+    default long getFollowerEnd() {
+      return 0;
+    }
+
+    /**
      * Completes with an end that covers every write acknowledged before this call, once a majority
      * has confirmed this copy as the leader's primary. Otherwise fails with 503.
      */

@@ -173,6 +173,11 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   }
 
   @Override
+  public long getFollowerEnd() {
+    return status.getFollowerEnd();
+  }
+
+  @Override
   public CompletableFuture<Long> confirmCommittedEnd() {
     var confirmation = new CompletableFuture<OptionalLong>();
     context.loop.execute(
