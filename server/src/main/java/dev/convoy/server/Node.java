@@ -40,7 +40,6 @@ import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -99,7 +98,7 @@ public final class Node implements Closeable {
 
   private void startComponents() throws IOException {
     SecurityModule security = SecurityModule.load(config);
-    Files.createDirectories(config.dataDir());
+    SecurityModule.createDataDirectory(config.dataDir());
     NettyTransport transport =
         addComponent(NettyTransport.start(createTransportSettings(security)));
     MetadataNode metadata = addComponent(MetadataNode.start(config, transport));

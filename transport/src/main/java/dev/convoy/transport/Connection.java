@@ -9,10 +9,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.security.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -143,10 +143,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       Handshake handshake = Handshake.decode(frame);
       SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
       if (tlsHandler != null) {
-        Principal subject = tlsHandler.engine().getSession().getPeerPrincipal();
+        TransportTls tls = Objects.requireNonNull(transport.getTls());
         handshake =
             new Handshake(
-                TransportTls.authenticatePeer(subject, handshake.sender()),
+                tls.authenticatePeer(tlsHandler.engine().getSession(), handshake.sender()),
                 handshake.purpose(),
                 handshake.featureLevel());
       }

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The TCP implementation of {@link Transport}: one connection per peer, purpose and direction.
@@ -159,6 +160,10 @@ public final class NettyTransport implements Transport, Closeable {
       connection.execute(() -> connection.close(CLOSED_REASON));
     }
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  @Nullable TransportTls getTls() {
+    return settings.tls();
   }
 
   void checkFeatureLevel(Handshake handshake) {

@@ -8,30 +8,45 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.Principal;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.util.List;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
+import java.util.Set;
+import javax.net.ssl.SSLSession;
 
-/** Mutual TLS 1.3. The organizational unit (OU) of a certificate names its holder's cluster. */
-public record TransportTls(SslContext serverContext, SslContext clientContext) {
+/**
+ * Mutual TLS 1.3. A certificate's organizational unit (OU) names its holder's cluster, and its
+ * common name (CN) the node.
+ *
+ * @param trustedClusters the clusters that get unlimited access with a certificate of an authority
+ *     which Convoy did not generate. Such an authority may give any of its users an OU.
+ */
+public record TransportTls(
+    SslContext serverContext, SslContext clientContext, Set<String> trustedClusters) {
+  /** Starts the common name of an authority that {@code convoy security init} generated. */
+  public static final String GENERATED_AUTHORITY_PREFIX = "Convoy CA ";
+
   /** Starts a further organizational unit that holds one pattern of a {@link FollowScope}. */
   public static final String FOLLOW_PREFIX = "follow:";
 
   private static final String PROTOCOL = "TLSv1.3";
 
-  /** Loads PEM files, unless peers would reject the certificate for {@code cluster}. */
+  /**
+   * Loads PEM files, unless peers would reject the certificate for {@code node} of {@code cluster}.
+   */
   public static TransportTls load(
-      Path certificate, Path privateKey, Path certificateAuthority, String cluster)
+      Path certificate,
+      Path privateKey,
+      Path certificateAuthority,
+      String cluster,
+      String node,
+      Set<String> trustedClusters)
       throws IOException, CertificateException {
     try (InputStream input = Files.newInputStream(certificate)) {
       var own =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
       own.checkValidity();
-      verifyCluster(own.getSubjectX500Principal(), cluster);
+      new CertificateIdentity(own).verifyClaim(cluster, node);
     }
     return new TransportTls(
         SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
@@ -44,47 +59,20 @@ public record TransportTls(SslContext serverContext, SslContext clientContext) {
             .trustManager(certificateAuthority.toFile())
             .endpointIdentificationAlgorithm("HTTPS")
             .protocols(PROTOCOL)
-            .build());
+            .build(),
+        trustedClusters);
   }
 
   /** Returns {@code claimed} with the follow scope in its certificate. */
-  static Peer authenticatePeer(Principal subject, Peer claimed) throws CertificateException {
-    verifyCluster(subject, claimed.cluster());
-    List<String> patterns =
-        listOrganizationalUnits(subject).stream()
-            .filter(unit -> unit.startsWith(FOLLOW_PREFIX))
-            .map(unit -> unit.substring(FOLLOW_PREFIX.length()))
-            .toList();
-    return patterns.isEmpty()
-        ? claimed
-        : new Peer(
-            claimed.cluster(),
-            claimed.node(),
-            claimed.zone(),
-            claimed.address(),
-            new FollowScope(patterns));
-  }
-
-  /** Rejects a node that claims a cluster other than the one in its certificate. */
-  private static void verifyCluster(Principal subject, String claimedCluster)
-      throws CertificateException {
-    if (claimedCluster.startsWith(FOLLOW_PREFIX)
-        || !listOrganizationalUnits(subject).contains(claimedCluster)) {
-      throw new CertificateException(
-          "certificate [" + subject + "] was not issued for cluster [" + claimedCluster + "]");
+  Peer authenticatePeer(SSLSession session, Peer claimed) throws IOException, CertificateException {
+    var identity = new CertificateIdentity((X509Certificate) session.getPeerCertificates()[0]);
+    identity.verifyClaim(claimed.cluster(), claimed.node());
+    FollowScope scope = identity.getFollowScope();
+    if (!scope.isLimited()
+        && !identity.hasGeneratedIssuer()
+        && !trustedClusters.contains(claimed.cluster())) {
+      throw identity.createError("is for a cluster that [security.trusted_clusters] does not list");
     }
-  }
-
-  private static List<String> listOrganizationalUnits(Principal subject)
-      throws CertificateException {
-    try {
-      return new LdapName(subject.getName())
-          .getRdns().stream()
-              .filter(attribute -> attribute.getType().equals("OU"))
-              .map(attribute -> attribute.getValue().toString())
-              .toList();
-    } catch (InvalidNameException e) {
-      throw new CertificateException(e);
-    }
+    return new Peer(claimed.cluster(), claimed.node(), claimed.zone(), claimed.address(), scope);
   }
 }

@@ -41,9 +41,15 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
   private static final SecureRandom SERIAL_GENERATOR = new SecureRandom();
 
   static CertificateAuthority generate() throws GeneralSecurityException, IOException {
-    KeyPair keys = generateKeyPair();
+
     // A unique name lets nodes trust an old and a new authority while one replaces the other.
-    X500Name name = new X500Name("CN=Convoy CA " + UUID.randomUUID());
+    return create(
+        new X500Name("CN=" + TransportTls.GENERATED_AUTHORITY_PREFIX + UUID.randomUUID()),
+        generateKeyPair());
+  }
+
+  static CertificateAuthority create(X500Name name, KeyPair keys)
+      throws GeneralSecurityException, IOException {
     X509v3CertificateBuilder builder =
         createBuilder(name, name, keys.getPublic(), AUTHORITY_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -73,7 +79,13 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
       }
       subjectBuilder.addRDN(BCStyle.OU, TransportTls.FOLLOW_PREFIX + pattern);
     }
-    X500Name subject = subjectBuilder.addRDN(BCStyle.CN, node).build();
+    return issueCertificate(
+        subjectBuilder.addRDN(BCStyle.CN, node).build(), hosts, publicKey, validity);
+  }
+
+  X509CertificateHolder issueCertificate(
+      X500Name subject, List<String> hosts, PublicKey publicKey, Duration validity)
+      throws GeneralSecurityException, IOException {
     GeneralName[] names =
         hosts.stream().map(CertificateAuthority::encodeHost).toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};

@@ -56,6 +56,7 @@ public final class SecurityCommand {
     if (validityDays < 1) {
       throw new IllegalArgumentException("--days must be positive but was " + validityDays);
     }
+    Path adminKeyDirectory;
     try {
       SecurityFiles files = SecurityFiles.openOrCreate(directory);
       for (Map.Entry<String, String> node : hostsByNode.entrySet()) {
@@ -70,13 +71,14 @@ public final class SecurityCommand {
         System.out.println(
             "Copy " + nodeDirectory + " to " + node.getKey() + " as its security.directory.");
       }
+      adminKeyDirectory = files.getAdminKeyDirectory(cluster);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot generate files in " + directory + ": " + e, e);
     }
     System.out.printf(
         "Clients trust %s. The secret of the key \"admin\" is in %s.%nKeep %s off the nodes.%n",
         directory.resolve(SecurityConfig.AUTHORITY_FILE),
-        directory.resolve(SecurityFiles.ADMIN_SECRET_FILE),
+        adminKeyDirectory.resolve(SecurityFiles.ADMIN_SECRET_FILE),
         directory.resolve(SecurityFiles.AUTHORITY_KEY_FILE));
   }
 }

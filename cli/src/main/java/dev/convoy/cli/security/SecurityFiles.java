@@ -40,7 +40,7 @@ public final class SecurityFiles {
         new CertificateAuthority(
             readPem(root.resolve(AUTHORITY_FILE), X509CertificateHolder.class),
             new JcaPEMKeyConverter().getPrivateKey(key));
-    adminKey = readAdminKey(root);
+    adminKey = readOrCreateAdminKey(root);
   }
 
   public static ApiKey readAdminKey(Path root) throws IOException {
@@ -55,10 +55,6 @@ public final class SecurityFiles {
       CertificateAuthority authority = CertificateAuthority.generate();
       writePrivateKey(root.resolve(AUTHORITY_KEY_FILE), authority.privateKey());
       Files.writeString(root.resolve(AUTHORITY_FILE), formatPem(authority.certificate()));
-    }
-    if (Files.notExists(root.resolve(ADMIN_SECRET_FILE))) {
-      writeSecret(
-          root.resolve(ADMIN_SECRET_FILE), ApiKey.generate(ApiKey.ADMIN_NAME).secret() + "\n");
     }
     return new SecurityFiles(root);
   }
@@ -84,7 +80,13 @@ public final class SecurityFiles {
     Path directory = Files.createDirectories(root.resolve(cluster).resolve(node));
     writePrivateKey(directory.resolve(PRIVATE_KEY_FILE), keys.getPrivate());
     Files.writeString(directory.resolve(CERTIFICATE_FILE), formatPem(certificate));
-    Files.writeString(directory.resolve(ADMIN_HASH_FILE), adminKey.computeHash() + "\n");
+    if (followPatterns.length > 0) {
+      // Whoever runs this cluster's nodes sees the secret that is sent to them.
+      readOrCreateAdminKey(root.resolve(cluster));
+    }
+    Files.writeString(
+        directory.resolve(ADMIN_HASH_FILE),
+        readAdminKey(getAdminKeyDirectory(cluster)).computeHash() + "\n");
     Files.copy(
         root.resolve(AUTHORITY_FILE),
         directory.resolve(AUTHORITY_FILE),
@@ -92,7 +94,25 @@ public final class SecurityFiles {
     return directory;
   }
 
-  private static void writePrivateKey(Path path, PrivateKey key) throws IOException {
+  /**
+   * Returns the directory of the secret of a cluster's key {@code admin}: its own, or the shared
+   * one.
+   */
+  public Path getAdminKeyDirectory(String cluster) {
+    return Files.exists(root.resolve(cluster).resolve(ADMIN_SECRET_FILE))
+        ? root.resolve(cluster)
+        : root;
+  }
+
+  private static ApiKey readOrCreateAdminKey(Path directory) throws IOException {
+    Path file = directory.resolve(ADMIN_SECRET_FILE);
+    if (Files.notExists(file)) {
+      writeSecret(file, ApiKey.generate(ApiKey.ADMIN_NAME).secret() + "\n");
+    }
+    return readAdminKey(directory);
+  }
+
+  static void writePrivateKey(Path path, PrivateKey key) throws IOException {
     writeSecret(path, formatPem(new PemObject("PRIVATE KEY", key.getEncoded())));
   }
 
@@ -103,7 +123,7 @@ public final class SecurityFiles {
     Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private static String formatPem(Object object) throws IOException {
+  static String formatPem(Object object) throws IOException {
     StringWriter text = new StringWriter();
     try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
       writer.writeObject(object);

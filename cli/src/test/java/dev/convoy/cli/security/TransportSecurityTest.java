@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
 import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.bouncycastle.asn1.x500.X500Name;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,7 +67,8 @@ class TransportSecurityTest {
     var anonymous =
         SslContextBuilder.forClient().trustManager(directory.resolve("ca.crt").toFile()).build();
     assertThat(
-            listDeliveredActions("home", new TransportTls(home.serverContext(), anonymous), home))
+            listDeliveredActions(
+                "home", new TransportTls(home.serverContext(), anonymous, Set.of()), home))
         .isEmpty();
   }
 
@@ -75,13 +78,41 @@ class TransportSecurityTest {
   }
 
   @Test
+  void refusesAClientThatClaimsAnotherNodeName() throws Exception {
+    Path files =
+        SecurityFiles.openOrCreate(directory)
+            .writeNodeDirectory("home", "other", List.of(HOST), Duration.ofDays(1));
+    TransportTls other = SecurityModule.loadTransportTls(files, "home", "other", Set.of());
+
+    assertThat(listDeliveredActions("home", other, home)).isEmpty();
+  }
+
+  @Test
+  void sharedAuthorityGivesUnlimitedAccessOnlyToTrustedClusters() throws Exception {
+    KeyPair keys = CertificateAuthority.generateKeyPair();
+    TransportTls server = issueCompanyTls(keys, "OU=home,CN=node.example.com", "home");
+
+    assertThat(
+            listDeliveredActions("east", issueCompanyTls(keys, "OU=east,CN=node", "east"), server))
+        .contains(Action.TAIL_FETCH);
+    assertThat(
+            listDeliveredActions(
+                "sales", issueCompanyTls(keys, "OU=sales,CN=node", "sales"), server))
+        .isEmpty();
+    TransportTls limited = issueCompanyTls(keys, "OU=east+OU=follow:events,CN=node", "east");
+    assertThat(listDeliveredActions("east", limited, server))
+        .contains(Action.FOLLOW)
+        .doesNotContain(Action.TAIL_FETCH);
+  }
+
+  @Test
   void refusesAClientOrServerOfAnotherAuthority() throws Exception {
     Path files =
         SecurityFiles.openOrCreate(directory.resolve("foreign"))
             .writeNodeDirectory("home", "node", List.of(HOST), Duration.ofDays(1));
     Files.copy(
         directory.resolve("ca.crt"), files.resolve("ca.crt"), StandardCopyOption.REPLACE_EXISTING);
-    TransportTls foreign = SecurityModule.loadTransportTls(files, "home");
+    TransportTls foreign = SecurityModule.loadTransportTls(files, "home", "node", Set.of());
     assertThat(listDeliveredActions("home", foreign, home)).isEmpty();
     assertThat(listDeliveredActions("home", home, foreign)).isEmpty();
   }
@@ -95,7 +126,9 @@ class TransportSecurityTest {
   @Test
   void refusesToLoadAnExpiredOrMisassignedCertificate() {
     assertThatThrownBy(
-            () -> SecurityModule.loadTransportTls(directory.resolve("home/node"), "east"))
+            () ->
+                SecurityModule.loadTransportTls(
+                    directory.resolve("home/node"), "east", "node", Set.of()))
         .hasMessageContaining("not issued for cluster [east]");
     assertThatThrownBy(() -> generateTls("home", HOST, -1))
         .isInstanceOf(CertificateExpiredException.class);
@@ -109,13 +142,28 @@ class TransportSecurityTest {
     }
   }
 
+  /** The authority and its nodes share {@code keys}. */
+  private TransportTls issueCompanyTls(KeyPair keys, String subject, String cluster)
+      throws Exception {
+    var authority = CertificateAuthority.create(new X500Name("CN=Company"), keys);
+    Path files = Files.createTempDirectory(directory, cluster);
+    Files.writeString(files.resolve("ca.crt"), SecurityFiles.formatPem(authority.certificate()));
+    Files.writeString(
+        files.resolve("node.crt"),
+        SecurityFiles.formatPem(
+            authority.issueCertificate(
+                new X500Name(subject), List.of(HOST), keys.getPublic(), Duration.ofDays(1))));
+    SecurityFiles.writePrivateKey(files.resolve("node.key"), keys.getPrivate());
+    return SecurityModule.loadTransportTls(files, cluster, "node", Set.of("home", "east"));
+  }
+
   private TransportTls generateTls(
       String cluster, String host, int validityDays, String... followPatterns) throws Exception {
     Path files =
         SecurityFiles.openOrCreate(directory)
             .writeNodeDirectory(
                 cluster, "node", List.of(host), Duration.ofDays(validityDays), followPatterns);
-    return SecurityModule.loadTransportTls(files, cluster);
+    return SecurityModule.loadTransportTls(files, cluster, "node", Set.of());
   }
 
   private static Set<Action> listDeliveredActions(

@@ -5,12 +5,15 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The {@code security} section. Each protection is on if the node listens beyond loopback or has a
  * {@code directory}, unless the file turns it off.
  *
  * @param directory holds the files that {@code convoy security init} generated for this node
+ * @param trustedClusters further clusters that may connect with a certificate of a foreign
+ *     authority
  */
 public record SecurityConfig(
     boolean transportTls,
@@ -18,7 +21,8 @@ public record SecurityConfig(
     boolean authentication,
     Path directory,
     Path httpCertificate,
-    Path httpPrivateKey) {
+    Path httpPrivateKey,
+    List<String> trustedClusters) {
   public static final String AUTHORITY_FILE = "ca.crt";
   public static final String CERTIFICATE_FILE = "node.crt";
   public static final String PRIVATE_KEY_FILE = "node.key";
@@ -41,7 +45,11 @@ public record SecurityConfig(
             section.getBoolean("authentication", enabled),
             directory,
             directory.resolve(section.getString("http_certificate", CERTIFICATE_FILE)),
-            directory.resolve(section.getString("http_private_key", PRIVATE_KEY_FILE)));
+            directory.resolve(section.getString("http_private_key", PRIVATE_KEY_FILE)),
+            Stream.of(section.getString("trusted_clusters", "").split(",", -1))
+                .map(String::strip)
+                .filter(name -> !name.isEmpty())
+                .toList());
     if (!hasDirectory && (config.transportTls || config.httpTls || config.authentication)) {
       throw section.createError(
           "directory",

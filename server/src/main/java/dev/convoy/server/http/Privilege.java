@@ -8,6 +8,12 @@ public enum Privilege {
   AUTHENTICATED,
   READ,
   WRITE,
+  /** Adding documents, which {@link #WRITE} includes. It opens the same routes. */
+  CREATE_DOC,
+  /**
+   * Both {@link #READ} and {@link #WRITE}, for a write whose response reveals what matches a query.
+   */
+  READ_AND_WRITE,
   FOLLOW,
   ADMIN
 }

@@ -48,7 +48,7 @@ record DeleteByQueryEndpoint(
         .add(
             "POST",
             "/{target}/_delete_by_query",
-            Privilege.WRITE,
+            Privilege.READ_AND_WRITE,
             Route.addParameters(
                 SearchParameters.QUERY_PARAMETERS,
                 "conflicts",

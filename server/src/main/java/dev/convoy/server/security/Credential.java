@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -17,7 +18,8 @@ final class Credential {
 
   private static final int MAX_PATTERNS = 1000;
   private static final List<Privilege> GRANTABLE_PRIVILEGES =
-      List.of(Privilege.READ, Privilege.WRITE, Privilege.FOLLOW, Privilege.ADMIN);
+      List.of(
+          Privilege.READ, Privilege.CREATE_DOC, Privilege.WRITE, Privilege.FOLLOW, Privilege.ADMIN);
 
   private final String secretHash;
   private final JsonNode grants;
@@ -60,9 +62,31 @@ final class Credential {
     return key.matchesHash(secretHash) && nowMillis < expirationMillis;
   }
 
-  /** Returns the name patterns on which {@code privilege} is held. ADMIN includes the others. */
+  /**
+   * Returns the name patterns on which {@code privilege} was granted. ADMIN includes the others.
+   */
   List<String> getPatterns(Privilege privilege) {
     return patterns.getOrDefault(privilege, List.of());
+  }
+
+  /** Returns whether {@code privilege} is held on some pattern that {@code filter} accepts. */
+  boolean hasPrivilege(Privilege privilege, Predicate<String> filter) {
+    if (privilege == Privilege.READ_AND_WRITE) {
+      return hasPrivilege(Privilege.READ, filter) && hasPrivilege(Privilege.WRITE, filter);
+    }
+    for (String pattern : getPatterns(privilege)) {
+      if (filter.test(pattern)) {
+        return true;
+      }
+    }
+    return privilege == Privilege.CREATE_DOC && hasPrivilege(Privilege.WRITE, filter);
+  }
+
+  /** Returns whether a grant spells out {@code privilege}. */
+  boolean namesPrivilege(Privilege privilege) {
+    return grants
+        .valueStream()
+        .anyMatch(grant -> readStrings(grant, "privileges").contains(formatPrivilege(privilege)));
   }
 
   static String formatPrivilege(Privilege privilege) {

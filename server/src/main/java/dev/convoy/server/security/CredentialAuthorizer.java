@@ -8,15 +8,16 @@ import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.server.http.Authorizer;
+import dev.convoy.server.http.Grants;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Route;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Authenticates API keys against the catalog and limits each request to its granted names. */
 final class CredentialAuthorizer implements Authorizer {
+  private static final String CONFLICT_STREAM = "convoy-conflicts";
   private static final String ADMIN_GRANTS =
       """
       [{"names": ["*"], "privileges": ["admin"]}]
@@ -54,12 +55,13 @@ final class CredentialAuthorizer implements Authorizer {
       throw createError(401, "the credential is unknown, incorrect or expired");
     }
     boolean anyCredential = route.privilege() == Privilege.AUTHENTICATED;
-    List<String> patterns =
-        credential.getPatterns(anyCredential ? Privilege.READ : route.privilege());
-    if (patterns.contains("*")) {
+    Privilege privilege = anyCredential ? Privilege.READ : route.privilege();
+    if (credential.hasPrivilege(privilege, "*"::equals)) {
       return _ -> true;
     }
-    if (affectsWholeCluster(route) || (patterns.isEmpty() && !anyCredential)) {
+    Privilege leastPrivilege = privilege == Privilege.WRITE ? Privilege.CREATE_DOC : privilege;
+    if (affectsWholeCluster(route)
+        || !(anyCredential || credential.hasPrivilege(leastPrivilege, _ -> true))) {
       throw createError(
           403,
           "credential [%s] lacks the [%s] privilege%s"
@@ -68,7 +70,7 @@ final class CredentialAuthorizer implements Authorizer {
                   Credential.formatPrivilege(route.privilege()),
                   affectsWholeCluster(route) ? " on [*]" : ""));
     }
-    return name -> patterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, name));
+    return new CredentialGrants(credential, privilege);
   }
 
   private @Nullable Credential findCredential(String name) {
@@ -93,5 +95,23 @@ final class CredentialAuthorizer implements Authorizer {
 
   private static ConvoyException createError(int status, String reason) {
     return new ConvoyException(status, "security_exception", reason);
+  }
+
+  private record CredentialGrants(Credential credential, Privilege routePrivilege)
+      implements Grants {
+    @Override
+    public boolean test(String name) {
+      return hasPrivilege(routePrivilege, name);
+    }
+
+    /** The conflict stream holds sources of every index, so no narrower wildcard covers it. */
+    @Override
+    public boolean hasPrivilege(Privilege privilege, String name) {
+      return credential.hasPrivilege(
+          privilege,
+          name.equals(CONFLICT_STREAM)
+              ? pattern -> pattern.equals("*") || pattern.equals(name)
+              : pattern -> Wildcards.matches(pattern, name));
+    }
   }
 }

@@ -10,20 +10,36 @@ import dev.convoy.transport.TransportTls;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's TLS contexts and authorizer. A protection that is turned off has no context. */
 public final class SecurityModule {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SecurityModule.class);
+
   private final @Nullable TransportTls transportTls;
   private final @Nullable SslContext httpTls;
   private final @Nullable String adminSecretHash;
 
-  private SecurityModule(SecurityConfig config, String clusterName)
-      throws IOException, GeneralSecurityException {
-    transportTls = config.transportTls() ? loadTransportTls(config.directory(), clusterName) : null;
+  private SecurityModule(NodeConfig node) throws IOException, GeneralSecurityException {
+    SecurityConfig config = node.security();
+    Set<String> trustedClusters = new HashSet<>(config.trustedClusters());
+    trustedClusters.add(node.clusterName());
+    trustedClusters.addAll(node.remoteStores().keySet());
+    transportTls =
+        config.transportTls()
+            ? loadTransportTls(
+                config.directory(), node.clusterName(), node.nodeName(), trustedClusters)
+            : null;
     httpTls = config.httpTls() ? loadHttpTls(config) : null;
     adminSecretHash =
         config.authentication()
@@ -34,7 +50,7 @@ public final class SecurityModule {
   /** Reads the files, so that a node with unusable ones fails before it opens a socket. */
   public static SecurityModule load(NodeConfig config) {
     try {
-      return new SecurityModule(config.security(), config.clusterName());
+      return new SecurityModule(config);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigException(
           "[security.directory] " + config.security().directory() + " is unusable: " + e);
@@ -42,13 +58,34 @@ public final class SecurityModule {
   }
 
   /** Loads the transport's files from a node's security directory. */
-  public static TransportTls loadTransportTls(Path directory, String clusterName)
+  public static TransportTls loadTransportTls(
+      Path directory, String clusterName, String nodeName, Set<String> trustedClusters)
       throws IOException, GeneralSecurityException {
     return TransportTls.load(
         directory.resolve(SecurityConfig.CERTIFICATE_FILE),
         directory.resolve(SecurityConfig.PRIVATE_KEY_FILE),
         directory.resolve(SecurityConfig.AUTHORITY_FILE),
-        clusterName);
+        clusterName,
+        nodeName,
+        trustedClusters);
+  }
+
+  /**
+   * Creates the data directory for its owner alone. An existing one keeps its group's access, which
+   * an operator may have given to a backup agent, and loses that of all other users.
+   */
+  public static void createDataDirectory(Path directory) throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(directory);
+    try {
+      if (permissions.removeAll(PosixFilePermissions.fromString("------rwx"))) {
+        Files.setPosixFilePermissions(directory, permissions);
+      }
+    } catch (FileSystemException notOwner) {
+      LOGGER.warn("other users can open [data_dir] {}: {}", directory, notOwner.getReason());
+    }
   }
 
   public @Nullable TransportTls getTransportTls() {

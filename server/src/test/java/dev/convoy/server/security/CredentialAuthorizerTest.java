@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialAuthorizerTest {
@@ -29,6 +30,24 @@ class CredentialAuthorizerTest {
   private ClusterState state = ClusterState.EMPTY;
   private final CredentialAuthorizer authorizer =
       new CredentialAuthorizer(adminKey.computeHash(), () -> state);
+
+  @Test
+  void aQueryThatWritesNeedsBothPrivilegesOnTheSameName() {
+    storeKey(GRANTS, Credential.NO_EXPIRATION);
+    assertThat(authorizeRequest(header, Privilege.READ_AND_WRITE, "/{target}/_delete_by_query"))
+        .accepts("own")
+        .rejects("events-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*,true", "convoy-conflicts,true", "c*,false", "*-*,false"})
+  void noNarrowerWildcardCoversTheConflictStream(String pattern, boolean expected) {
+    storeKey(
+        "[{\"names\": [\"%s\"], \"privileges\": [\"read\"]}]".formatted(pattern),
+        Credential.NO_EXPIRATION);
+    assertThat(authorizeRequest(header, Privilege.READ, "/_search").test("convoy-conflicts"))
+        .isEqualTo(expected);
+  }
 
   @Test
   void limitsEachPrivilegeToItsPatterns() {

@@ -11,7 +11,10 @@ import dev.convoy.cli.security.SecurityFiles;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.security.ApiKey;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +88,9 @@ class EndpointSecurityTest {
   @CsvSource({
     "READ,write follow",
     "WRITE,read follow",
+    "READ,create_doc",
+    "READ_AND_WRITE,read create_doc follow",
+    "READ_AND_WRITE,write follow",
     "FOLLOW,read write",
     "ADMIN,read write follow"
   })
@@ -141,6 +147,39 @@ class EndpointSecurityTest {
                 assertThat(client.send("POST", path, body).body())
                     .contains("security_exception")
                     .doesNotContain(RESTRICTED_VALUE));
+  }
+
+  @Test
+  void appendOnlyKeyAddsDocumentsButChangesNone() {
+    RestClient shipper = createKey("scans", "create_doc");
+    String bulk =
+        """
+        {"create":{"_id":"1"}}
+        {"depot":"Bergen"}
+        {"index":{}}
+        {"depot":"Bergen"}
+        {"index":{"_id":"1"}}
+        {"depot":"Oslo"}
+        {"update":{"_id":"1"}}
+        {"doc":{"depot":"Oslo"}}
+        {"delete":{"_id":"1"}}
+        {"create":{"_index":"payroll"}}
+        {}
+        """;
+
+    JsonNode response = shipper.post("/scans/_bulk?refresh", bulk);
+
+    assertThat(response.findValuesAsString("status"))
+        .containsExactly("201", "201", "403", "403", "403", "403");
+    assertThat(shipper.send("DELETE", "/scans/_doc/1", null).status()).isEqualTo(403);
+    assertThat(home.admin().get("/scans/_count?q=depot:Bergen").required("count").asInt())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void onlyItsOwnerCanOpenTheDataDirectory() throws IOException {
+    assertThat(Files.getPosixFilePermissions(home.config().dataDir()))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
+import dev.convoy.cli.client.RestClient;
 import dev.convoy.cli.security.SecurityFiles;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.server.security.ApiKey;
 import dev.convoy.server.security.SecurityModule;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.NettyTransport;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,15 @@ class FollowScopeTest {
           .hasSize(3)
           .allMatch(name -> name.contains("events-"));
       assertThat(partner.admin().get("/_index_template").required("index_templates")).isEmpty();
+
+      int count = countDocuments(home, "events-stream");
+      assertThat(partner.admin().send("POST", "/events-stream/_doc?refresh", DOCUMENT).status())
+          .isEqualTo(403);
+      assertThat(countDocuments(home, "events-stream")).isEqualTo(count);
+
+      ApiKey partnerKey = SecurityFiles.readAdminKey(files.getAdminKeyDirectory("partner"));
+      RestClient partnerOperator = home.admin().withAuthorization("Basic " + partnerKey.encode());
+      assertThat(partnerOperator.send("GET", "/_cluster/health", null).status()).isEqualTo(401);
     }
   }
 
@@ -91,7 +103,7 @@ class FollowScopeTest {
 
   @Test
   void otherCommitsAndTheLeadershipAreOutOfScope() throws Exception {
-    var tls = SecurityModule.loadTransportTls(writeCertificate("west"), "west");
+    var tls = SecurityModule.loadTransportTls(writeCertificate("west"), "west", "node-0", Set.of());
     var settings = new TransportSettings("west", "node-0", "a", "127.0.0.1", 0, null, null, tls);
     try (NettyTransport west = NettyTransport.start(settings)) {
       var pin = StoreCommand.newBuilder().setAcquirePin("west");

@@ -51,7 +51,9 @@ record SecuredNode(Node node, NodeConfig config, RestClient admin) {
             "https://" + config.http().advertisedAddress(),
             TestCluster.LIVENESS_TIMEOUT,
             HttpClient.newBuilder().sslContext(tls.context()).build(),
-            "Basic " + files.getAdminKey().encode());
+            "Basic "
+                + SecurityFiles.readAdminKey(files.getAdminKeyDirectory(config.clusterName()))
+                    .encode());
     TestCluster.waitUntilAsserted(() -> admin.get("/_cluster/health"));
     return new SecuredNode(node, config, admin);
   }
