@@ -19,11 +19,6 @@ import org.jspecify.annotations.Nullable;
  * applied in order later, or a suffix of them is lost and the writer is discarded.
  */
 public interface ShardWriter {
-  /**
-   * The error type of a create whose explicit id is absent from a backing index that was rolled
-   * over. The id can never appear there later, so the coordinator moves on to the next generation.
-   */
-  String ROLLED_OVER_ERROR = "index_rolled_over_exception";
 
   /**
    * Prepares at most one record, with consecutive sequence numbers for the valid items. An invalid

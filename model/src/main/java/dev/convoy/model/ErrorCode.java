@@ -45,6 +45,7 @@ public enum ErrorCode {
 
   DISK_FULL(429, "cluster_block_exception"),
   OVERLOADED(429, "rejected_execution_exception"),
+  RECORD_FULL(429, "record_full_exception"),
   SEARCH_MEMORY_EXHAUSTED(429, "circuit_breaking_exception"),
 
   INTERNAL(500, "internal_server_error"),
@@ -52,9 +53,14 @@ public enum ErrorCode {
   CATALOG_NOT_READY(503, "catalog_not_ready_exception"),
   CONTROLLER_NOT_DISCOVERED(503, "cluster_manager_not_discovered_exception"),
   CREDENTIALS_NOT_LOADED(503, "master_not_discovered_exception"),
+  /**
+   * A create's explicit id is absent from a backing index that was rolled over. The id can never
+   * appear there later, so the coordinator moves on to the next generation.
+   */
   INDEX_ROLLED_OVER(503, "index_rolled_over_exception"),
   NODE_NOT_CONNECTED(503, "node_not_connected_exception"),
   NOT_CONTROLLER_LEADER(503, "not_controller_leader_exception"),
+  NO_WRITABLE_LEADER(503, "no_writable_leader_exception"),
   PROMOTION_FAILED(503, "promotion_failed_exception"),
   RAFT_FAILURE(503, "raft_exception"),
   SHARD_UNAVAILABLE(503, "unavailable_shards_exception"),

@@ -30,7 +30,7 @@ public record FollowScope(List<String> patterns) {
   public void checkIndex(ClusterState state, long indexUuid) {
     if (!includesIndex(state, indexUuid)) {
       throw new ConvoyException(
-          403, "security_exception", "the certificate allows following only " + patterns);
+          ErrorCode.ACCESS_DENIED, "the certificate allows following only " + patterns);
     }
   }
 }

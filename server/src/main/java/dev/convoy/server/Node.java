@@ -1,6 +1,7 @@
 package dev.convoy.server;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.LinkTraffic;
 import dev.convoy.server.admin.AdminModule;
@@ -12,7 +13,6 @@ import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.console.ConsoleModule;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.HttpServer;
-import dev.convoy.server.http.MemoryBudget;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
@@ -25,6 +25,8 @@ import dev.convoy.server.rest.FailoverEndpoints;
 import dev.convoy.server.rest.MaintenanceEndpoints;
 import dev.convoy.server.rest.ResourceEndpoints;
 import dev.convoy.server.rest.RootEndpoint;
+import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.search.SearchModule;
 import dev.convoy.server.security.SecurityModule;
 import dev.convoy.server.shard.DataNode;
@@ -62,10 +64,14 @@ public final class Node implements Closeable {
   private final Router router = new Router();
   private final NodeConfig config;
   private final MonitorRegistry monitor;
+  private final HeapBudgets budgets = HeapBudgets.ofMaxHeap();
+  private final NodeExecutors executors;
 
   private Node(NodeConfig config) {
     this.config = config;
     monitor = new MonitorRegistry(config.clusterName(), config.nodeName());
+    budgets.registerMetrics(monitor);
+    executors = addComponent(new NodeExecutors(monitor));
   }
 
   /** Returns once the node listens for HTTP. It answers 503 until it has joined its cluster. */
@@ -101,16 +107,19 @@ public final class Node implements Closeable {
     SecurityModule.createDataDirectory(config.dataDir());
     NettyTransport transport =
         addComponent(NettyTransport.start(createTransportSettings(security)));
-    MetadataNode metadata = addComponent(MetadataNode.start(config, transport));
+    MetadataNode metadata = addComponent(MetadataNode.start(config, transport, executors));
     var joined = new CompletableFuture<Boolean>();
     metadata.addListener(
         (state, _) -> {
           transport.setMinPeerFeatureLevel(FeatureLevel.getActiveNumber(state.cluster()));
           joined.complete(true);
         });
-    StoreModule store = addComponent(StoreModule.start(config, transport, metadata));
+    StoreModule store =
+        addComponent(StoreModule.start(config, transport, metadata, budgets, executors));
     DataNode shards =
-        addComponent(DataNode.start(config, transport, metadata, store.getCommitStore()));
+        addComponent(
+            DataNode.start(
+                config, transport, metadata, store.getCommitStore(), budgets, executors));
     store.attachShards(shards);
     metadata.attachShards(shards);
 
@@ -118,18 +127,15 @@ public final class Node implements Closeable {
         new NodeStatisticsService.Sources(
             () -> listTraffic(transport, store),
             () -> listRecoveries(store),
-            addComponent(new DiskMonitor(config, metadata)));
+            addComponent(new DiskMonitor(config, metadata, executors)));
     AdminModule admin =
-        addComponent(new AdminModule(config, monitor, transport, metadata, shards, sources));
+        new AdminModule(config, monitor, transport, metadata, shards, sources, executors);
     NodeMetrics metrics = admin.getMetrics();
     var forwarder =
-        new WriteForwarder(
-            config.nodeName(),
-            transport,
-            shards::write,
-            createBudget(metrics, "forwarded_writes", 10));
+        new WriteForwarder(config.nodeName(), transport, shards::write, budgets.forwardedWrites);
     WriteCoordinator writes =
-        addComponent(new WriteCoordinator(config.nodeName(), metadata, forwarder));
+        addComponent(
+            new WriteCoordinator(config.nodeName(), metadata, forwarder, budgets, executors));
     addComponent(Reconciler.start(config.nodeName(), metadata, shards, transport, writes));
 
     RootEndpoint.registerRoutes(router, config, metadata);
@@ -147,7 +153,8 @@ public final class Node implements Closeable {
     registerWriteRoutes(writes, admin);
     SearchModule search =
         addComponent(
-            new SearchModule(config.nodeName(), config.zone(), transport, metadata, shards));
+            new SearchModule(
+                config.nodeName(), config.zone(), transport, metadata, shards, budgets, executors));
     search.registerRoutes(router);
     search.registerDeleteByQuery(router, writes, admin.getCopyClient());
 
@@ -177,12 +184,8 @@ public final class Node implements Closeable {
   }
 
   private void registerWriteRoutes(WriteCoordinator writes, AdminModule admin) {
-    NodeMetrics metrics = admin.getMetrics();
     var endpoints =
-        new WriteEndpoints(
-            writes,
-            admin.getCopyClient()::waitUntilApplied,
-            createBudget(metrics, "write_items", 10));
+        new WriteEndpoints(writes, admin.getCopyClient()::waitUntilApplied, budgets.writeItems);
     endpoints.registerRoutes(router);
     monitor.addCounter(
         "convoy.write.items", endpoints::getAcknowledgedItemCount, "result", "acknowledged");
@@ -197,8 +200,8 @@ public final class Node implements Closeable {
             authorizer,
             security.getHttpTls(),
             config.limits().maxBodySize(),
-            createBudget(metrics, "write_bodies", 12),
-            createBudget(metrics, "read_bodies", 1),
+            budgets,
+            executors.requestWorkers,
             metrics);
     var address = new InetSocketAddress(config.http().host(), config.http().port());
     HttpServer server = addComponent(new HttpServer(address, options));
@@ -215,8 +218,7 @@ public final class Node implements Closeable {
     return (authorizationHeader, route) -> {
       if (!joined.isDone() && !ControllerEndpoints.isAvailableBeforeJoin(route)) {
         throw new ConvoyException(
-            503,
-            "cluster_manager_not_discovered_exception",
+            ErrorCode.CONTROLLER_NOT_DISCOVERED,
             "node [" + config.nodeName() + "] has not reached a majority of the controllers");
       }
       return authorizer.authorize(authorizationHeader, route);
@@ -260,12 +262,6 @@ public final class Node implements Closeable {
         .setPurpose(purpose)
         .setBytes(bytes)
         .build();
-  }
-
-  private static MemoryBudget createBudget(NodeMetrics metrics, String name, int heapPercent) {
-    MemoryBudget budget = MemoryBudget.ofHeapPercent(name, heapPercent);
-    metrics.addBudget(budget);
-    return budget;
   }
 
   private <T extends Closeable> T addComponent(T component) {

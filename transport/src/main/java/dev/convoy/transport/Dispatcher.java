@@ -1,6 +1,7 @@
 package dev.convoy.transport;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.transport.Transport.RequestHandler;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +88,7 @@ final class Dispatcher {
     if (!isPermitted(sender, route.action())) {
       String reason =
           "action [" + route.action() + "] is not permitted for cluster [" + sender.cluster() + "]";
-      return CompletableFuture.failedFuture(new ConvoyException(403, "security_exception", reason));
+      return CompletableFuture.failedFuture(new ConvoyException(ErrorCode.ACCESS_DENIED, reason));
     }
     try {
       return route.handler().handle(sender, payload);
@@ -114,10 +115,10 @@ final class Dispatcher {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof ConvoyException error) {
       // A handler's own TransportException says nothing about the delivery of this request.
-      return new ConvoyException(error.getStatus(), error.getType(), error.getReason());
+      return error.withReason(error.getReason());
     }
     LOG.error("The handler of {} failed", action, cause);
-    return new ConvoyException(500, "internal_server_error", action + " failed: " + cause);
+    return new ConvoyException(ErrorCode.INTERNAL, action + " failed: " + cause);
   }
 
   private static <H> void addRoute(Map<Integer, Route<H>> routes, Route<H> route) {

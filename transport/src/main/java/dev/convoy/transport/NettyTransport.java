@@ -1,8 +1,10 @@
 package dev.convoy.transport;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.transport.OutboundConnection.ConnectionKey;
+import dev.convoy.transport.Transport.RequestHandler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -204,8 +206,7 @@ public final class NettyTransport implements Transport, Closeable {
 
   static ConvoyException createOversizeError(byte[] payload) {
     return new ConvoyException(
-        413,
-        "content_too_long_exception",
+        ErrorCode.CONTENT_TOO_LONG,
         "transport payload of " + payload.length + " bytes exceeds " + MAX_PAYLOAD_BYTES);
   }
 

@@ -1,13 +1,14 @@
 package dev.convoy.transport;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 
 /** A request got no response. */
 public final class TransportException extends ConvoyException {
   private final boolean possiblyDelivered;
 
   public TransportException(String reason, boolean possiblyDelivered) {
-    super(503, "node_not_connected_exception", reason);
+    super(ErrorCode.NODE_NOT_CONNECTED, reason);
     this.possiblyDelivered = possiblyDelivered;
   }
 

@@ -2,6 +2,7 @@ package dev.convoy.index.document;
 
 import dev.convoy.index.document.Binding.Role;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -52,7 +53,7 @@ public record GeoPoint(double latitude, double longitude) {
               parts.getOrDefault(Role.LATITUDE, ""), parts.getOrDefault(Role.LONGITUDE, ""));
     } catch (IllegalArgumentException e) {
       throw new ConvoyException(
-          400, "parse_exception", "failed to parse geo_point [" + node + "]: " + e.getMessage());
+          ErrorCode.PARSE, "failed to parse geo_point [" + node + "]: " + e.getMessage());
     }
   }
 

@@ -7,6 +7,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.mapping.ObjectField;
 import dev.convoy.index.mapping.ObjectField.Dynamic;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.List;
@@ -150,8 +151,7 @@ final class StructureParser {
     }
     if (parent.dynamic() == Dynamic.STRICT) {
       throw new ConvoyException(
-          400,
-          "strict_dynamic_mapping_exception",
+          ErrorCode.STRICT_DYNAMIC_MAPPING,
           "mapping set to strict, dynamic introduction of [%s] within [%s] is not allowed"
               .formatted(names.getFirst(), parent.name().isEmpty() ? "_doc" : parent.name()));
     }

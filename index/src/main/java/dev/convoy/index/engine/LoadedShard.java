@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadedShard {
   private final DecoderReference decoder;
+  private final EngineResources resources;
   private final List<FrozenTail> frozenTails = new ArrayList<>();
   private List<Segment> segments;
   private SeqNoSet flushedDeletions;
@@ -32,7 +33,7 @@ final class LoadedShard {
   /** A tail that takes no more records, with the shard's state at its end. */
   record FrozenTail(Tail tail, History history, SeqNoSet deletions, DecoderState decoderState) {}
 
-  private LoadedShard(List<Segment> segments, DecoderReference decoder) {
+  private LoadedShard(List<Segment> segments, DecoderReference decoder, EngineResources resources) {
     this.segments = List.copyOf(segments);
     flushedDeletions = SeqNoSet.EMPTY;
     for (Segment segment : segments) {
@@ -40,10 +41,15 @@ final class LoadedShard {
       flushedDeletions = flushedDeletions.withAll(replaced, 0, replaced.length);
     }
     this.decoder = decoder;
-    tail = new Tail(getFlushedEnd(), getFlushedDigest(), flushedDeletions);
+    this.resources = resources;
+    tail = new Tail(resources, getFlushedEnd(), getFlushedDigest(), flushedDeletions);
   }
 
-  static LoadedShard load(ShardDirectory directory, ShardId shardId, DecoderReference decoder)
+  static LoadedShard load(
+      ShardDirectory directory,
+      ShardId shardId,
+      DecoderReference decoder,
+      EngineResources resources)
       throws IOException {
     var segments = new ArrayList<Segment>();
     try {
@@ -57,7 +63,7 @@ final class LoadedShard {
                   + directory.getPath());
         }
       }
-      return new LoadedShard(segments, decoder);
+      return new LoadedShard(segments, decoder, resources);
     } catch (IOException | RuntimeException failure) {
       segments.forEach(Segment::release);
       throw failure;
@@ -87,7 +93,8 @@ final class LoadedShard {
               tail.getDeletions(),
               new DecoderState(getTailMapping(), getDecoder().saveState()));
       frozenTails.add(frozen);
-      tail = new Tail(frozen.history.end(), frozen.history.endDigest(), frozen.deletions);
+      tail =
+          new Tail(resources, frozen.history.end(), frozen.history.endDigest(), frozen.deletions);
     }
   }
 

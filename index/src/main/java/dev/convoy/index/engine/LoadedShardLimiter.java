@@ -9,18 +9,8 @@ import java.util.Objects;
  * shards. A shard with unflushed operations stays loaded.
  */
 final class LoadedShardLimiter {
-  /** Half of Linux's default {@code vm.max_map_count}. */
-  private static final int MAX_MAPPING_COUNT = 32_768;
-
-  /** A searched segment of 20 fields takes 6 to 12 KB, so at most a tenth of the heap is used. */
-  private static final int HEAP_BYTES_PER_SEGMENT = 128 << 10;
 
   private static final int MAX_FAILED_PROBE_COUNT = 64;
-
-  /** Shared by all engines, because the kernel limits mappings per process. */
-  static final LoadedShardLimiter PROCESS_WIDE =
-      new LoadedShardLimiter(
-          Math.min(MAX_MAPPING_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SEGMENT));
 
   private final long maxSegmentCount;
   private final LinkedHashMap<ShardEngine, Integer> segmentCounts = new LinkedHashMap<>();

@@ -1,7 +1,6 @@
 package dev.convoy.index.engine;
 
 import dev.convoy.index.engine.segment.Segment;
-import dev.convoy.index.engine.segment.SegmentWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,11 @@ final class MergeSelector {
   private static final int MAX_SOURCE_COUNT = 32;
   private static final long MAX_SEGMENT_BYTES = 256 << 20;
 
-  private MergeSelector() {}
+  private final int maxValueCount;
+
+  MergeSelector(int maxValueCount) {
+    this.maxValueCount = maxValueCount;
+  }
 
   record Candidate(long sizeBytes, int maxValueCount, boolean hasDeletions) {
     static Candidate of(Segment segment, SeqNoSet deletions) {
@@ -40,7 +43,7 @@ final class MergeSelector {
    * Returns the oldest merge that grows all of its sources enough. A merge in the middle of a
    * backlog would leave runs that are too short to merge between its result and the previous one.
    */
-  static @Nullable Range selectMerge(List<Candidate> segments) {
+  @Nullable Range selectMerge(List<Candidate> segments) {
     for (int from = 0; from < segments.size(); from++) {
       long totalBytes = 0;
       long largestBytes = 0;
@@ -58,7 +61,7 @@ final class MergeSelector {
   }
 
   /** Approaches {@code maxSegmentCount} as far as the size limits allow, then purges deletions. */
-  static @Nullable Range selectForcedMerge(List<Candidate> segments, int maxSegmentCount) {
+  @Nullable Range selectForcedMerge(List<Candidate> segments, int maxSegmentCount) {
     int excessCount = segments.size() - Math.max(1, maxSegmentCount);
     for (int from = 0; from < segments.size() && excessCount > 0; from++) {
       int to = findLargestEnd(segments, from, excessCount + 1);
@@ -74,14 +77,14 @@ final class MergeSelector {
     return null;
   }
 
-  private static int findLargestEnd(List<Candidate> segments, int from, int maxCount) {
+  private int findLargestEnd(List<Candidate> segments, int from, int maxCount) {
     long sizeBytes = 0;
     long valueCount = 0;
     int to = from;
     for (; to < segments.size() && to - from < maxCount; to++) {
       sizeBytes += segments.get(to).sizeBytes;
       valueCount += segments.get(to).maxValueCount;
-      if (sizeBytes > MAX_SEGMENT_BYTES || valueCount > SegmentWriter.MAX_VALUE_COUNT) {
+      if (sizeBytes > MAX_SEGMENT_BYTES || valueCount > maxValueCount) {
         break;
       }
     }

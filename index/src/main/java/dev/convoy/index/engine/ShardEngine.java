@@ -45,7 +45,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   private final ShardId shardId;
   private final ShardDirectory directory;
-  private final LoadedShardLimiter limiter;
+  private final EngineResources resources;
+  private final MergeSelector mergeSelector;
   private final Object mergeLock = new Object();
   private final Object flushLock = new Object();
 
@@ -85,23 +86,25 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   private record RetainedHistory(History history, @Nullable Segment segment) {}
 
-  private ShardEngine(ShardId shardId, ShardDirectory directory, LoadedShardLimiter limiter) {
+  private ShardEngine(ShardId shardId, ShardDirectory directory, EngineResources resources) {
     this.shardId = shardId;
     this.directory = directory;
-    this.limiter = limiter;
+    this.resources = resources;
+    this.mergeSelector = new MergeSelector(resources.segmentWriter.getMaxValueCount());
     this.searchViews = new ViewCache(shardId, TailIndexer.Scope.ALL_FIELDS);
     this.lookupViews = new ViewCache(shardId, TailIndexer.Scope.IDS);
     this.appliedEnd = directory.getEnd();
   }
 
-  /** Opens the last commit by listing {@code directory}, which the first flush creates. */
+  /** Opens an engine outside a node. It shares no limit with another engine. */
   public static ShardEngine open(Path directory, ShardId shardId) throws IOException {
-    return open(directory, shardId, LoadedShardLimiter.PROCESS_WIDE);
+    return open(directory, shardId, new EngineResources(Long.MAX_VALUE, Long.MAX_VALUE));
   }
 
-  static ShardEngine open(Path directory, ShardId shardId, LoadedShardLimiter limiter)
+  /** Opens the last commit by listing {@code directory}, which the first flush creates. */
+  public static ShardEngine open(Path directory, ShardId shardId, EngineResources resources)
       throws IOException {
-    return new ShardEngine(shardId, ShardDirectory.open(directory), limiter);
+    return new ShardEngine(shardId, ShardDirectory.open(directory), resources);
   }
 
   @Override
@@ -229,14 +232,14 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   @Override
   public void merge() throws IOException {
     if (directory.listSegments().size() >= MergeSelector.MIN_SOURCE_COUNT) {
-      runMerges(MergeSelector::selectMerge);
+      runMerges(mergeSelector::selectMerge);
     }
   }
 
   @Override
   public void forceMerge(int maxSegmentCount) throws IOException {
     flush();
-    runMerges(segments -> MergeSelector.selectForcedMerge(segments, maxSegmentCount));
+    runMerges(segments -> mergeSelector.selectForcedMerge(segments, maxSegmentCount));
   }
 
   @Override
@@ -263,7 +266,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     } finally {
       stateLock.unlock();
     }
-    limiter.removeEngine(this);
+    resources.loadedShards.removeEngine(this);
     synchronized (mergeLock) {
       synchronized (flushLock) {
         directory.close();
@@ -392,9 +395,9 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     checkNoApplyFailure();
     isRecentlyUsed = true;
     if (loadedShard == null) {
-      loadedShard = LoadedShard.load(directory, shardId, decoder);
+      loadedShard = LoadedShard.load(directory, shardId, decoder, resources);
       idleSummary = null;
-      limiter.registerEngine(this, loadedShard.getSegments().size());
+      resources.loadedShards.registerEngine(this, loadedShard.getSegments().size());
     }
     return loadedShard;
   }
@@ -514,7 +517,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       SegmentWriter.@Nullable Purge purge,
       BiConsumer<LoadedShard, Segment> install)
       throws IOException {
-    Segment segment = SegmentWriter.writeSegment(directory.getPath(), shardId, contents, purge);
+    Segment segment =
+        resources.segmentWriter.writeSegment(directory.getPath(), shardId, contents, purge);
     try {
       if (searchViews.getIndexedCost() > 0) {
         segment.preloadColumns();
@@ -535,7 +539,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
             segment.retain();
             install.accept(shard, segment);
             directory.replaceSegments(shard.getSegments().stream().map(Segment::getName).toList());
-            limiter.registerEngine(this, shard.getSegments().size());
+            resources.loadedShards.registerEngine(this, shard.getSegments().size());
           });
     } finally {
       updateLock.unlock();

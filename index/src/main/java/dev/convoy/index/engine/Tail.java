@@ -2,7 +2,6 @@ package dev.convoy.index.engine;
 
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
-import dev.convoy.index.engine.segment.SegmentWriter;
 import dev.convoy.index.engine.tail.TailHistory;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.model.RecordCursor;
@@ -21,15 +20,10 @@ final class Tail implements Consumer<Operation> {
   /** A tail that nobody flushes is frozen at these limits, which bound the size of a segment. */
   private static final int FREEZE_OPERATION_COUNT = 4 * FLUSH_OPERATION_COUNT;
 
-  /** A value takes two or more bytes of a large source, and so four of the estimate. */
-  private static final long FREEZE_HEAP_BYTES =
-      Math.min(48 << 20, 4L * SegmentWriter.MAX_VALUE_COUNT);
-
-  private static final long FLUSH_HEAP_BYTES = FREEZE_HEAP_BYTES / 2;
-
   /** The heap that the columns of a small document take, spare array capacity included. */
   private static final int SMALL_DOCUMENT_COLUMN_BYTES = 260;
 
+  private final EngineResources resources;
   private final TailHistory history;
   private final TailIndexer indexer = new TailIndexer(TailIndexer.Scope.ALL_FIELDS);
   private final TailIndexer idIndexer = new TailIndexer(TailIndexer.Scope.IDS);
@@ -42,7 +36,8 @@ final class Tail implements Consumer<Operation> {
   private int recordOffset;
 
   /** {@code deletions} covers the operations before {@code firstSeqNo}. */
-  Tail(long firstSeqNo, long digestBefore, SeqNoSet deletions) {
+  Tail(EngineResources resources, long firstSeqNo, long digestBefore, SeqNoSet deletions) {
+    this.resources = resources;
     this.history = new TailHistory(firstSeqNo, digestBefore);
     this.deletions = deletions;
   }
@@ -94,11 +89,11 @@ final class Tail implements Consumer<Operation> {
   }
 
   boolean shouldFlush() {
-    return hasReachedLimit(FLUSH_OPERATION_COUNT, FLUSH_HEAP_BYTES);
+    return hasReachedLimit(FLUSH_OPERATION_COUNT, resources.maxTailBytes / 2);
   }
 
   boolean shouldFreeze() {
-    return hasReachedLimit(FREEZE_OPERATION_COUNT, FREEZE_HEAP_BYTES);
+    return hasReachedLimit(FREEZE_OPERATION_COUNT, resources.maxTailBytes);
   }
 
   /** Counts columns that are not built yet, because one search may build those of every tail. */

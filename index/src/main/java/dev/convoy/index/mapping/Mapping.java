@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.mapping.ObjectField.Dynamic;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -111,7 +112,7 @@ public final class Mapping {
 
   /** Returns the error for an invalid mapping, or for a document that violates its mapping. */
   public static ConvoyException createParsingError(String reason) {
-    return new ConvoyException(400, "mapper_parsing_exception", reason);
+    return new ConvoyException(ErrorCode.MAPPER_PARSING, reason);
   }
 
   /** Adds the fields of {@code update} and changes mutable parameters. Fails on a conflict. */

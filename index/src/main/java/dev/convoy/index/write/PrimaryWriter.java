@@ -2,6 +2,9 @@ package dev.convoy.index.write;
 
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.index.ShardWriter.MappingUpdateRequired;
+import dev.convoy.index.ShardWriter.Preparation;
+import dev.convoy.index.ShardWriter.Prepared;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.Operation.Kind;
 import dev.convoy.index.document.Origin;
@@ -10,6 +13,7 @@ import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.document.RecordEncoder;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
@@ -34,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class PrimaryWriter implements ShardWriter {
 
   private static final Failure ROLLED_OVER =
-      new Failure(new ConvoyException(503, ROLLED_OVER_ERROR, "the backing index was rolled over"));
+      new Failure(
+          new ConvoyException(ErrorCode.INDEX_ROLLED_OVER, "the backing index was rolled over"));
 
   private final ShardId shardId;
   private final long epoch;
@@ -209,7 +214,7 @@ public final class PrimaryWriter implements ShardWriter {
     }
     if (current == null) {
       throw new ConvoyException(
-          404, "document_missing_exception", "[" + item.id() + "]: document missing");
+          ErrorCode.DOCUMENT_MISSING, "[" + item.id() + "]: document missing");
     }
     return new Success(
         Outcome.NOOP, epoch, current.primaryTerm(), current.seqNo(), current.version());
@@ -252,11 +257,11 @@ public final class PrimaryWriter implements ShardWriter {
 
   static ConvoyException createConflict(String id, String cause) {
     return new ConvoyException(
-        409, "version_conflict_engine_exception", "[" + id + "]: version conflict, " + cause);
+        ErrorCode.VERSION_CONFLICT, "[" + id + "]: version conflict, " + cause);
   }
 
   static ConvoyException createValidationError(String cause) {
     return new ConvoyException(
-        400, "action_request_validation_exception", "Validation Failed: 1: " + cause + ";");
+        ErrorCode.REQUEST_VALIDATION, "Validation Failed: 1: " + cause + ";");
   }
 }

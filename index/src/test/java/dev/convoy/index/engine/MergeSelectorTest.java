@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MergeSelectorTest {
+  private static final MergeSelector SELECTOR = new MergeSelector(30_000_000);
+
   @ParameterizedTest
   @ValueSource(ints = {0, 30, 80})
   void boundsSegmentCountAndRewrittenBytes(int tinyFlushPercentage) {
@@ -50,19 +52,19 @@ class MergeSelectorTest {
   void forcedMergeSkipsFullSegmentsAndPurgesDeletions() {
     var full = new Candidate(256 << 20, 1, false);
     var small = new Candidate(1000, 1, false);
-    assertThat(MergeSelector.selectForcedMerge(List.of(full, small, small, small), 3))
+    assertThat(SELECTOR.selectForcedMerge(List.of(full, small, small, small), 3))
         .isEqualTo(new Range(1, 3));
-    assertThat(MergeSelector.selectForcedMerge(List.of(full, small), 1)).isNull();
-    assertThat(MergeSelector.selectForcedMerge(List.of(full, new Candidate(1000, 1, true)), 1))
+    assertThat(SELECTOR.selectForcedMerge(List.of(full, small), 1)).isNull();
+    assertThat(SELECTOR.selectForcedMerge(List.of(full, new Candidate(1000, 1, true)), 1))
         .isEqualTo(new Range(1, 2));
   }
 
   /** Merges until nothing is selected, and returns the rewritten bytes. */
   private static long runMerges(List<Candidate> segments) {
     long mergedBytes = 0;
-    for (Range range = MergeSelector.selectMerge(segments);
+    for (Range range = SELECTOR.selectMerge(segments);
         range != null;
-        range = MergeSelector.selectMerge(segments)) {
+        range = SELECTOR.selectMerge(segments)) {
       List<Candidate> sources = segments.subList(range.from(), range.to());
       long sizeBytes = sources.stream().mapToLong(Candidate::sizeBytes).sum();
       mergedBytes += sizeBytes;

@@ -187,13 +187,13 @@ class ShardEngineTest {
 
   @Test
   void idleShardsAreUnloadedAndKeepTheirWriters() throws IOException {
-    var limiter = new LoadedShardLimiter(0);
-    try (var log = new RandomLog(ShardEngine.open(directory, SHARD_ID, limiter), 3)) {
+    var resources = new EngineResources(/* loadedSegmentBytes= */ 0, Long.MAX_VALUE);
+    try (var log = new RandomLog(ShardEngine.open(directory, SHARD_ID, resources), 3)) {
       log.appendOperations(200);
       log.getPrimary().flush();
       IndexReader loadedReader = getCachedReader(log.getPrimary());
       assertThat(getCachedReader(log.getPrimary())).isSameAs(loadedReader);
-      try (var other = ShardEngine.open(directory.resolve("other"), SHARD_ID, limiter)) {
+      try (var other = ShardEngine.open(directory.resolve("other"), SHARD_ID, resources)) {
         other.apply(log.getRecords().getFirst());
         assertThat(getCachedReader(log.getPrimary())).isNotSameAs(loadedReader);
         assertThat(other.getUnflushedBytes()).isPositive();

@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.UpdateAliases;
@@ -83,8 +84,7 @@ public final class Aliases {
     ClusterState state = transaction.getState();
     if (Names.isUsed(state, alias)) {
       throw new ConvoyException(
-          400,
-          "invalid_alias_name_exception",
+          ErrorCode.INVALID_ALIAS_NAME,
           "an index or data stream exists with the same name as the alias [" + alias + "]");
     }
     if (!Names.isUsed(state, target)) {

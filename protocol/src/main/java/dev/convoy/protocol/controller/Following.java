@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -27,8 +28,7 @@ public final class Following {
   /** Returns the 403 for a change of {@code name}, which only the leader may make. */
   public static ConvoyException createWriteError(ClusterInfo cluster, String name) {
     return new ConvoyException(
-        403,
-        "status_exception",
+        ErrorCode.FOLLOWER_READ_ONLY,
         "[%s] is read-only in follower cluster [%s]: send writes to the leader cluster [%s]"
             .formatted(name, cluster.getName(), cluster.getLeader()));
   }
@@ -47,8 +47,7 @@ public final class Following {
     ClusterInfo current = transaction.getCluster();
     if (!ClusterSettings.getRemoteSeeds(current).containsKey(remoteCluster)) {
       throw new ConvoyException(
-          404,
-          "no_such_remote_cluster_exception",
+          ErrorCode.REMOTE_CLUSTER_NOT_FOUND,
           "no such remote cluster: [%s]".formatted(remoteCluster));
     }
     boolean neverFailedOver = current.getEpoch() == 1 && !Leadership.hasGroup(current);

@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.Resource;
 import java.util.Comparator;
@@ -61,9 +62,7 @@ record IndexTemplate(
     List<String> patterns = JsonFields.getStrings(body, "index_patterns");
     if (patterns.isEmpty()) {
       throw new ConvoyException(
-          400,
-          "action_request_validation_exception",
-          "Validation Failed: 1: index patterns are missing;");
+          ErrorCode.REQUEST_VALIDATION, "Validation Failed: 1: index patterns are missing;");
     }
     patterns.forEach(pattern -> Names.checkResourceName(pattern.replace('*', 'x')));
     JsonNode dataStream = JsonFields.getObject(body, "data_stream", "timestamp_field");
@@ -93,8 +92,7 @@ record IndexTemplate(
       Resource component = state.findResource(Resource.Kind.COMPONENT_TEMPLATE, componentName);
       if (component == null) {
         throw new ConvoyException(
-            400,
-            "invalid_index_template_exception",
+            ErrorCode.INVALID_INDEX_TEMPLATE,
             "index template [%s] needs the component template [%s]".formatted(name, componentName));
       }
       content = content.overrideWith(TemplateContent.parseComponent(component));

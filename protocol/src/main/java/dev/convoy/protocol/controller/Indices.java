@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.IndexInfo;
@@ -72,7 +73,7 @@ final class Indices {
     if (Names.isUsed(transaction.getState(), name)) {
       String kind = transaction.getState().streams().containsKey(name) ? "data_stream" : "index";
       throw new ConvoyException(
-          400, "resource_already_exists_exception", "%s [%s] already exists".formatted(kind, name));
+          ErrorCode.RESOURCE_ALREADY_EXISTS, "%s [%s] already exists".formatted(kind, name));
     }
   }
 
@@ -80,7 +81,7 @@ final class Indices {
     int limit = ClusterSettings.getMaxShardCount(transaction.getCluster());
     if (transaction.getState().shards().size() > limit) {
       throw new ConvoyException(
-          400, "validation_exception", "this action would exceed [cluster.max_shards] of " + limit);
+          ErrorCode.VALIDATION, "this action would exceed [cluster.max_shards] of " + limit);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import java.util.Arrays;
 import java.util.List;
@@ -59,6 +60,6 @@ final class JsonFields {
   }
 
   private static ConvoyException createParseError(String reason) {
-    return new ConvoyException(400, "x_content_parse_exception", reason);
+    return new ConvoyException(ErrorCode.CONTENT_PARSE, reason);
   }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.FailoverInfo;
@@ -12,8 +13,6 @@ import java.util.Set;
 /** The metadata changes by which a cluster becomes the leader or learns of another one. */
 public final class Leadership {
   /** The error type of a refusal that usually ends within seconds. */
-  public static final String BLOCKED_ERROR_TYPE = "cluster_block_exception";
-
   private static final int MIN_GROUP_SIZE = 3;
 
   private Leadership() {}
@@ -120,8 +119,7 @@ public final class Leadership {
   static void checkCatalogWritable(Transaction transaction) {
     if (transaction.isCatalogBlocked()) {
       throw new ConvoyException(
-          503,
-          BLOCKED_ERROR_TYPE,
+          ErrorCode.WRITES_BLOCKED,
           "cluster [%s] has no write lease or is transferring its leadership"
               .formatted(transaction.getCluster().getName()));
     }

@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexOrigin;
 import java.nio.charset.StandardCharsets;
@@ -27,9 +28,7 @@ final class Names {
     }
     if (problem != null) {
       throw new ConvoyException(
-          400,
-          "invalid_index_name_exception",
-          "Invalid index name [%s], %s".formatted(name, problem));
+          ErrorCode.INVALID_INDEX_NAME, "Invalid index name [%s], %s".formatted(name, problem));
     }
   }
 

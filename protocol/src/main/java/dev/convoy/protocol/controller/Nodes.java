@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RegisterNode;
@@ -113,7 +114,7 @@ public final class Nodes {
   public static NodeInfo getNode(ClusterState state, String name) {
     NodeInfo node = state.nodes().get(name);
     if (node == null) {
-      throw new ConvoyException(404, "resource_not_found_exception", "no such node [" + name + "]");
+      throw new ConvoyException(ErrorCode.RESOURCE_NOT_FOUND, "no such node [" + name + "]");
     }
     return node;
   }

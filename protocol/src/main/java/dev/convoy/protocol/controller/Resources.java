@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.Collection;
@@ -54,8 +55,7 @@ final class Resources {
     Resource resource = transaction.getState().findResource(key.getKind(), key.getName());
     if (resource == null) {
       throw new ConvoyException(
-          404,
-          isTemplate ? "index_template_missing_exception" : "resource_not_found_exception",
+          isTemplate ? ErrorCode.INDEX_TEMPLATE_MISSING : ErrorCode.RESOURCE_NOT_FOUND,
           "%s [%s] missing"
               .formatted(key.getKind().name().toLowerCase(Locale.ROOT), key.getName()));
     }

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.SettingsChange;
 import java.util.List;
@@ -65,7 +66,7 @@ public final class Settings {
   }
 
   static ConvoyException createError(String reason) {
-    return new ConvoyException(400, "settings_exception", reason);
+    return new ConvoyException(ErrorCode.INVALID_SETTINGS, reason);
   }
 
   private static SettingsChange flattenWithKeys(

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CommitPin;
 import dev.convoy.model.proto.RecordCommit;
@@ -76,8 +77,7 @@ public final class StoreCommands {
             || current.equals(request.getCommit());
     if (request.getTerm() != placement.getTerm() || !baseIsCurrent) {
       throw new ConvoyException(
-          409,
-          "version_conflict_engine_exception",
+          ErrorCode.VERSION_CONFLICT,
           "shard [%s] has term %d and commit [%s], but the upload expected term %d and commit [%s]"
               .formatted(
                   ShardId.fromKey(placement.getKey()),

@@ -1,6 +1,5 @@
 package dev.convoy.server.admin;
 
-import dev.convoy.model.ConvoyException;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.http.Privilege;
@@ -8,32 +7,16 @@ import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
-import java.io.Closeable;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 
 /** The administration endpoints and the transport handlers behind them. */
-public final class AdminModule implements Closeable {
-  private static final int THREAD_COUNT = 2;
-  private static final int QUEUE_CAPACITY = 10_000;
-
-  private final ExecutorService blockingExecutor =
-      new ThreadPoolExecutor(
-          THREAD_COUNT,
-          THREAD_COUNT,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(QUEUE_CAPACITY),
-          Thread.ofPlatform().name("admin-", 0).daemon().factory(),
-          (_, _) -> {
-            throw ConvoyException.overloaded("the administration queue is full");
-          });
+public final class AdminModule {
+  private final Executor blockingExecutor;
   private final NodeConfig config;
   private final MetadataService metadata;
   private final CopyClient copies;
@@ -46,7 +29,9 @@ public final class AdminModule implements Closeable {
       Transport transport,
       MetadataService metadata,
       ShardService shards,
-      NodeStatisticsService.Sources sources) {
+      NodeStatisticsService.Sources sources,
+      NodeExecutors executors) {
+    blockingExecutor = executors.adminWorkers;
     this.config = config;
     this.metadata = metadata;
     var nodes = new NodeClient(transport, metadata);
@@ -92,11 +77,5 @@ public final class AdminModule implements Closeable {
         Privilege.READ,
         Set.of(),
         _ -> CompletableFuture.supplyAsync(metrics::scrape, blockingExecutor));
-  }
-
-  @Override
-  public void close() {
-    // An interrupt would close the file channels that a task is reading.
-    blockingExecutor.shutdown();
   }
 }

@@ -2,6 +2,7 @@ package dev.convoy.server.admin;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ChangeControllers;
@@ -74,8 +75,7 @@ public final class ControllerEndpoints {
                       .orElseThrow(
                           () ->
                               new ConvoyException(
-                                  503,
-                                  "cluster_manager_not_discovered_exception",
+                                  ErrorCode.CONTROLLER_NOT_DISCOVERED,
                                   "the controllers have no leader"));
               return metadata.submit(
                   Command.newBuilder()

@@ -6,11 +6,11 @@ import dev.convoy.model.proto.NodeInfo.DiskLevel;
 import dev.convoy.model.proto.SetDiskLevel;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.runtime.NodeExecutors;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -26,13 +26,13 @@ public final class DiskMonitor implements Closeable {
   private final NodeConfig config;
   private final MetadataService metadata;
   private final FileStore fileStore;
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("disk-monitor").daemon().factory());
+  private final ScheduledExecutorService timer;
   private volatile long freeBytes;
   private volatile long totalBytes;
 
-  public DiskMonitor(NodeConfig config, MetadataService metadata) throws IOException {
+  public DiskMonitor(NodeConfig config, MetadataService metadata, NodeExecutors executors)
+      throws IOException {
+    timer = executors.createScheduler("disk-monitor");
     this.config = config;
     this.metadata = metadata;
     this.fileStore = Files.getFileStore(config.dataDir());

@@ -104,7 +104,7 @@ final class HealthMonitor {
     try {
       return assessIndices(state, selector.apply(state));
     } catch (ConvoyException error) {
-      return error.getStatus() == 404
+      return error.isIndexNotFound()
           ? CompletableFuture.completedFuture(new Assessment(state, UNAVAILABLE, Map.of()))
           : CompletableFuture.failedFuture(error);
     }

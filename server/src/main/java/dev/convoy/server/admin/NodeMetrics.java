@@ -7,7 +7,6 @@ import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.http.HttpServer;
-import dev.convoy.server.http.MemoryBudget;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.metadata.MetadataService;
@@ -58,12 +57,6 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
     monitor.addGauge("convoy.disk.size.bytes", sources.disk()::getTotalBytes);
     addClusterGauges(metadata);
     addCopyGauges(shards);
-  }
-
-  public void addBudget(MemoryBudget budget) {
-    monitor.addGauge("convoy.budget.used.bytes", budget::getUsedBytes, "budget", budget.getName());
-    monitor.addGauge(
-        "convoy.budget.limit.bytes", budget::getLimitBytes, "budget", budget.getName());
   }
 
   @Override

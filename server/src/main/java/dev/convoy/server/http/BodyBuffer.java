@@ -1,6 +1,8 @@
 package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
@@ -34,8 +36,7 @@ final class BodyBuffer {
     }
     if (requiredBytes > maxBytes) {
       throw new ConvoyException(
-          413,
-          "content_too_long_exception",
+          ErrorCode.CONTENT_TOO_LONG,
           "request body exceeds the limit of %d bytes; split it into smaller requests"
               .formatted(maxBytes));
     }

@@ -1,6 +1,7 @@
 package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -88,7 +89,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       closing = true;
     } else if (event instanceof IdleStateEvent && context.channel().config().isAutoRead()) {
       abortReceiving(
-          new ConvoyException(408, "timeout_exception", "the request body stopped arriving"));
+          new ConvoyException(ErrorCode.REQUEST_TIMEOUT, "the request body stopped arriving"));
     }
     writeResponses(context);
   }

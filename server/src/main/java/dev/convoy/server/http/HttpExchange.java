@@ -1,6 +1,7 @@
 package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -79,9 +79,7 @@ final class HttpExchange {
     }
     admission = null;
     Executor executor =
-        admitted.body.getLength() > MAX_INLINE_BODY_BYTES
-            ? ForkJoinPool.commonPool()
-            : Runnable::run;
+        admitted.body.getLength() > MAX_INLINE_BODY_BYTES ? options.workers() : Runnable::run;
     var _ =
         CompletableFuture.completedFuture(admitted)
             .thenComposeAsync(_ -> invokeHandler(admitted, ioThread), executor)
@@ -119,7 +117,9 @@ final class HttpExchange {
     }
     var body =
         new BodyBuffer(
-            route.privilege() == Privilege.WRITE ? options.writeBudget() : options.readBudget(),
+            route.privilege() == Privilege.WRITE
+                ? options.budgets().writeBodies
+                : options.budgets().readBodies,
             options.maxBodyBytes());
     body.ensureCapacity(HttpUtil.getContentLength(head, 0L));
     return new Admission(match, permittedNames, body);
@@ -149,23 +149,21 @@ final class HttpExchange {
         && !origin.endsWith("://" + headers.get(HttpHeaderNames.HOST))
         && !headers.contains("sec-fetch-site", "same-origin", true)) {
       throw new ConvoyException(
-          403, "security_exception", "cross-origin requests are refused: [" + origin + "]");
+          ErrorCode.ACCESS_DENIED, "cross-origin requests are refused: [" + origin + "]");
     }
   }
 
   private void checkContentHeaders() {
     if (!CONTENT_ENCODINGS.contains(getContentEncoding())) {
       throw new ConvoyException(
-          415,
-          "illegal_argument_exception",
+          ErrorCode.UNSUPPORTED_MEDIA_TYPE,
           "Content-Encoding [" + getContentEncoding() + "] is not supported; use gzip");
     }
     String contentType = head.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
     if (!contentType.startsWith("application/json")
         && UNSUPPORTED_MEDIA_TYPE.matcher(contentType).find()) {
       throw new ConvoyException(
-          406,
-          "illegal_argument_exception",
+          ErrorCode.NOT_ACCEPTABLE,
           "Content-Type [" + contentType + "] is not supported; use application/json");
     }
   }

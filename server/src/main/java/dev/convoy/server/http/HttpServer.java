@@ -1,5 +1,6 @@
 package dev.convoy.server.http;
 
+import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -19,6 +20,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -94,16 +96,15 @@ public final class HttpServer implements Closeable {
    * What the server serves, and its limits.
    *
    * @param sslContext null for plain HTTP
-   * @param writeBudget holds the bodies of {@link Privilege#WRITE} routes
-   * @param readBudget holds all other bodies, so that a write overload refuses no search
+   * @param workers run the work that is too long for an I/O thread
    */
   public record Options(
       Router router,
       Authorizer authorizer,
       @Nullable SslContext sslContext,
       long maxBodyBytes,
-      MemoryBudget writeBudget,
-      MemoryBudget readBudget,
+      HeapBudgets budgets,
+      Executor workers,
       ResponseObserver observer) {}
 
   /** Sees the response to every routed request, on an I/O thread. */

@@ -1,6 +1,7 @@
 package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
@@ -25,18 +26,17 @@ public final class RestErrors {
       case ConvoyException expected -> expected;
       case JacksonException malformed ->
           new ConvoyException(
-              400, "json_parse_exception", "malformed JSON: " + malformed.getOriginalMessage());
+              ErrorCode.JSON_PARSE, "malformed JSON: " + malformed.getOriginalMessage());
       default -> {
         LOGGER.error("request failed with an unexpected error", failure);
-        yield new ConvoyException(500, "internal_server_error", failure.toString());
+        yield new ConvoyException(ErrorCode.INTERNAL, failure.toString());
       }
     };
   }
 
   public static ConvoyException createAccessError(Privilege privilege, String name) {
     return new ConvoyException(
-        403,
-        "security_exception",
+        ErrorCode.ACCESS_DENIED,
         "the credential lacks the [%s] privilege on [%s]"
             .formatted(privilege.name().toLowerCase(Locale.ROOT), name));
   }

@@ -1,6 +1,7 @@
 package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Quantities;
 import java.time.Duration;
@@ -105,7 +106,7 @@ public record RestRequest(
     if (tree.isMissingNode()) {
       return Json.MAPPER.createObjectNode();
     }
-    throw new ConvoyException(400, "parse_exception", "request body must be a JSON object");
+    throw new ConvoyException(ErrorCode.PARSE, "request body must be a JSON object");
   }
 
   /** Throws a 403 unless the caller holds the route's privilege on this index or stream name. */

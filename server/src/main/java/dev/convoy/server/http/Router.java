@@ -1,6 +1,7 @@
 package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,8 +105,7 @@ public final class Router {
     }
     if (entry == null) {
       throw new ConvoyException(
-          405,
-          "method_not_allowed_exception",
+          ErrorCode.METHOD_NOT_ALLOWED,
           "Incorrect HTTP method for uri [%s] and method [%s], allowed: %s"
               .formatted(path, method, node.entries.keySet()));
     }

@@ -1,5 +1,6 @@
 package dev.convoy.server.metadata;
 
+import dev.convoy.server.runtime.NodeExecutors;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.Objects;
@@ -7,8 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -21,12 +20,8 @@ final class Async implements Executor, Closeable {
   private final ScheduledExecutorService executor;
 
   /** Starts one thread. Tasks submitted after {@link #close} are dropped. */
-  Async(String threadName) {
-    executor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().name(threadName).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+  Async(NodeExecutors executors, String threadName) {
+    executor = executors.createScheduler(threadName);
   }
 
   /** Calls {@code onSuccess} or, with the unwrapped cause, {@code onFailure}, on any thread. */

@@ -12,6 +12,7 @@ import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.RoleChanges;
 import dev.convoy.protocol.controller.Transaction;
 import dev.convoy.protocol.failover.WriteLease;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import java.io.Closeable;
 import java.time.Duration;
@@ -46,11 +47,12 @@ final class CatalogFetcher implements Closeable {
 
   private final CommitLoop loop;
   private final RemoteClusters remotes;
-  private final Async decoder = new Async("catalog-decoder");
+  private final Async decoder;
   private final Map<String, Source> sources = new HashMap<>();
   private volatile OptionalLong freshAtNanos = OptionalLong.empty();
 
-  CatalogFetcher(CommitLoop loop, RemoteClusters remotes) {
+  CatalogFetcher(CommitLoop loop, RemoteClusters remotes, NodeExecutors executors) {
+    decoder = new Async(executors, "catalog-decoder");
     this.loop = loop;
     this.remotes = remotes;
   }

@@ -13,6 +13,7 @@ import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.StopWitness;
 import dev.convoy.protocol.controller.Upgrades;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
@@ -39,8 +40,9 @@ final class ControllerNode implements Closeable {
   private final ControllerDirectory controllers;
   private final Transport transport;
   private final StateHistory history = new StateHistory();
-  private final StatePublisher publisher = new StatePublisher(history);
-  private final Async timer = new Async("controller-timer");
+  private final NodeExecutors executors;
+  private final StatePublisher publisher;
+  private final Async timer;
   private final StopWitness stopWitness = new StopWitness();
   private final RaftSupervisor supervisor;
   private final FailureDetector detector;
@@ -51,8 +53,15 @@ final class ControllerNode implements Closeable {
   private volatile boolean closed;
 
   /** Starts Raft. */
-  ControllerNode(NodeConfig config, ControllerDirectory controllers, Transport transport)
+  ControllerNode(
+      NodeConfig config,
+      ControllerDirectory controllers,
+      Transport transport,
+      NodeExecutors executors)
       throws IOException {
+    this.executors = executors;
+    publisher = new StatePublisher(history, executors);
+    timer = new Async(executors, "controller-timer");
     this.config = config;
     this.controllers = controllers;
     this.transport = transport;
@@ -62,6 +71,7 @@ final class ControllerNode implements Closeable {
             controllers,
             transport,
             history,
+            executors,
             () -> timer.execute(this::startSessionWhenReady));
     detector = new FailureDetector(System.nanoTime());
     transport.registerRequestHandler(Action.RAFT, this::handleRaftRequest);
@@ -181,7 +191,14 @@ final class ControllerNode implements Closeable {
         session =
             new LeaderSession(
                 new LeaderContext(
-                    config.clusterName(), term, controllers, transport, raft, history, detector));
+                    config.clusterName(),
+                    term,
+                    controllers,
+                    transport,
+                    raft,
+                    history,
+                    detector,
+                    executors));
       }
     } else if (raft != null) {
       raft.changeMembers(

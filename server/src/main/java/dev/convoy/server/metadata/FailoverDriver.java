@@ -2,6 +2,7 @@ package dev.convoy.server.metadata;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.FailoverMessage;
@@ -167,8 +168,7 @@ final class FailoverDriver {
     } else {
       promotionResult.completeExceptionally(
           new ConvoyException(
-              503,
-              "promotion_failed_exception",
+              ErrorCode.PROMOTION_FAILED,
               "cluster [%s] was not elected within %d s: a majority of %s is unreachable or still grants the lease to [%s]"
                   .formatted(
                       cluster.getName(),

@@ -1,6 +1,7 @@
 package dev.convoy.server.metadata;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportException;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Finds one cluster's Raft leader and sends requests to it. Callers retry. Thread-safe. */
 final class LeaderClient {
   static final Duration RETRY_DELAY = Duration.ofMillis(25);
-
-  private static final String NOT_LEADER_TYPE = "not_controller_leader_exception";
 
   private final Transport transport;
   private final List<String> seeds;
@@ -35,13 +34,14 @@ final class LeaderClient {
    * Returns the answer of a node that does not lead. {@code addresses} starts with its best guess.
    */
   static ConvoyException createNotLeaderError(List<String> addresses) {
-    return new ConvoyException(503, NOT_LEADER_TYPE, String.join(",", addresses));
+    return new ConvoyException(ErrorCode.NOT_CONTROLLER_LEADER, String.join(",", addresses));
   }
 
   /** Returns whether {@code failure} means that the request did not get a leader's answer. */
   static boolean isRetryable(Throwable failure) {
     return failure instanceof TransportException
-        || (failure instanceof ConvoyException error && error.getType().equals(NOT_LEADER_TYPE));
+        || (failure instanceof ConvoyException error
+            && error.hasCode(ErrorCode.NOT_CONTROLLER_LEADER));
   }
 
   /** Returns the known addresses, the presumed leader's first. */
@@ -118,7 +118,7 @@ final class LeaderClient {
       return;
     }
     currentAddress = null;
-    if (failure.getType().equals(NOT_LEADER_TYPE) && !failure.getReason().isEmpty()) {
+    if (failure.hasCode(ErrorCode.NOT_CONTROLLER_LEADER) && !failure.getReason().isEmpty()) {
       controllerAddresses = List.of(failure.getReason().split(",", -1));
       currentAddress =
           controllerAddresses.getFirst().equals(address) ? null : controllerAddresses.getFirst();

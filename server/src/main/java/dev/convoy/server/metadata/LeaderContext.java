@@ -1,6 +1,7 @@
 package dev.convoy.server.metadata;
 
 import dev.convoy.protocol.controller.FailureDetector;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Transport;
 
 /** What the parts of one {@link LeaderSession} share. */
@@ -11,4 +12,5 @@ record LeaderContext(
     Transport transport,
     RaftMember raft,
     StateHistory history,
-    FailureDetector detector) {}
+    FailureDetector detector,
+    NodeExecutors executors) {}

@@ -42,7 +42,7 @@ final class LeaderSession implements Closeable {
     loop = new CommitLoop(context);
     surveyor = new ShardSurveyor(context.transport(), loop);
     var remotes = new RemoteClusters(context);
-    catalogFetcher = new CatalogFetcher(loop, remotes);
+    catalogFetcher = new CatalogFetcher(loop, remotes, context.executors());
     failover = new FailoverDriver(loop, remotes, surveyor);
     loop.start(this::runBackgroundWork);
   }

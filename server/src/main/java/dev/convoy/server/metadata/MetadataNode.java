@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.ClusterInfo;
@@ -20,6 +21,7 @@ import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.WriteLease;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
@@ -43,33 +45,40 @@ public final class MetadataNode implements MetadataService, Closeable {
 
   private final NodeConfig config;
   private final Transport transport;
-  private final Async timer = new Async("metadata-timer");
-  private final Async samplerThread = new Async("shard-sampler");
+  private final Async timer;
+  private final Async samplerThread;
   private final @Nullable ControllerNode controller;
   private final LeaderClient client;
   private final StateReplica replica;
   private final Heartbeats heartbeats;
   private final ControllerAdministration administration;
 
-  private MetadataNode(NodeConfig config, Transport transport, ControllerDirectory controllers)
+  private MetadataNode(
+      NodeConfig config,
+      Transport transport,
+      ControllerDirectory controllers,
+      NodeExecutors executors)
       throws IOException {
+    timer = new Async(executors, "metadata-timer");
+    samplerThread = new Async(executors, "shard-sampler");
     this.config = config;
     this.transport = transport;
     controller =
         controllers.getConfiguredNames().contains(config.nodeName())
-            ? new ControllerNode(config, controllers, transport)
+            ? new ControllerNode(config, controllers, transport, executors)
             : null;
     client = new LeaderClient(transport, List.copyOf(controllers.getAddresses().values()));
-    replica = new StateReplica(client);
+    replica = new StateReplica(client, executors);
     heartbeats =
         new Heartbeats(config.nodeName(), transport, controllers, client, timer, this::findSession);
     administration = new ControllerAdministration(transport, controllers, controller);
   }
 
   /** Starts the node's control plane. With no configured controller, this node is the only one. */
-  public static MetadataNode start(NodeConfig config, Transport transport) throws IOException {
+  public static MetadataNode start(NodeConfig config, Transport transport, NodeExecutors executors)
+      throws IOException {
     var controllers = new ControllerDirectory(config);
-    var node = new MetadataNode(config, transport, controllers);
+    var node = new MetadataNode(config, transport, controllers, executors);
     node.registerHandlers();
     node.replica.addListener((state, _) -> node.heartbeats.recordStateVersion(state.version()));
     node.replica.addListener(
@@ -274,7 +283,7 @@ public final class MetadataNode implements MetadataService, Closeable {
             timer.schedule(
                 LeaderClient.RETRY_DELAY, () -> sendAttempt(request, deadlineNanos, response));
           } else if (failure instanceof ConvoyException error
-              && error.getType().equals(Leadership.BLOCKED_ERROR_TYPE)
+              && error.hasCode(ErrorCode.WRITES_BLOCKED)
               && remaining.compareTo(COMMAND_TIMEOUT.minus(BLOCKED_TIMEOUT)) > 0) {
             timer.schedule(
                 BLOCKED_RETRY_DELAY, () -> sendAttempt(request, deadlineNanos, response));
@@ -299,8 +308,7 @@ public final class MetadataNode implements MetadataService, Closeable {
 
   private ConvoyException createTimeoutError() {
     return new ConvoyException(
-        503,
-        "cluster_manager_not_discovered_exception",
+        ErrorCode.CONTROLLER_NOT_DISCOVERED,
         "no controller leader of cluster [%s] answered in time; the change may or may not have been applied"
             .formatted(config.clusterName()));
   }

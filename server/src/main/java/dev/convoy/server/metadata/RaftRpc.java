@@ -3,8 +3,10 @@ package dev.convoy.server.metadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.protocol.controller.VoteGuard;
 import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.ByteArrayInputStream;
@@ -17,7 +19,6 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -50,13 +51,16 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private final VoteGuard voteGuard;
 
   /** Ratis's handlers block. Each peer has one request of a kind in flight. */
-  private final ExecutorService handlers =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().name("raft-handler-", 0).daemon().factory());
+  private final ExecutorService handlers;
 
   private @Nullable RaftServer server;
 
-  RaftRpc(Transport transport, ControllerDirectory controllers, VoteGuard voteGuard) {
+  RaftRpc(
+      Transport transport,
+      ControllerDirectory controllers,
+      VoteGuard voteGuard,
+      NodeExecutors executors) {
+    handlers = executors.createCachedPool("raft-handler");
     this.transport = transport;
     this.controllers = controllers;
     this.voteGuard = voteGuard;
@@ -139,7 +143,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   }
 
   static ConvoyException createUnavailableError(String reason) {
-    return new ConvoyException(503, "raft_exception", reason);
+    return new ConvoyException(ErrorCode.RAFT_FAILURE, reason);
   }
 
   private byte[] dispatchRequest(byte[] payload) {

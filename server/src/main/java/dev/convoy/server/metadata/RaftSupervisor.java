@@ -11,6 +11,7 @@ import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
 import dev.convoy.server.config.ConfigException;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.metadata.RaftDirectory.RaftGroupInfo;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -48,6 +49,7 @@ final class RaftSupervisor implements Closeable {
   private final String nodeName;
   private final ControllerDirectory controllers;
   private final Transport transport;
+  private final NodeExecutors executors;
   private final StateHistory history;
   private final Runnable leaderReadyListener;
   private final RaftDirectory directory;
@@ -62,8 +64,10 @@ final class RaftSupervisor implements Closeable {
       ControllerDirectory controllers,
       Transport transport,
       StateHistory history,
+      NodeExecutors executors,
       Runnable leaderReadyListener)
       throws IOException {
+    this.executors = executors;
     this.nodeName = config.nodeName();
     this.controllers = controllers;
     this.transport = transport;
@@ -209,7 +213,7 @@ final class RaftSupervisor implements Closeable {
             nodeName,
             directory,
             group,
-            new RaftRpc(transport, controllers, boot.voteGuard),
+            new RaftRpc(transport, controllers, boot.voteGuard, executors),
             boot.voteGuard,
             history);
     started.setLeaderReadyListener(leaderReadyListener);

@@ -3,12 +3,14 @@ package dev.convoy.server.metadata;
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
 import dev.convoy.model.proto.MessagePart;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.protocol.controller.CatalogExport;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Peer;
 import java.io.Closeable;
 import java.time.Duration;
@@ -26,15 +28,17 @@ final class StatePublisher implements Closeable {
 
   private final StateHistory history;
   private final PartCache partCache = new PartCache();
-  private final Async deltaThread = new Async("metadata-deltas");
+  private final Async deltaThread;
 
   /** A snapshot takes up to a second to encode, which must not delay the deltas. */
-  private final Async snapshotThread = new Async("metadata-snapshots");
+  private final Async snapshotThread;
 
   private volatile EncodedDelta lastDelta = EncodedDelta.NONE;
   private volatile EncodedDelta lastSnapshot = EncodedDelta.NONE;
 
-  StatePublisher(StateHistory history) {
+  StatePublisher(StateHistory history, NodeExecutors executors) {
+    deltaThread = new Async(executors, "metadata-deltas");
+    snapshotThread = new Async(executors, "metadata-snapshots");
     this.history = history;
   }
 
@@ -106,8 +110,7 @@ final class StatePublisher implements Closeable {
     if (!CatalogExport.isReadable(
         state.cluster(), reader, request.getLineage(), request.getEpoch())) {
       throw new ConvoyException(
-          503,
-          "catalog_not_ready_exception",
+          ErrorCode.CATALOG_NOT_READY,
           "cluster [%s] has no catalog of epoch %d for [%s] yet"
               .formatted(state.cluster().getName(), request.getEpoch(), reader));
     }

@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.protocol.controller.ChangedKeys;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import java.io.Closeable;
 import java.time.Duration;
@@ -16,12 +17,13 @@ final class StateReplica implements Closeable {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
 
   private final LeaderClient client;
-  private final Async thread = new Async("metadata-listeners");
+  private final Async thread;
   private final List<ListenerSubscription> subscriptions = new ArrayList<>();
   private final VersionWaiters waiters = new VersionWaiters();
   private volatile ClusterState state = ClusterState.EMPTY;
 
-  StateReplica(LeaderClient client) {
+  StateReplica(LeaderClient client, NodeExecutors executors) {
+    thread = new Async(executors, "metadata-listeners");
     this.client = client;
   }
 

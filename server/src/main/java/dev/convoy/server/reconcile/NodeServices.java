@@ -1,6 +1,7 @@
 package dev.convoy.server.reconcile;
 
 import com.google.protobuf.Message;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.Command;
 import dev.convoy.server.copy.ShardService;
@@ -32,7 +33,8 @@ record NodeServices(
   void writeItems(List<BulkItem> items) {
     coordinator.write(items, new WriteOptions(Blocking.REQUEST_TIMEOUT, false, _ -> true)).join();
     for (BulkItem item : items) {
-      if (item.getResult() instanceof WriteResult.Failure(var error) && error.getStatus() != 409) {
+      if (item.getResult() instanceof WriteResult.Failure(var error)
+          && !error.hasCode(ErrorCode.VERSION_CONFLICT)) {
         throw error;
       }
     }

@@ -3,6 +3,7 @@ package dev.convoy.server.reconcile;
 import com.google.protobuf.ByteString;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.document.LogLineage;
+import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
@@ -19,7 +20,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -29,9 +29,8 @@ import org.apache.lucene.util.IOUtils;
  *
  * <p>A shard has an upstream only once the leader has recovered its tail, so nothing is lost.
  */
-public record PrefixRollback(Transport transport, CommitStore store, Path scratchDirectory) {
-  /** Each rebuild holds a memory tail and uses a core. */
-  private static final Semaphore INDEXING_PERMITS = new Semaphore(4, true);
+public record PrefixRollback(
+    EngineResources resources, Transport transport, CommitStore store, Path scratchDirectory) {
 
   /** Completes with false, having changed nothing, if the logs share no intact prefix. */
   public CompletableFuture<Boolean> storeSharedPrefix(
@@ -92,8 +91,8 @@ public record PrefixRollback(Transport transport, CommitStore store, Path scratc
       return false;
     }
     Path directory = Files.createTempDirectory(scratchDirectory, "rollback");
-    INDEXING_PERMITS.acquireUninterruptibly();
-    try (ShardIndex prefix = ShardEngine.open(directory, shardId)) {
+    resources.getScratchEnginePermits().acquireUninterruptibly();
+    try (ShardIndex prefix = ShardEngine.open(directory, shardId, resources)) {
       copyPrefix(index, prefix, fork.getEnd());
       new TailReplay(index, prefix)
           .replayTail(end -> sendRequest(request.sourceAddress(), forkRequest.setFromSeqNo(end)));
@@ -101,7 +100,7 @@ public record PrefixRollback(Transport transport, CommitStore store, Path scratc
       prefix.merge();
       store.upload(shardId, request.term(), prefix).join();
     } finally {
-      INDEXING_PERMITS.release();
+      resources.getScratchEnginePermits().release();
       IOUtils.rm(directory);
     }
     return true;

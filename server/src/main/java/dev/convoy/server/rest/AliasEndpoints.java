@@ -2,6 +2,7 @@ package dev.convoy.server.rest;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.Command;
@@ -179,7 +180,6 @@ public final class AliasEndpoints {
   }
 
   private static ConvoyException createMissingError(List<String> aliases) {
-    return new ConvoyException(
-        404, "aliases_not_found_exception", "aliases " + aliases + " missing");
+    return new ConvoyException(ErrorCode.ALIASES_NOT_FOUND, "aliases " + aliases + " missing");
   }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.server.rest;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.Command;
@@ -89,7 +90,7 @@ public final class ResourceEndpoints {
             .filter(resource -> Wildcards.matches(pattern, resource.getName()))
             .toList();
     if (matches.isEmpty() && !pattern.contains("*")) {
-      throw new ConvoyException(404, "resource_not_found_exception", "[" + pattern + "] not found");
+      throw new ConvoyException(ErrorCode.RESOURCE_NOT_FOUND, "[" + pattern + "] not found");
     }
     return matches;
   }

@@ -1,5 +1,6 @@
 package dev.convoy.server.runtime;
 
+import dev.convoy.index.engine.EngineResources;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.server.monitor.MonitorRegistry;
 import java.util.List;
@@ -13,7 +14,7 @@ public final class HeapBudgets {
   /** What a node needs whatever its heap. Small heaps take it from the share of the tails. */
   private static final long BASE_HEAP_BYTES = 192 << 20;
 
-  private static final int MAX_TOTAL_PERCENT = 85;
+  private static final int MAX_TOTAL_PERCENT = 88;
 
   public final long heapBytes;
 
@@ -72,12 +73,12 @@ public final class HeapBudgets {
     tailLimitBytes = tailFlushBytes * 4 / 3;
     recordQueueBytes = Math.min(128 << 20, 4 * percent);
     segmentWriterBytes = Math.min(1200 << 20, 10 * percent);
-    loadedSegmentBytes = Math.min(384 << 20, 5 * percent);
+    loadedSegmentBytes = Math.min(384 << 20, 4 * percent);
     searchCacheBytes = percent;
-    storeTransferBytes = Math.min(128 << 20, 3 * percent);
+    storeTransferBytes = Math.min(192 << 20, 6 * percent);
     maxDocumentBytes = heapBytes / 256;
 
-    requests = new MemoryBudget("requests", 31 * percent);
+    requests = new MemoryBudget("requests", 30 * percent);
     writes = requests.createChild("writes", 22 * percent);
     writeBodies = writes.createChild("write_bodies", 12 * percent);
     writeItems = writes.createChild("write_items", 10 * percent);
@@ -95,6 +96,11 @@ public final class HeapBudgets {
 
   public static HeapBudgets ofMaxHeap() {
     return new HeapBudgets(Runtime.getRuntime().maxMemory());
+  }
+
+  /** Returns the limits for this node's engines. Each call starts a separate account. */
+  public EngineResources createEngineResources() {
+    return new EngineResources(loadedSegmentBytes, segmentWriterBytes);
   }
 
   public long getTotalBytes() {
@@ -121,9 +127,9 @@ public final class HeapBudgets {
             searches,
             responses)) {
       monitor.addGauge(
-          "convoy.memory.budget.used.bytes", budget::getUsedBytes, "budget", budget.getName());
+          "convoy.budget.used.bytes", budget::getUsedBytes, "budget", budget.getName());
       monitor.addGauge(
-          "convoy.memory.budget.limit.bytes", budget::getLimitBytes, "budget", budget.getName());
+          "convoy.budget.limit.bytes", budget::getLimitBytes, "budget", budget.getName());
     }
   }
 }

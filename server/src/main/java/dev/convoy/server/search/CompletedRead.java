@@ -53,9 +53,7 @@ record CompletedRead<R>(
   ConvoyException describeFailure(ShardFailure failure) {
     ConvoyException error = failure.error();
     ShardId shardId = failure.target().shardId();
-    return new ConvoyException(
-        error.getStatus(),
-        error.getType(),
+    return error.withReason(
         "shard [%s][%d] cannot answer: %s"
             .formatted(getIndexName(shardId), shardId.shard(), error.getReason()));
   }

@@ -6,6 +6,7 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.hit.Hit;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
@@ -174,7 +175,7 @@ record DeleteByQueryEndpoint(
         deletedCount++;
         return;
       }
-      boolean isConflict = error.getStatus() == 409;
+      boolean isConflict = error.hasCode(ErrorCode.VERSION_CONFLICT);
       conflictCount += isConflict ? 1 : 0;
       if (!isConflict || !proceedsOnConflict) {
         status = Math.max(status, error.getStatus());

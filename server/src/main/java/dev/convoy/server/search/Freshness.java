@@ -3,6 +3,7 @@ package dev.convoy.server.search;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -17,8 +18,6 @@ import tools.jackson.core.JsonGenerator;
  */
 record Freshness(long stalenessNanos, boolean stale, boolean incomplete) {
   static final Freshness CURRENT = new Freshness(0, false, false);
-
-  private static final String ERROR_TYPE = "stale_follower_exception";
 
   /** A copy that is at most this far behind is healthy, and a read waits for it to catch up. */
   private static final long HEALTHY_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -74,11 +73,11 @@ record Freshness(long stalenessNanos, boolean stale, boolean incomplete) {
   }
 
   static ConvoyException createError(String reason) {
-    return new ConvoyException(503, ERROR_TYPE, reason);
+    return new ConvoyException(ErrorCode.STALE_COPY, reason);
   }
 
   static boolean isFreshnessError(ConvoyException error) {
-    return error.getType().equals(ERROR_TYPE);
+    return error.hasCode(ErrorCode.STALE_COPY);
   }
 
   /** Returns the freshness of the same snapshot {@code ageNanos} later. */

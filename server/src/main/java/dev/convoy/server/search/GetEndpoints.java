@@ -7,6 +7,7 @@ import dev.convoy.index.search.hit.SourceFilter;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.DocumentRouting;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
@@ -214,8 +215,7 @@ record GetEndpoints(ReadCoordinator coordinator) {
     }
     if (item.document == null) {
       throw new ConvoyException(
-          404,
-          "resource_not_found_exception",
+          ErrorCode.RESOURCE_NOT_FOUND,
           "Document not found [%s]/[%s]".formatted(item.indexName, item.id));
     }
     return RestResponse.ofJson(200, item.document.source());

@@ -4,6 +4,7 @@ import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import java.time.Duration;
 import java.util.UUID;
 
@@ -32,8 +33,7 @@ record Pin(UUID id, Duration keepAlive) {
 
   static ConvoyException createMissingError() {
     return new ConvoyException(
-        404,
-        "search_context_missing_exception",
+        ErrorCode.SEARCH_CONTEXT_MISSING,
         "the scroll or point in time has expired, was closed, or was lost in a restart");
   }
 }

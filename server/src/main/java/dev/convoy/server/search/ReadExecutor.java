@@ -1,6 +1,7 @@
 package dev.convoy.server.search;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.server.runtime.NodeExecutors;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import java.util.concurrent.CompletableFuture;
@@ -30,20 +31,14 @@ final class ReadExecutor implements Executor, AutoCloseable {
   private final ThreadLocal<InlineCredit> inlineCredit = ThreadLocal.withInitial(InlineCredit::new);
   private final HashedWheelTimer coarseTimer =
       new HashedWheelTimer(
-          Thread.ofPlatform().name("search-timer").daemon().factory(), 10, TimeUnit.MILLISECONDS);
+          NodeExecutors.createThreadFactory("search-timer"), 10, TimeUnit.MILLISECONDS);
   private final Semaphore permits = new Semaphore(MAX_ACTIVE_READS);
 
-  /** A fork-join pool wakes its most recently idle thread, whose caches are still warm. */
-  private final ForkJoinPool pool =
-      new ForkJoinPool(
-          Runtime.getRuntime().availableProcessors(),
-          owner -> {
-            var thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(owner);
-            thread.setName("search-" + thread.threadId());
-            return thread;
-          },
-          null,
-          true);
+  private final ForkJoinPool pool;
+
+  ReadExecutor(NodeExecutors executors) {
+    pool = executors.createForkJoinPool("search");
+  }
 
   /** Two token buckets of an I/O thread, each as the time at which it is no longer empty. */
   private static final class InlineCredit {

@@ -4,6 +4,7 @@ import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -59,8 +60,7 @@ record ReadRoutes(Router router, ReadExecutor executor) {
   /** Throws a 400 unless a request's list of documents, searches or ids has a valid length. */
   static void checkItemCount(String name, int count) {
     if (count == 0) {
-      throw new ConvoyException(
-          400, "action_request_validation_exception", "the request has no [" + name + "]");
+      throw new ConvoyException(ErrorCode.REQUEST_VALIDATION, "the request has no [" + name + "]");
     }
     SearchLimits.checkLimit("the number of [" + name + "]", count, MAX_ITEM_COUNT);
   }

@@ -5,6 +5,8 @@ import dev.convoy.server.admin.CopyClient;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
@@ -12,9 +14,9 @@ import java.io.Closeable;
 
 /** Wires the read path of one node. */
 public final class SearchModule implements Closeable {
-  private final ReadExecutor executor = new ReadExecutor();
+  private final ReadExecutor executor;
   private final PinnedSnapshots pins = new PinnedSnapshots();
-  private final SlowStart slowStart = new SlowStart();
+  private final SlowStart slowStart;
   private final ReadCoordinator coordinator;
   private final SearchService searches;
   private final PointInTimeService pointsInTime;
@@ -27,7 +29,11 @@ public final class SearchModule implements Closeable {
       String zone,
       Transport transport,
       MetadataService metadata,
-      ShardService shards) {
+      ShardService shards,
+      HeapBudgets budgets,
+      NodeExecutors executors) {
+    executor = new ReadExecutor(executors);
+    slowStart = new SlowStart(executors);
     var localReader = new LocalReader(nodeName, metadata, shards, pins, executor, slowStart);
     var remoteReader = new RemoteReader(transport, localReader, executor);
     var dispatcher =

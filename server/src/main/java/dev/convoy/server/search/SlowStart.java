@@ -1,9 +1,8 @@
 package dev.convoy.server.search;
 
+import dev.convoy.server.runtime.NodeExecutors;
 import java.time.Duration;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -29,15 +28,12 @@ final class SlowStart implements AutoCloseable {
 
   private final AtomicInteger searchCount = new AtomicInteger();
   private final AtomicReference<@Nullable Long> startNanos = new AtomicReference<>();
-  private final ThreadPoolExecutor replayer =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_QUEUED_SEARCHES),
-          Thread.ofPlatform().name("search-replay").daemon().factory(),
-          new ThreadPoolExecutor.DiscardOldestPolicy());
+  private final ThreadPoolExecutor replayer;
+
+  SlowStart(NodeExecutors executors) {
+    replayer = executors.createBoundedPool("search-replay", 1, MAX_QUEUED_SEARCHES);
+    replayer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardOldestPolicy());
+  }
 
   boolean isFinished() {
     return replayer.isShutdown();

@@ -3,6 +3,7 @@ package dev.convoy.server.security;
 import static dev.convoy.model.proto.Resource.Kind.CREDENTIAL;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.format.FeatureLevel;
@@ -40,7 +41,7 @@ record ApiKeyEndpoints(MetadataService metadata) {
     if (name.equals(ApiKey.ADMIN_NAME)
         || metadata.getState().findResource(CREDENTIAL, name) != null) {
       throw new ConvoyException(
-          400, "resource_already_exists_exception", "API key [" + name + "] already exists");
+          ErrorCode.RESOURCE_ALREADY_EXISTS, "API key [" + name + "] already exists");
     }
     ApiKey key = ApiKey.generate(name);
     var credential =

@@ -67,7 +67,10 @@ final class CopyRebuild {
       return CompletableFuture.completedFuture(false);
     }
     return new PrefixRollback(
-            context.transport, context.commitStore, context.directory.getScratchDirectory())
+            context.engineResources,
+            context.transport,
+            context.commitStore,
+            context.directory.getScratchDirectory())
         .storeSharedPrefix(shardId, index, request);
   }
 
@@ -108,7 +111,7 @@ final class CopyRebuild {
       if (downloaded) {
         DataDirectory.moveDurably(directory, target);
       }
-      ShardIndex index = ShardEngine.open(target, shardId);
+      ShardIndex index = ShardEngine.open(target, shardId, context.engineResources);
       var replacement =
           new RecoveredCopy(shardId, copyId, index.getAppliedEnd(), DiskRecovery.readDigest(index));
       HostedCopy previous = Objects.requireNonNull(context.copies.get(shardId));

@@ -13,9 +13,12 @@ import dev.convoy.protocol.replication.Sender;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.FailStop;
 import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.copy.ShardWrite;
 import dev.convoy.server.copy.ShardWriteResponse;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.storage.wal.WriteAheadLog;
 import dev.convoy.transport.Action;
@@ -59,16 +62,26 @@ public final class DataNode implements ShardService, Closeable {
       NodeConfig config,
       Transport transport,
       MetadataService metadata,
-      @Nullable CommitStore commitStore)
+      @Nullable CommitStore commitStore,
+      HeapBudgets budgets,
+      NodeExecutors executors)
       throws IOException {
     var loop = new ProtocolLoop(this::tick, this::flush);
     var directory = new DataDirectory(config.dataDir());
     this.transport = transport;
     this.context =
-        new ShardContext(config.nodeName(), directory, transport, metadata, commitStore, loop);
+        new ShardContext(
+            config.nodeName(),
+            directory,
+            transport,
+            metadata,
+            commitStore,
+            loop,
+            budgets,
+            executors);
     this.writeQueue = new WriteQueue(context.workers);
     this.bootRecord = readBootRecord(directory);
-    this.recovery = new DiskRecovery(directory, new LogListener());
+    this.recovery = new DiskRecovery(directory, context.engineResources, new LogListener());
     this.flushScheduler = new FlushScheduler(context, recovery.getLog());
   }
 
@@ -77,9 +90,11 @@ public final class DataNode implements ShardService, Closeable {
       NodeConfig config,
       Transport transport,
       MetadataService metadata,
-      @Nullable CommitStore commitStore)
+      @Nullable CommitStore commitStore,
+      HeapBudgets budgets,
+      NodeExecutors executors)
       throws IOException {
-    var node = new DataNode(config, transport, metadata, commitStore);
+    var node = new DataNode(config, transport, metadata, commitStore, budgets, executors);
     ProtocolLoop loop = node.context.loop;
     for (Action action : List.of(Action.REPLICATE, Action.FOLLOW)) {
       transport.registerMessageHandler(

@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
@@ -30,14 +31,18 @@ final class DiskRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskRecovery.class);
 
   private final DataDirectory directory;
+  private final EngineResources engineResources;
   private final Map<Long, FlushedCopy> flushedCopies = new HashMap<>();
   private final WriteAheadLog log;
   private List<RecoveredCopy> recoveredCopies = List.of();
 
   private record FlushedCopy(DataDirectory.CopyLocation location, ShardIndex index, long digest) {}
 
-  DiskRecovery(DataDirectory directory, WriteAheadLog.Listener listener) throws IOException {
+  DiskRecovery(
+      DataDirectory directory, EngineResources engineResources, WriteAheadLog.Listener listener)
+      throws IOException {
     this.directory = directory;
+    this.engineResources = engineResources;
     for (DataDirectory.CopyLocation location : directory.listCopies()) {
       openFlushedCopy(location);
     }
@@ -114,7 +119,9 @@ final class DiskRecovery {
       if (!quarantined.contains(shardId)) {
         FlushedCopy flushed = flushedCopies.remove(copy.getCopyId());
         Path path = directory.getCopyDirectory(shardId, copy.getCopyId());
-        consumer.accept(copy, flushed != null ? flushed.index : ShardEngine.open(path, shardId));
+        consumer.accept(
+            copy,
+            flushed != null ? flushed.index : ShardEngine.open(path, shardId, engineResources));
       }
     }
     for (FlushedCopy unused : flushedCopies.values()) {
@@ -135,7 +142,7 @@ final class DiskRecovery {
   private void openFlushedCopy(DataDirectory.CopyLocation location) throws IOException {
     ShardIndex index = null;
     try {
-      index = ShardEngine.open(location.path(), location.shardId());
+      index = ShardEngine.open(location.path(), location.shardId(), engineResources);
       flushedCopies.put(location.copyId(), new FlushedCopy(location, index, readDigest(index)));
     } catch (IOException | RuntimeException failure) {
       IOUtils.closeWhileHandlingException(index);

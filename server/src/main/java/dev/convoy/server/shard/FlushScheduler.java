@@ -12,8 +12,7 @@ final class FlushScheduler {
   private static final long SEGMENT_BYTES = 32 << 20;
 
   /** A restart replays the unflushed part of the log into memory. */
-  private static final long MAX_LOG_BYTES =
-      Math.clamp(4 * ShardContext.TAIL_BUDGET_BYTES, 2 * SEGMENT_BYTES, 32 * SEGMENT_BYTES);
+  private final long maxLogBytes;
 
   private static final int TICKS_PER_TRIM = 10;
 
@@ -35,6 +34,8 @@ final class FlushScheduler {
   FlushScheduler(ShardContext context, WriteAheadLog log) {
     this.context = context;
     this.log = log;
+    maxLogBytes =
+        Math.clamp(4 * context.budgets.tailFlushBytes, 2 * SEGMENT_BYTES, 32 * SEGMENT_BYTES);
   }
 
   void writeFrame(byte[] frame, long ticket) {
@@ -74,8 +75,8 @@ final class FlushScheduler {
       }
     }
     context.tailBytes.set(tailBytes);
-    if (tailBytes > ShardContext.TAIL_BUDGET_BYTES) {
-      flushLargestTails(activeCopies, tailBytes - ShardContext.TAIL_BUDGET_BYTES);
+    if (tailBytes > context.budgets.tailFlushBytes) {
+      flushLargestTails(activeCopies, tailBytes - context.budgets.tailFlushBytes);
     }
     if (writtenBytes >= segmentLimit) {
       context.getReplication().flush();
@@ -112,7 +113,7 @@ final class FlushScheduler {
                           < requiredEnds.getOrDefault(copy.getCopyId(), 0L))
               .toList();
       if (!unflushed.isEmpty()) {
-        if (checkpoints.getLast().offset - checkpoints.getFirst().offset >= MAX_LOG_BYTES) {
+        if (checkpoints.getLast().offset - checkpoints.getFirst().offset >= maxLogBytes) {
           unflushed.forEach(copy -> copy.maintenance.startFlush());
         }
         return;

@@ -75,7 +75,8 @@ final class NodeReplicationHost implements ReplicationHost {
     long copyId = context.allocateCopyId();
     try {
       Path directory = context.directory.getCopyDirectory(shardId, copyId);
-      return HostedCopy.install(context, shardId, copyId, ShardEngine.open(directory, shardId));
+      return HostedCopy.install(
+          context, shardId, copyId, ShardEngine.open(directory, shardId, context.engineResources));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -3,6 +3,7 @@ package dev.convoy.server.shard;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
@@ -236,8 +237,8 @@ final class PrimaryWrites {
 
   private static boolean dependsOnDocument(WriteResult result) {
     return !(result instanceof WriteResult.Failure(ConvoyException error))
-        || error.getStatus() == 404
-        || error.getStatus() == 409;
+        || error.hasCode(ErrorCode.DOCUMENT_MISSING)
+        || error.hasCode(ErrorCode.VERSION_CONFLICT);
   }
 
   private Consumer<ShardWriteResponse> requireCurrentTerm(Consumer<ShardWriteResponse> responder) {
@@ -304,7 +305,7 @@ final class PrimaryWrites {
               ConvoyException error = RestErrors.translate(failure);
               LOGGER.debug("a write to shard {} was not prepared", write.shardId(), error);
               responder.accept(
-                  error.getStatus() < 500
+                  !error.isServerFailure()
                       ? new ShardWriteResponse.Failed(error)
                       : new ShardWriteResponse.Retry(false));
             },

@@ -10,6 +10,8 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +21,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -34,11 +35,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private static final int MAX_CONCURRENT_IMPORTS = 32;
 
   /**
-   * The chunks that imports hold in memory, and again those that downloads hold. The maximum lets
-   * one node fill 1 Gbit/s over a round trip of 140 ms.
+   * Imports, downloads and uploads each hold a third of the budget, up to this size, which lets one
+   * node fill 1 Gbit/s over a round trip of 140 ms.
    */
-  private static final int MAX_CHUNK_BYTES_IN_FLIGHT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * CHUNK_BYTES, 8 * CHUNK_BYTES);
+  private static final int MAX_CHUNK_BYTES_IN_FLIGHT = 8 * CHUNK_BYTES;
 
   private static final int MAX_UNFINISHED_COMMITS = 10_000;
 
@@ -55,14 +55,14 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   // Imports wait for another region, and share no limit with the downloads that follow them. An
   // import spends round trips on its pin and manifest, so twice the chunks in flight are admitted.
   // Admitting more large ones would make them all finish, and start their downloads, at the end.
-  private final ByteSemaphore importPermits =
-      new ByteSemaphore(2 * MAX_CHUNK_BYTES_IN_FLIGHT, 2, MAX_CONCURRENT_IMPORTS);
-  private final TransferPool importPool = createPool("store-import", MAX_CONCURRENT_IMPORTS);
+  private final ByteSemaphore importPermits;
+  private final TransferPool importPool;
+  private final int poolBytes;
   private final ByteSemaphore downloadPermits = ByteSemaphore.ofCount(MAX_CONCURRENT_DOWNLOADS);
   private final Semaphore uploadPermits = new Semaphore(MAX_CONCURRENT_UPLOADS, true);
   private final ShardLocks commitLocks = new ShardLocks();
   private final ShardLocks directoryLocks = new ShardLocks();
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService executor;
 
   /** Lets a repeated import reuse the chunks of a failed one, until any commit is recorded. */
   private final Cache<ShardTerm, Long> firstImportVersions =
@@ -76,17 +76,23 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       String nodeName,
       StoreControl control,
       Map<String, ? extends ObjectStore> stores,
-      DownloadSpace downloadSpace) {
+      DownloadSpace downloadSpace,
+      HeapBudgets budgets,
+      NodeExecutors executors) {
+    poolBytes = Math.clamp(budgets.storeTransferBytes / 3, CHUNK_BYTES, MAX_CHUNK_BYTES_IN_FLIGHT);
+    importPermits = new ByteSemaphore(2 * poolBytes, 2, MAX_CONCURRENT_IMPORTS);
+    importPool = createPool(executors, "store-import", MAX_CONCURRENT_IMPORTS);
+    executor = executors.createVirtualThreadExecutor("store");
     this.control = control;
     stores.forEach((cluster, store) -> repositories.put(cluster, new CommitRepository(store)));
     localRepository = getRepository(control.getLocalCluster());
     uploader =
-        new CommitUploader(
-            nodeName,
-            new TransferPool("store-upload", ByteSemaphore.ofCount(MAX_CONCURRENT_UPLOADS)));
+        new CommitUploader(nodeName, createPool(executors, "store-upload", MAX_CONCURRENT_UPLOADS));
     downloader =
         new CommitDownloader(
-            localRepository, createPool("store-download", MAX_CONCURRENT_DOWNLOADS), downloadSpace);
+            localRepository,
+            createPool(executors, "store-download", MAX_CONCURRENT_DOWNLOADS),
+            downloadSpace);
     collector = new GarbageCollector(control, localRepository);
     recoveries = new RecoveryQueue(control);
   }
@@ -169,9 +175,9 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     executor.shutdownNow();
   }
 
-  private static TransferPool createPool(String threadName, int maxChunkCount) {
+  private TransferPool createPool(NodeExecutors executors, String threadName, int maxChunkCount) {
     return new TransferPool(
-        threadName, new ByteSemaphore(MAX_CHUNK_BYTES_IN_FLIGHT, 1, maxChunkCount));
+        executors.createCachedPool(threadName), new ByteSemaphore(poolBytes, 1, maxChunkCount));
   }
 
   private StoredCommit uploadCommit(ShardId shardId, long term, ShardIndex index)

@@ -3,6 +3,7 @@ package dev.convoy.server.store;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.RemoteShard;
@@ -92,7 +93,7 @@ final class StoreControl {
       StoreCommand command = StoreCommand.parseFrom(payload);
       if (command.hasRecordCommit() || payload.length > MAX_REMOTE_COMMAND_BYTES) {
         throw new ConvoyException(
-            403, "security_exception", "another cluster may only pin commits and report damage");
+            ErrorCode.ACCESS_DENIED, "another cluster may only pin commits and report damage");
       }
       sender.followScope().checkIndex(getState(), command.getKey().getIndexUuid());
       return submit(localCluster, ShardId.fromKey(command.getKey()), command.toBuilder())

@@ -4,6 +4,8 @@ import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.storage.object.S3ObjectStore;
 import dev.convoy.storage.object.S3TrafficCounter;
 import dev.convoy.transport.Transport;
@@ -27,7 +29,12 @@ public final class StoreModule implements Closeable {
   private final @Nullable ObjectCommitStore commitStore;
   private volatile @Nullable Thread maintenanceThread;
 
-  private StoreModule(NodeConfig config, Transport transport, MetadataService metadata) {
+  private StoreModule(
+      NodeConfig config,
+      Transport transport,
+      MetadataService metadata,
+      HeapBudgets budgets,
+      NodeExecutors executors) {
     this.nodeName = config.nodeName();
     this.metadata = metadata;
     this.control = new StoreControl(config.clusterName(), transport, metadata);
@@ -41,14 +48,19 @@ public final class StoreModule implements Closeable {
       var downloadSpace =
           new DownloadSpace(
               2 * config.limits().minFreeDisk(), path -> path.toFile().getUsableSpace());
-      commitStore = new ObjectCommitStore(nodeName, control, clients, downloadSpace);
+      commitStore =
+          new ObjectCommitStore(nodeName, control, clients, downloadSpace, budgets, executors);
     }
   }
 
   /** Contacts no store, so a node starts while its store is down. */
   public static StoreModule start(
-      NodeConfig config, Transport transport, MetadataService metadata) {
-    return new StoreModule(config, transport, metadata);
+      NodeConfig config,
+      Transport transport,
+      MetadataService metadata,
+      HeapBudgets budgets,
+      NodeExecutors executors) {
+    return new StoreModule(config, transport, metadata, budgets, executors);
   }
 
   public static S3ObjectStore createClient(ObjectStoreConfig store) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,10 +21,9 @@ final class TransferPool {
   // Platform threads: hashing and file I/O would occupy the carriers of virtual threads.
   private final ExecutorService executor;
 
-  TransferPool(String threadName, ByteSemaphore permits) {
+  TransferPool(ExecutorService executor, ByteSemaphore permits) {
     this.permits = permits;
-    executor =
-        Executors.newCachedThreadPool(Thread.ofPlatform().name(threadName).daemon().factory());
+    this.executor = executor;
   }
 
   /** Stops at the first failure or an interrupt. No task is still running when this returns. */

@@ -1,7 +1,7 @@
 package dev.convoy.server.write;
 
-import dev.convoy.index.ShardWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import java.nio.charset.StandardCharsets;
@@ -24,9 +24,7 @@ public final class BulkItem {
     if (violation != null) {
       fail(
           new ConvoyException(
-              400,
-              "action_request_validation_exception",
-              "Validation Failed: 1: " + violation + ";"));
+              ErrorCode.REQUEST_VALIDATION, "Validation Failed: 1: " + violation + ";"));
     }
   }
 
@@ -59,7 +57,7 @@ public final class BulkItem {
   /** Returns whether the item must move on to its stream's next generation. */
   boolean wasRolledOver() {
     return result instanceof WriteResult.Failure(ConvoyException error)
-        && error.getType().equals(ShardWriter.ROLLED_OVER_ERROR);
+        && error.hasCode(ErrorCode.INDEX_ROLLED_OVER);
   }
 
   void clearResult() {

@@ -1,6 +1,7 @@
 package dev.convoy.server.write;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteItem;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -44,15 +45,14 @@ final class BulkParser {
     while (parser.hasLine()) {
       if (items.size() == maxItemCount) {
         throw new ConvoyException(
-            413,
-            "content_too_long_exception",
+            ErrorCode.CONTENT_TOO_LONG,
             "bulk exceeds the limit of %d items; split it into smaller requests"
                 .formatted(maxItemCount));
       }
       items.add(parser.readItem());
     }
     if (items.isEmpty()) {
-      throw new ConvoyException(400, "parse_exception", "request body is required");
+      throw new ConvoyException(ErrorCode.PARSE, "request body is required");
     }
     return items;
   }

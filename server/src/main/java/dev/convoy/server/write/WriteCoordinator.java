@@ -12,6 +12,8 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
 import java.io.Closeable;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** Runs a client's writes: creates missing targets, routes the items and collects their results. */
 public final class WriteCoordinator implements Closeable {
   /** While it is encoded, a source of very short values takes tens of times its size. */
-  static final long MAX_DOCUMENT_BYTES = Runtime.getRuntime().maxMemory() / 256;
+  final long maxDocumentBytes;
 
   /** A larger request runs as consecutive slices, which bounds log records and messages. */
-  private static final long MAX_SLICE_BYTES = Math.min(4 << 20, MAX_DOCUMENT_BYTES);
+  private final long maxSliceBytes;
 
   private static final int MAX_SLICE_ITEMS = 10_000;
   private static final int MAX_CREATED_TARGETS = 2000;
@@ -41,15 +42,21 @@ public final class WriteCoordinator implements Closeable {
   private final String nodeName;
   private final MetadataService metadata;
   private final PrimarySender sender;
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("write-coordinator").daemon().factory());
+  private final ScheduledExecutorService timer;
   private final AtomicLong lastRequestNumber = new AtomicLong();
   private final Set<WriteOperation> operations = ConcurrentHashMap.newKeySet();
   private final Map<String, CompletableFuture<CommandResult>> creations = new ConcurrentHashMap<>();
   private WriteOperation.@Nullable Context context;
 
-  public WriteCoordinator(String nodeName, MetadataService metadata, PrimarySender sender) {
+  public WriteCoordinator(
+      String nodeName,
+      MetadataService metadata,
+      PrimarySender sender,
+      HeapBudgets budgets,
+      NodeExecutors executors) {
+    maxDocumentBytes = budgets.maxDocumentBytes;
+    maxSliceBytes = Math.min(4 << 20, maxDocumentBytes);
+    timer = executors.createScheduler("write-coordinator");
     this.nodeName = nodeName;
     this.metadata = metadata;
     this.sender = sender;
@@ -169,12 +176,12 @@ public final class WriteCoordinator implements Closeable {
             });
   }
 
-  private static int measureSlice(List<BulkItem> items) {
+  private int measureSlice(List<BulkItem> items) {
     int maxCount = Math.min(items.size(), MAX_SLICE_ITEMS);
     long bytes = 0;
     for (int count = 0; count < maxCount; count++) {
       bytes += items.get(count).getWrite().sourceLength();
-      if (bytes > MAX_SLICE_BYTES) {
+      if (bytes > maxSliceBytes) {
         return Math.max(1, count);
       }
     }

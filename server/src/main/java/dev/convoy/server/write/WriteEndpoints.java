@@ -2,9 +2,10 @@ package dev.convoy.server.write;
 
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.server.http.MemoryBudget;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -96,7 +97,7 @@ public final class WriteEndpoints {
   private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteItem.Type type) {
     int sourceLength = type == WriteItem.Type.DELETE ? 0 : request.body().length;
     if (sourceLength == 0 && type != WriteItem.Type.DELETE) {
-      throw new ConvoyException(400, "parse_exception", "request body is required");
+      throw new ConvoyException(ErrorCode.PARSE, "request body is required");
     }
     int sourceOffset = BulkParser.skipByteOrderMark(request.body(), 0, sourceLength);
     var write =
@@ -117,7 +118,7 @@ public final class WriteEndpoints {
       List<BulkItem> items,
       Function<CheckpointToken, RestResponse> formatter) {
     WriteOptions options = WriteOptions.fromRequest(request);
-    items.forEach(WriteEndpoints::failIfOversized);
+    items.forEach(this::failIfOversized);
     long reservedBytes = (long) items.size() * ITEM_OVERHEAD_BYTES;
     itemBudget.reserve(reservedBytes);
     CompletableFuture<CheckpointToken> written =
@@ -137,15 +138,14 @@ public final class WriteEndpoints {
         .whenComplete((_, _) -> itemBudget.release(reservedBytes));
   }
 
-  private static void failIfOversized(BulkItem item) {
+  private void failIfOversized(BulkItem item) {
     int length = item.getWrite().sourceLength();
-    if (length > WriteCoordinator.MAX_DOCUMENT_BYTES) {
+    if (length > coordinator.maxDocumentBytes) {
       item.fail(
           new ConvoyException(
-              413,
-              "content_too_long_exception",
+              ErrorCode.CONTENT_TOO_LONG,
               "document of %d bytes exceeds the limit of %d bytes, which grows with the heap"
-                  .formatted(length, WriteCoordinator.MAX_DOCUMENT_BYTES)));
+                  .formatted(length, coordinator.maxDocumentBytes)));
     }
   }
 
@@ -162,7 +162,9 @@ public final class WriteEndpoints {
    */
   private static void throwIfAllRefused(List<BulkItem> items) {
     if (items.getFirst().getResult() instanceof WriteResult.Failure(ConvoyException error)
-        && (error.getStatus() == 403 || error.getStatus() == 429)
+        && (error.hasCode(ErrorCode.ACCESS_DENIED)
+            || error.hasCode(ErrorCode.FOLLOWER_READ_ONLY)
+            || error.isResourceExhausted())
         && items.stream().allMatch(item -> WriteResponses.getStatus(item) == error.getStatus())) {
       throw error;
     }

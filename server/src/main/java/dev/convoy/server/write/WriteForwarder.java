@@ -1,9 +1,9 @@
 package dev.convoy.server.write;
 
+import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.copy.ShardWrite;
 import dev.convoy.server.copy.ShardWriteResponse;
-import dev.convoy.server.http.MemoryBudget;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.time.Duration;

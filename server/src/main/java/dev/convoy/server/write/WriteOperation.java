@@ -2,6 +2,7 @@ package dev.convoy.server.write;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
@@ -144,8 +145,7 @@ final class WriteOperation {
         failBatch(
             batch,
             new ConvoyException(
-                429,
-                "cluster_block_exception",
+                ErrorCode.DISK_FULL,
                 "the disk of node [" + primary.getName() + "] is below [limits.min_free_disk]"));
         continue;
       }

@@ -7,6 +7,7 @@ import dev.convoy.model.proto.NodeInfo.DiskLevel;
 import dev.convoy.server.ScriptedMetadata;
 import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.runtime.TestRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +36,9 @@ class DiskMonitorTest {
   void reportsAFullDiskToTheController(@TempDir Path directory) throws IOException {
     String yaml = "{data_dir: ., limits: {low_free_disk: 999999tb, min_free_disk: 999999tb}}";
     var metadata = new ScriptedMetadata("node-0");
-    try (var _ = new DiskMonitor(ConfigParser.parse(yaml, directory), metadata)) {
+    try (var _ =
+        new DiskMonitor(
+            ConfigParser.parse(yaml, directory), metadata, TestRuntime.createExecutors())) {
       await().atMost(Duration.ofMinutes(1)).until(() -> !metadata.listCommands().isEmpty());
     }
     assertThat(metadata.listCommands().getFirst().getSetDiskLevel().getLevel())

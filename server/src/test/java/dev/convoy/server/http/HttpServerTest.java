@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.convoy.model.Json;
 import dev.convoy.server.Mutations;
+import dev.convoy.server.runtime.HeapBudgets;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,10 +31,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class HttpServerTest {
-  private static final int MAX_BODY_BYTES = 5000;
+  private static final int MAX_BODY_BYTES = 6000;
   private static final String CLOSE = "Connection: close";
 
-  private final MemoryBudget writeBudget = new MemoryBudget("writes", 2 * MAX_BODY_BYTES);
+  private final HeapBudgets budgets = new HeapBudgets(100_000);
   private final BlockingQueue<CompletableFuture<RestResponse>> deferred =
       new LinkedBlockingQueue<>();
   @AutoClose private HttpServer server;
@@ -71,14 +72,14 @@ class HttpServerTest {
                 Authorizer.ALLOW_ALL,
                 null,
                 MAX_BODY_BYTES,
-                writeBudget,
-                new MemoryBudget("reads", 1000),
+                budgets,
+                Thread::startVirtualThread,
                 (_, _, _) -> {}));
   }
 
   @AfterEach
   void checkThatMemoryWasReleased() {
-    await().atMost(Duration.ofMinutes(1)).until(() -> writeBudget.getUsedBytes() == 0);
+    await().atMost(Duration.ofMinutes(1)).until(() -> budgets.requests.getUsedBytes() == 0);
   }
 
   @ParameterizedTest
@@ -143,7 +144,7 @@ class HttpServerTest {
                     + formatRequest("POST /_echo", compressText(body), "Content-Encoding: gzip")
                     + formatRequest("POST /_echo", "{}", CLOSE)))
         .containsSubsequence(
-            "HTTP/1.1 413", "limit of 5000 bytes", "HTTP/1.1 413", "HTTP/1.1 413", "HTTP/1.1 200");
+            "HTTP/1.1 413", "limit of 6000 bytes", "HTTP/1.1 413", "HTTP/1.1 413", "HTTP/1.1 200");
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TrafficCounters;
@@ -82,7 +83,10 @@ final class InProcessCluster implements Closeable {
             new TransportSettings(
                 name, nodeName, config.zone(), "127.0.0.1", ports.get(index), null, null, null));
     transports.put(index, transport);
-    nodes.put(index, MetadataNode.start(config, transportDecorator.apply(transport)));
+    nodes.put(
+        index,
+        MetadataNode.start(
+            config, transportDecorator.apply(transport), TestRuntime.createExecutors()));
     return getNode(index);
   }
 

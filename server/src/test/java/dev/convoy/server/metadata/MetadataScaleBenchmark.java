@@ -8,6 +8,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.protocol.controller.RoleChanges;
+import dev.convoy.server.runtime.TestRuntime;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -40,7 +41,7 @@ class MetadataScaleBenchmark {
   @ParameterizedTest
   @ValueSource(ints = {25_000, 100_000})
   void measureControlPlane(int shardCount) throws Exception {
-    try (var timer = new Async("simulated-heartbeats");
+    try (var timer = new Async(TestRuntime.createExecutors(), "simulated-heartbeats");
         var home = new InProcessCluster("home", directory, 3);
         var east = new InProcessCluster("east", directory, 3)) {
       home.addSimulatedNodes(197, timer);

@@ -22,6 +22,7 @@ import dev.convoy.server.copy.ShardService.State;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
@@ -236,7 +237,15 @@ final class ReadCluster implements AutoCloseable {
                       CompletableFuture.runAsync(stateProcessing, Runnable::run);
                   default -> throw new UnsupportedOperationException(method);
                 });
-    var module = new SearchModule(name, zone, transport, metadata, shards);
+    var module =
+        new SearchModule(
+            name,
+            zone,
+            transport,
+            metadata,
+            shards,
+            TestRuntime.createBudgets(),
+            TestRuntime.createExecutors());
     module.registerRoutes(routers.computeIfAbsent(name, _ -> new Router()));
     modules.put(name, module);
     transports.put(name, transport);

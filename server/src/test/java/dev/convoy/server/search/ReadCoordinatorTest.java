@@ -12,6 +12,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.copy.ShardService.State;
+import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.server.search.ReadCluster.Copy;
 import dev.convoy.server.search.ReadCluster.Response;
 import dev.convoy.transport.Action;
@@ -190,7 +191,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
 
   @Test
   void slowStartEndsAfterEnoughSearchesOfSmallShards() {
-    try (var slowStart = new SlowStart()) {
+    try (var slowStart = new SlowStart(TestRuntime.createExecutors())) {
       for (int count = 0; count < SlowStart.WARM_SEARCH_COUNT; count++) {
         assertThat(slowStart.tryDecline(1, () -> true)).isFalse();
       }
@@ -296,7 +297,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
 
   @Test
   void executorRefusesReadsBeyondItsLimit() {
-    try (var executor = new ReadExecutor()) {
+    try (var executor = new ReadExecutor(TestRuntime.createExecutors())) {
       var pending = new CompletableFuture<String>();
       List<CompletableFuture<String>> admitted =
           Stream.generate(() -> executor.admit(() -> pending))

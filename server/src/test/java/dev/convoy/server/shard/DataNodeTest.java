@@ -25,6 +25,7 @@ import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.copy.ShardWrite;
 import dev.convoy.server.copy.ShardWriteResponse;
+import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
@@ -240,7 +241,14 @@ class DataNodeTest {
     NodeConfig config =
         ConfigParser.parse(
             "{cluster_name: home, node_name: %s, data_dir: %s}".formatted(name, name), directory);
-    DataNode node = DataNode.start(config, transport, metadata, null);
+    DataNode node =
+        DataNode.start(
+            config,
+            transport,
+            metadata,
+            null,
+            TestRuntime.createBudgets(),
+            TestRuntime.createExecutors());
     components.push(node);
     return node;
   }

@@ -14,6 +14,7 @@ import dev.convoy.model.proto.RecordCommit;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
+import dev.convoy.server.runtime.TestRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,9 +67,30 @@ class ObjectCommitStoreTest {
     home = new TestRegion("home");
     east = new TestRegion("east");
     Map<String, InMemoryObjectStore> stores = Map.of("home", home.store, "east", east.store);
-    primary = new ObjectCommitStore("primary", home.control, stores, space);
-    backup = new ObjectCommitStore("backup", home.control, stores, space);
-    follower = new ObjectCommitStore("follower", east.control, stores, space);
+    primary =
+        new ObjectCommitStore(
+            "primary",
+            home.control,
+            stores,
+            space,
+            TestRuntime.createBudgets(),
+            TestRuntime.createExecutors());
+    backup =
+        new ObjectCommitStore(
+            "backup",
+            home.control,
+            stores,
+            space,
+            TestRuntime.createBudgets(),
+            TestRuntime.createExecutors());
+    follower =
+        new ObjectCommitStore(
+            "follower",
+            east.control,
+            stores,
+            space,
+            TestRuntime.createBudgets(),
+            TestRuntime.createExecutors());
     String address = home.transport.getLocalPeer().address();
     east.updatePlacement(
         shard -> shard.getUpstreamBuilder().setCluster("home").setTransportAddress(address));

@@ -3,9 +3,9 @@ package dev.convoy.server.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.index.ShardWriter;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.FollowInfo;
@@ -14,6 +14,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.ScriptedMetadata;
 import dev.convoy.server.copy.ShardWrite;
 import dev.convoy.server.copy.ShardWriteResponse;
+import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.transport.TransportException;
 import java.time.Duration;
 import java.util.List;
@@ -45,7 +46,9 @@ class WriteCoordinatorTest {
             var attempt = new Attempt(node.getName(), writes, new CompletableFuture<>());
             attempts.add(attempt);
             return attempt.response;
-          });
+          },
+          TestRuntime.createBudgets(),
+          TestRuntime.createExecutors());
 
   private Duration timeout = Duration.ofMinutes(5);
   private List<BulkItem> items;
@@ -205,9 +208,7 @@ class WriteCoordinatorTest {
   void movesACreateWithAnIdThroughTheRetryWindow() throws InterruptedException {
     var rolledOver =
         new ShardWriteResponse.Committed(
-            List.of(
-                new WriteResult.Failure(
-                    new ConvoyException(503, ShardWriter.ROLLED_OVER_ERROR, ""))),
+            List.of(new WriteResult.Failure(new ConvoyException(ErrorCode.INDEX_ROLLED_OVER, ""))),
             1);
     startBulk("{\"create\":{\"_index\":\"events\",\"_id\":\"1\"}}\n{}");
     Attempt first = attempts.take();

@@ -25,13 +25,19 @@ public final class SegmentWriter {
   /** A writer holds one column at a time in the heap. */
   private static final int HEAP_BYTES_PER_VALUE = 40;
 
-  /** The values that all running flushes and merges together may hold: a fifth of the heap. */
-  public static final int MAX_VALUE_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 5 / HEAP_BYTES_PER_VALUE, 1 << 19, 30_000_000);
+  private final int maxValueCount;
+  private final Semaphore valuePermits;
 
-  private static final Semaphore VALUE_PERMITS = new Semaphore(MAX_VALUE_COUNT, true);
+  /** Concurrent calls of {@link #writeSegment} hold at most {@code heapBytes} together. */
+  public SegmentWriter(long heapBytes) {
+    maxValueCount = Math.clamp(heapBytes / HEAP_BYTES_PER_VALUE, 1 << 19, 30_000_000);
+    valuePermits = new Semaphore(maxValueCount, true);
+  }
 
-  private SegmentWriter() {}
+  /** Returns the number of values in the largest column that fits the heap budget. */
+  public int getMaxValueCount() {
+    return maxValueCount;
+  }
 
   /** Selects the documents that operations below {@code end} replaced or deleted. */
   public record Purge(LongPredicate isDeleted, long end) {}
@@ -39,7 +45,7 @@ public final class SegmentWriter {
   /**
    * Durably writes adjacent {@code sources} as one file, which appears atomically, and opens it.
    */
-  public static Segment writeSegment(
+  public Segment writeSegment(
       Path directory, ShardId shardId, List<SegmentContent> sources, @Nullable Purge purge)
       throws IOException {
     long firstSeqNo = sources.getFirst().history().firstSeqNo();
@@ -47,9 +53,8 @@ public final class SegmentWriter {
     Path path = directory.resolve(firstSeqNo + "-" + end + SegmentName.TEMPORARY_SUFFIX);
     var createdPaths = new ArrayList<>(List.of(path));
     int permitCount =
-        Math.min(
-            MAX_VALUE_COUNT, sources.stream().mapToInt(SegmentWriter::findMaxValueCount).sum());
-    VALUE_PERMITS.acquireUninterruptibly(permitCount);
+        Math.min(maxValueCount, sources.stream().mapToInt(SegmentWriter::findMaxValueCount).sum());
+    valuePermits.acquireUninterruptibly(permitCount);
     try (var output = new SegmentOutput(path)) {
       var metadata = new ByteWriter(1024);
       metadata.writeShardId(shardId);
@@ -68,7 +73,7 @@ public final class SegmentWriter {
       IOUtils.deleteFilesIgnoringExceptions(createdPaths);
       throw failure;
     } finally {
-      VALUE_PERMITS.release(permitCount);
+      valuePermits.release(permitCount);
     }
   }
 

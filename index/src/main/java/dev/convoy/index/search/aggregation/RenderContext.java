@@ -4,6 +4,7 @@ import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -47,8 +48,7 @@ final class RenderContext {
   void startBucket(@Nullable String key) {
     if (++bucketCount > SearchLimits.MAX_BUCKET_COUNT) {
       throw new ConvoyException(
-          400,
-          "too_many_buckets_exception",
+          ErrorCode.TOO_MANY_BUCKETS,
           "the response would have more than [" + SearchLimits.MAX_BUCKET_COUNT + "] buckets");
     }
     if (key != null) {

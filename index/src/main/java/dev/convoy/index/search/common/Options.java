@@ -2,6 +2,7 @@ package dev.convoy.index.search.common;
 
 import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.ZoneId;
@@ -116,7 +117,7 @@ public final class Options {
   }
 
   public static ConvoyException createError(String reason) {
-    return new ConvoyException(400, "parsing_exception", reason);
+    return new ConvoyException(ErrorCode.SEARCH_PARSING, reason);
   }
 
   public boolean has(String key) {

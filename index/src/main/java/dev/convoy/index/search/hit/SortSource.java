@@ -20,6 +20,7 @@ import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
@@ -255,7 +256,7 @@ final class SortSource {
     }
     if (key.unmappedType() == null) {
       throw new ConvoyException(
-          400, "query_shard_exception", "No mapping found for [" + name + "] in order to sort on");
+          ErrorCode.QUERY_SHARD, "No mapping found for [" + name + "] in order to sort on");
     }
     return Fields.createField(name, key.unmappedType());
   }

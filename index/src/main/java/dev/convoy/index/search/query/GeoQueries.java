@@ -8,6 +8,7 @@ import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
@@ -161,8 +162,7 @@ public final class GeoQueries {
       if (clause.options().getBoolean("ignore_unmapped", false)) {
         return MatchNoDocsQuery.INSTANCE;
       }
-      throw new ConvoyException(
-          400, "query_shard_exception", "failed to find geo field [" + name + "]");
+      throw new ConvoyException(ErrorCode.QUERY_SHARD, "failed to find geo field [" + name + "]");
     }
     if (field.type() != FieldType.GEO_POINT) {
       throw Fields.createTypeError(field, type);

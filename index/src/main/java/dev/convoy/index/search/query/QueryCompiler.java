@@ -5,6 +5,7 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -53,14 +54,13 @@ public final class QueryCompiler {
       throw createClauseLimitError();
     } catch (IllegalArgumentException | TooComplexToDeterminizeException rejected) {
       throw new ConvoyException(
-          400, "query_shard_exception", "failed to create query: " + rejected.getMessage());
+          ErrorCode.QUERY_SHARD, "failed to create query: " + rejected.getMessage());
     }
   }
 
   static ConvoyException createClauseLimitError() {
     return new ConvoyException(
-        400,
-        "too_many_clauses",
+        ErrorCode.TOO_MANY_CLAUSES,
         "the query has more than [" + SearchLimits.MAX_CLAUSE_COUNT + "] clauses");
   }
 

@@ -8,6 +8,7 @@ import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.query.TermQueries.Bound;
 import dev.convoy.index.search.query.TextQueries.MatchMode;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -80,7 +81,7 @@ final class QueryStringCompiler extends QueryParser {
           LongRangeQuery.addSetFilter(MinimumShouldMatch.apply(query, options)), options);
     } catch (ParseException malformed) {
       String reason = String.valueOf(malformed.getMessage()).lines().findFirst().orElseThrow();
-      throw new ConvoyException(400, "query_shard_exception", reason);
+      throw new ConvoyException(ErrorCode.QUERY_SHARD, reason);
     }
   }
 
