@@ -142,7 +142,7 @@ public final class Node implements Closeable {
     new CatalogEndpoints(metadata).registerRoutes(router);
     new AliasEndpoints(metadata).registerRoutes(router);
     new ResourceEndpoints(metadata).registerRoutes(router);
-    new FailoverEndpoints(metadata).registerRoutes(router);
+    new FailoverEndpoints(metadata, monitor).registerRoutes(router);
     new MaintenanceEndpoints(metadata).registerRoutes(router);
     admin.registerRoutes(router);
     new ControllerEndpoints(metadata, metadata.getControllerAdministration())

@@ -11,6 +11,8 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.failover.WriteObstacle;
+import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.server.metadata.MetadataService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -105,5 +107,21 @@ public final class ScriptedMetadata implements MetadataService {
   @Override
   public long getWriteLeaseRemainingNanos() {
     return Long.MAX_VALUE;
+  }
+
+  @Override
+  public ReadAdmission createReadAdmission() {
+    long nowNanos = System.nanoTime();
+    return new ReadAdmission(nowNanos - catalogStalenessNanos, state, Long.MIN_VALUE, nowNanos);
+  }
+
+  @Override
+  public boolean isWriteLeaseLost() {
+    return false;
+  }
+
+  @Override
+  public WriteObstacle findWriteObstacle() {
+    return null;
   }
 }

@@ -11,7 +11,6 @@ import dev.convoy.protocol.controller.CatalogExport;
 import dev.convoy.protocol.controller.CatalogMirror;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.RoleChanges;
-import dev.convoy.protocol.failover.WriteLease;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -36,19 +35,9 @@ final class CatalogHost {
     loop = process.loop;
   }
 
-  /** Returns a time before which the committed state holds every catalog change, or NEVER. */
-  long getFreshAtNanos() {
-    ClusterInfo cluster = process.getCommittedState().cluster();
-    long limitNanos = Long.MAX_VALUE;
-    if (!Leadership.isLeader(cluster)) {
-      limitNanos = mirroredAtNanos;
-    } else if (cluster.getFailover().getVotedEpoch() > cluster.getEpoch()) {
-      limitNanos = NEVER;
-    } else if (Leadership.hasGroup(cluster)) {
-      WriteLease lease = process.failover.getLease();
-      limitNanos = lease.epoch() == cluster.getEpoch() ? lease.expiresAtNanos() : NEVER;
-    }
-    return Math.min(process.getConfirmedAtNanos(), limitNanos);
+  /** Returns the time for which the leader last vouched, or NEVER. */
+  long getMirroredAtNanos() {
+    return mirroredAtNanos;
   }
 
   void tick() {
@@ -105,7 +94,7 @@ final class CatalogHost {
             state,
             region.metadata.computeDelta(baseVersion, state.version()),
             reader.region.name);
-    long freshAtNanos = loop.convertTime(getFreshAtNanos(), request.sentAtNanos);
+    long freshAtNanos = loop.convertTime(process.getCatalogFreshAtNanos(), request.sentAtNanos);
     region.world.network.send(
         loop.host,
         reader.loop,

@@ -5,16 +5,21 @@ import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import com.google.protobuf.TextFormat;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Epochs;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.failover.LeadershipConfirmation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +30,17 @@ final class ControllerProcess {
   private static final long TICK_NANOS = 100 * MILLISECOND;
   private static final long NODE_TIMEOUT_NANOS = 1000 * MILLISECOND;
 
+  private static final long RAFT_TERM = 1;
+  private static final String RAFT_PEER = "peer";
+  private static final Set<String> RAFT_MEMBERS = Set.of("leader", RAFT_PEER, "unreachable");
+
   final Region region;
   final EventLoop loop;
   final Controller controller;
   final FailoverHost failover;
   final CatalogHost catalog;
   private final World world;
+  private final LeadershipConfirmation confirmation = new LeadershipConfirmation(RAFT_TERM);
   private final long startNanos;
   private final Map<Long, Long> heartbeatNanosBySession = new HashMap<>();
   private final Map<Long, CommandResult> batchReceipts = new HashMap<>();
@@ -38,9 +48,9 @@ final class ControllerProcess {
   private final List<Runnable> commitCallbacks = new ArrayList<>();
   private @Nullable MetadataDelta uncommittedDelta;
   private ClusterState committedState;
-  private long deposedAtNanos = Long.MAX_VALUE;
+  private boolean deposed;
 
-  ControllerProcess(Region region) {
+  ControllerProcess(Region region, boolean isBoot) {
     this.region = region;
     world = region.world;
     loop = new EventLoop(world.scheduler, new Host(region.name + "-controller", region.name));
@@ -52,7 +62,7 @@ final class ControllerProcess {
             region.getState(),
             (current, update, _, _) -> update.isEmpty() ? current : update,
             world.scheduler.random.split());
-    failover = new FailoverHost(this);
+    failover = new FailoverHost(this, isBoot);
     catalog = new CatalogHost(this);
     loop.scheduleRepeatedly(TICK_NANOS, () -> submitTask(this::runMaintenance));
   }
@@ -78,6 +88,7 @@ final class ControllerProcess {
     submitTask(
         () -> {
           try {
+            updateLeaseHeld();
             CommandResult known = region.metadata.receipts.get(commandId);
             CommandResult result =
                 known != null
@@ -88,6 +99,10 @@ final class ControllerProcess {
             runAfterCommit(() -> callback.accept(result));
           } catch (ConvoyException refusal) {
             world.scheduler.trace(loop.host, () -> "refused: " + refusal.getMessage());
+            if (refusal.hasCode(ErrorCode.WRITES_BLOCKED) && !world.faultsStarted) {
+              // The setup waits for the first lease.
+              loop.schedule(TICK_NANOS, () -> executeCommand(commandId, command, callback));
+            }
           }
         });
   }
@@ -104,22 +119,47 @@ final class ControllerProcess {
 
   /** Returns the latest time at which no successor existed. */
   long getConfirmedAtNanos() {
-    return Math.min(loop.getNanoTime(), deposedAtNanos);
+    return confirmation.getConfirmedAtNanos(RAFT_MEMBERS, loop.getNanoTime());
+  }
+
+  /** Returns a time before which the committed state holds every catalog change, or NEVER. */
+  long getCatalogFreshAtNanos() {
+    return failover
+        .getAuthority()
+        .getCatalogFreshAtNanos(
+            committedState.cluster(), getConfirmedAtNanos(), catalog.getMirroredAtNanos());
+  }
+
+  ControllerStatus getStatus() {
+    return failover
+        .getAuthority()
+        .createStatus(
+            committedState, getConfirmedAtNanos(), catalog.getMirroredAtNanos(), loop.getNanoTime())
+        .build();
   }
 
   boolean isDeposed() {
-    return deposedAtNanos != Long.MAX_VALUE;
+    return deposed;
   }
 
   /** An entry in flight may still commit, without anyone learning its results. */
   void depose() {
-    deposedAtNanos = loop.getNanoTime();
+    deposed = true;
     if (uncommittedDelta != null && world.scheduler.random.nextBoolean()) {
       appendToLog(uncommittedDelta);
     }
   }
 
+  private void updateLeaseHeld() {
+    controller.setLeaseHeld(
+        failover
+            .getAuthority()
+            .holdsWriteLease(controller.getState().cluster(), loop.getNanoTime()));
+  }
+
   private void runMaintenance() {
+    confirmation.recordPeerTerm(RAFT_PEER, deposed ? RAFT_TERM + 1 : RAFT_TERM, loop.getNanoTime());
+    updateLeaseHeld();
     for (NodeInfo node : controller.getState().nodes().values()) {
       Long heardNanos = heartbeatNanosBySession.get(node.getSessionId());
       boolean alive =
@@ -173,8 +213,10 @@ final class ControllerProcess {
       world.scheduler.trace(
           loop.host,
           () ->
-              "EPOCH %d, led by %s"
-                  .formatted(delta.getCluster().getEpoch(), delta.getCluster().getLeader()));
+              "EPOCH %s, led by %s"
+                  .formatted(
+                      Epochs.format(delta.getCluster().getEpoch()),
+                      delta.getCluster().getLeader()));
     }
     region.metadata.append(delta);
     world.scheduler.trace(loop.host, () -> formatDelta(delta));

@@ -3,18 +3,19 @@ package dev.convoy.simulation;
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
-import dev.convoy.model.ClusterState;
-import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
+import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
-import dev.convoy.protocol.failover.ManualPromotion;
+import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.PeerRequest;
-import dev.convoy.protocol.failover.WriteLease;
-import java.util.HashSet;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the I/O of a controller's real {@link FailoverAgent}. */
@@ -26,27 +27,27 @@ final class FailoverHost {
   private final World world;
   private final EventLoop loop;
   private final FailoverAgent agent;
-  private final Set<PeerRequest> pendingRequests = new HashSet<>();
-  private WriteLease committedLease = WriteLease.NONE;
+  private final Set<PeerRequest> pendingRequests =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+  private LeaderAuthority committedAuthority = LeaderAuthority.NONE;
   private boolean surveying;
 
-  FailoverHost(ControllerProcess process) {
+  FailoverHost(ControllerProcess process, boolean isBoot) {
     this.process = process;
     world = process.region.world;
     loop = process.loop;
-    agent = new FailoverAgent(loop.getNanoTime());
+    agent =
+        process.controller.compute(
+            loop.getWallTimeMillis(),
+            transaction -> new FailoverAgent(transaction, isBoot, loop.getNanoTime()));
   }
 
-  /** Returns the majority's lease, cut to end before a successor of this controller can vote. */
-  WriteLease getLease() {
-    long limitNanos =
-        process.getConfirmedAtNanos() + WriteLease.discountClockDrift(WriteLease.DURATION_NANOS);
-    return new WriteLease(
-        committedLease.epoch(), Math.min(committedLease.expiresAtNanos(), limitNanos));
+  LeaderAuthority getAuthority() {
+    return committedAuthority;
   }
 
-  void requestPromotion() {
-    loop.execute(() -> process.submitTask(() -> agent.requestPromotion(false, loop.getNanoTime())));
+  void requestPromotion(boolean force) {
+    loop.execute(() -> process.submitTask(() -> agent.requestPromotion(force, loop.getNanoTime())));
   }
 
   void tick() {
@@ -57,7 +58,7 @@ final class FailoverHost {
                 agent.tick(transaction, loop.getNanoTime(), process.controller::isBehind));
     process.runAfterCommit(
         () -> {
-          committedLease = agent.getLease();
+          committedAuthority = agent.getAuthority();
           requests.forEach(this::sendRequest);
           startSurveyIfNeeded();
         });
@@ -99,34 +100,24 @@ final class FailoverHost {
     }
   }
 
-  /** Asks the primaries for their ends, on either side of a switchover. */
   private void startSurveyIfNeeded() {
-    long fenceVersion = agent.getFence().getUnconfirmedVersion();
-    ManualPromotion promotion = agent.getPromotion();
-    if (surveying || (fenceVersion == 0 && (promotion == null || !promotion.needsLocalEnds()))) {
+    EndSurvey survey = surveying ? null : agent.planEndSurvey(process.controller.getState());
+    if (survey == null) {
       return;
     }
     surveying = true;
-    ClusterState state = process.controller.getState();
-    Map<ShardId, Long> ends = new TreeMap<>();
-    Set<String> respondents = new HashSet<>();
-    for (String name : state.nodes().keySet()) {
-      Machine machine = process.region.getMachine(name);
+    List<ShardSurvey> responses = new ArrayList<>();
+    for (NodeInfo info : survey.listNodes()) {
+      Machine machine = process.region.getMachine(info.getName());
       world.network.send(
           loop.host,
           machine.host,
           () ->
               machine.execute(
                   node -> {
-                    if (node.getState().version() >= fenceVersion) {
-                      Map<ShardId, Long> nodeEnds = node.listPrimaryEnds(state);
-                      world.network.send(
-                          machine.host,
-                          loop,
-                          () -> {
-                            ends.putAll(nodeEnds);
-                            respondents.add(name);
-                          });
+                    if (node.getState().version() >= survey.createRequest().getMinStateVersion()) {
+                      ShardSurvey response = sampleEnds(node);
+                      world.network.send(machine.host, loop, () -> responses.add(response));
                     }
                   }));
     }
@@ -136,17 +127,20 @@ final class FailoverHost {
             process.submitTask(
                 () -> {
                   surveying = false;
-                  if (fenceVersion == 0 && promotion != null) {
-                    promotion.recordLocalEnds(ends);
-                  } else if (ends.size() == state.shards().size()) {
-                    ShardSurvey.Builder survey = ShardSurvey.newBuilder();
-                    ends.forEach(
-                        (shardId, end) ->
-                            survey.addSamplesBuilder().setKey(shardId.toKey()).setEnd(end));
-                    agent.getFence().confirm(fenceVersion, survey.build());
-                  } else if (respondents.size() == state.nodes().size()) {
-                    agent.getFence().confirm(fenceVersion, null);
-                  }
+                  survey.finishSurvey(responses);
                 }));
+  }
+
+  private static ShardSurvey sampleEnds(NodeProcess node) {
+    ShardSurvey.Builder response = ShardSurvey.newBuilder();
+    for (SimulatedCopy copy : node.copies.values()) {
+      ShardSample sample =
+          EndSurvey.sampleEnd(
+              node.getState(), copy.shardId, copy.getStatus(), copy.getAppliedEnd());
+      if (sample != null) {
+        response.addSamples(sample);
+      }
+    }
+    return response.build();
   }
 }

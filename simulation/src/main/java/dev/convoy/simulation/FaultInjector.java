@@ -158,7 +158,7 @@ final class FaultInjector {
       case REGION_OUTAGE -> injectRegionOutage(region, durationNanos);
       case PROMOTION -> {
         if (world.scenario.hasFailoverGroup()) {
-          scheduler.sampleElement(world.regions).getController().failover.requestPromotion();
+          scheduler.sampleElement(world.regions).getController().failover.requestPromotion(false);
         }
       }
     }

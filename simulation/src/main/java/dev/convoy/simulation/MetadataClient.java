@@ -1,18 +1,14 @@
 package dev.convoy.simulation;
 
-import static dev.convoy.protocol.replication.CopyStatus.NEVER;
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RegisterNode;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.failover.WriteLease;
-import java.util.HashMap;
-import java.util.Map;
+import dev.convoy.protocol.failover.NodeLeaseTracker;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +20,10 @@ final class MetadataClient {
   private final Region region;
   private final EventLoop loop;
   private final long registrationId;
-  private final Map<Long, Long> leaseExpiryByEpoch = new HashMap<>();
+  private final NodeLeaseTracker tracker = new NodeLeaseTracker();
   private @Nullable CommandResult registration;
   private ClusterState state = ClusterState.EMPTY;
-  private long catalogFreshAtNanos = NEVER;
+
   private int unansweredHeartbeatCount;
 
   MetadataClient(NodeProcess node) {
@@ -44,14 +40,15 @@ final class MetadataClient {
   }
 
   long getCatalogFreshAtNanos() {
-    return catalogFreshAtNanos;
+    return tracker.getCatalogFreshAtNanos();
   }
 
   boolean hasWriteLease() {
-    ClusterInfo cluster = state.cluster();
-    return !Leadership.isFenced(cluster)
-        && (!Leadership.hasGroup(cluster)
-            || leaseExpiryByEpoch.getOrDefault(cluster.getEpoch(), NEVER) > loop.getNanoTime());
+    return tracker.getWriteLeaseRemainingNanos(state.cluster(), loop.getNanoTime()) > 0;
+  }
+
+  boolean isWriteLeaseLost() {
+    return tracker.isWriteLeaseLost(state.cluster(), loop.getNanoTime());
   }
 
   /**
@@ -79,7 +76,9 @@ final class MetadataClient {
   private void adoptState(long version) {
     if (registration != null && version >= registration.getVersion() && version > state.version()) {
       long baseVersion = state.version();
+      long catalogFreshAtNanos = tracker.getCatalogFreshAtNanos();
       state = region.metadata.getState(version);
+      tracker.recordState(state, loop.getNanoTime());
       if (state.nodes().getOrDefault(loop.host.name, NodeInfo.getDefaultInstance()).getSessionId()
           != registration.getSessionId()) {
         // The node was removed, or an earlier boot's registration arrived late. It exits and
@@ -135,26 +134,14 @@ final class MetadataClient {
         loop.host,
         controller -> {
           controller.recordHeartbeat(sessionId);
-          ClusterState committed = controller.getCommittedState();
-          WriteLease lease = controller.failover.getLease();
-          boolean grantsLease =
-              lease.epoch() == committed.cluster().getEpoch()
-                  && !Leadership.isFenced(committed.cluster());
-          long expiresAtNanos =
-              controller.loop.convertTime(
-                  grantsLease ? lease.expiresAtNanos() : NEVER, sentAtNanos);
-          long freshAtNanos =
-              controller.loop.convertTime(controller.catalog.getFreshAtNanos(), sentAtNanos);
+          ControllerStatus status = controller.getStatus();
           region.world.network.send(
               controller.loop.host,
               loop,
               () -> {
                 unansweredHeartbeatCount = 0;
-                leaseExpiryByEpoch.merge(lease.epoch(), expiresAtNanos, Math::max);
-                fetchState(committed.version());
-                if (state.version() >= committed.version()) {
-                  catalogFreshAtNanos = Math.max(catalogFreshAtNanos, freshAtNanos);
-                }
+                tracker.recordStatus(status, sentAtNanos);
+                fetchState(status.getStateVersion());
               });
         });
   }

@@ -9,7 +9,6 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.RecoveredCopy;
@@ -132,31 +131,6 @@ final class NodeProcess implements ReplicationHost {
   SimulatedCopy installCopy(ShardId shardId, History history) {
     machine.disk.writeCopy(++lastCopyId, shardId, history);
     return openCopy(shardId, lastCopyId);
-  }
-
-  /**
-   * Answers a switchover's survey for the shards that this node leads in {@code controllerState}.
-   */
-  Map<ShardId, Long> listPrimaryEnds(ClusterState controllerState) {
-    Map<ShardId, Long> ends = new LinkedHashMap<>();
-    copies.forEach(
-        (shardId, copy) -> {
-          ShardPlacement expected = controllerState.shards().get(shardId);
-          if (expected != null
-              && copy.getStatus().isActivePrimary()
-              && copy.getPlacement().getTerm() >= expected.getTerm()) {
-            long followedEnd =
-                copy.getStatus().isPrefixOfUpstream(copy.getPlacement().getTerm())
-                    ? copy.getAppliedEnd()
-                    : 0;
-            ends.put(
-                shardId,
-                copy.getIndex().hasFollow()
-                    ? followedEnd
-                    : copy.getStatus().getKnownCommittedEnd());
-          }
-        });
-    return ends;
   }
 
   @Override

@@ -25,7 +25,7 @@ final class Region {
     this.name = name;
     this.machines =
         IntStream.range(0, nodeCount).mapToObj(index -> new Machine(this, index)).toList();
-    this.controller = new ControllerProcess(this);
+    this.controller = new ControllerProcess(this, true);
   }
 
   ClusterState getState() {
@@ -68,7 +68,7 @@ final class Region {
     }
     previous.depose();
     deposedController = previous;
-    world.scheduler.schedule(electionNanos, () -> controller = new ControllerProcess(this));
+    world.scheduler.schedule(electionNanos, () -> controller = new ControllerProcess(this, false));
     world.scheduler.schedule(
         deposedLifetimeNanos,
         () -> {

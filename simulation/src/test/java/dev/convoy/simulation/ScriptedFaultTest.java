@@ -74,7 +74,7 @@ class ScriptedFaultTest {
           Runnable heal = disruptHomeLinks(Effect.DROP, 1);
           scheduler.runFor(2 * SECOND);
 
-          east.getController().failover.requestPromotion();
+          east.getController().failover.requestPromotion(false);
           waitUntil(() -> world.findLeader().equals(east));
           long promotedAtNanos = scheduler.getNowNanos();
           waitUntil(

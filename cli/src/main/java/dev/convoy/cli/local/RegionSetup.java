@@ -45,6 +45,22 @@ record RegionSetup(ClusterManifest manifest, ProcessSupervisor supervisor) {
       Map<String, List<String>> group = Map.of("clusters", manifest.layout().listRegions());
       manifest.regions().forEach(region -> region.createClient().put("/_failover/group", group));
     }
+    manifest
+        .listNodes()
+        .forEach(
+            node ->
+                Polling.waitUntil(
+                    node.name() + " answers complete reads",
+                    STARTUP_TIMEOUT,
+                    () ->
+                        node.createClient()
+                                .get("/_failover")
+                                .path("leader")
+                                .asString("")
+                                .equals(HOME_REGION)
+                            && node.createClient()
+                                .send("GET", "/_count?max_staleness=0", null)
+                                .isSuccessful()));
   }
 
   void waitUntilWritable() {

@@ -1,8 +1,14 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Epochs;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.BootInfo;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A cluster's boots. After one, the cluster may have forgotten writes, votes and grants, because
@@ -11,7 +17,68 @@ import dev.convoy.model.proto.ClusterInfo;
  */
 public final class Boots {
 
+  /** A member that has missed more boots than this cannot tell whether they follow its last one. */
+  private static final int MAX_REMEMBERED_IDS = 4;
+
   private Boots() {}
+
+  /**
+   * Records a boot.
+   *
+   * @param first whether the cluster was empty. Nobody else can have granted in its new lineage.
+   */
+  public static void beginBoot(Transaction transaction, boolean first) {
+    ClusterInfo before = transaction.getCluster();
+    List<Long> ids = new ArrayList<>(before.getBoot().getIdsList());
+    ids.add(transaction.getRandom().nextLong());
+    transaction.updateCluster(
+        cluster ->
+            cluster
+                .getBootBuilder()
+                .setCount(before.getBoot().getCount() + 1)
+                .clearIds()
+                .addAllIds(ids.subList(Math.max(0, ids.size() - MAX_REMEMBERED_IDS), ids.size()))
+                .setWait(BootInfo.Wait.ALL_LEASES)
+                .setFirst(first)
+                .setWaivedLineage(first ? before.getCatalog().getLineage() : ""));
+    if (first) {
+      return;
+    }
+    // A follower in a group has no index of its own, so it writes nothing.
+    if (Leadership.isLeader(before) || !Leadership.hasGroup(before)) {
+      Incarnations.beginAbove(transaction, 0);
+    }
+    Completeness.markCatalogUnverified(transaction);
+    MemberReports.restartAll(transaction);
+  }
+
+  /**
+   * Runs the command of an operator or of the object store's check. Repeating it changes nothing.
+   */
+  static void markRestored(Transaction transaction, String uuid) {
+    if (!FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
+      throw ConvoyException.illegalArgument(
+          "[mark_restored] requires that every cluster has been upgraded");
+    }
+    if (uuid.equals(transaction.getCluster().getUuid())) {
+      markRestored(transaction);
+    }
+  }
+
+  /**
+   * Gives a cluster that has lost part of its past a new UUID, so that it neither proves nor
+   * resumes its earlier epochs. A leader resigns, and can lead again only through a promotion.
+   */
+  public static void markRestored(Transaction transaction) {
+    ClusterInfo before = transaction.getCluster();
+    String uuid = ShardId.formatUuid(transaction.getRandom().nextLong());
+    transaction.updateCluster(
+        cluster -> cluster.setUuid(uuid).getBootBuilder().setOriginalUuid(getOriginalUuid(before)));
+    if (Leadership.isLeader(before)) {
+      Leadership.resign(transaction, Epochs.pack(Epochs.getNumber(before.getEpoch()) + 1, 0));
+      Completeness.markIncomplete(transaction);
+    }
+  }
 
   /** Returns the UUID that the cluster's own disks carry. A restore does not change it. */
   public static String getOriginalUuid(ClusterInfo cluster) {
@@ -19,12 +86,16 @@ public final class Boots {
     return original.isEmpty() ? cluster.getUuid() : original;
   }
 
-  public static BootStamp getStamp(ClusterInfo cluster) {
-    BootInfo boot = cluster.getBoot();
+  /** Returns 0 if the cluster has not booted since it reached {@link FeatureLevel#BRANCHES}. */
+  public static long getId(BootInfo boot) {
+    return boot.getIdsCount() == 0 ? 0 : boot.getIdsList().getLast();
+  }
+
+  public static BootStamp createStamp(String clusterUuid, BootInfo boot) {
     return BootStamp.newBuilder()
-        .setClusterUuid(cluster.getUuid())
+        .setClusterUuid(clusterUuid)
         .setCount(boot.getCount())
-        .setId(boot.getIdsCount() == 0 ? 0 : boot.getIdsList().getLast())
+        .setId(getId(boot))
         .build();
   }
 
@@ -46,11 +117,13 @@ public final class Boots {
             || !boot.getWaivedLineage().equals(cluster.getCatalog().getLineage()));
   }
 
-  /** Returns whether {@code stamp} names a boot of {@code cluster} that it does not remember. */
-  public static boolean isForgotten(ClusterInfo cluster, BootStamp stamp) {
-    BootInfo boot = cluster.getBoot();
+  /**
+   * Returns whether {@code stamp} names a boot of {@code clusterUuid} that {@code boot} does not
+   * follow.
+   */
+  public static boolean isForgotten(String clusterUuid, BootInfo boot, BootStamp stamp) {
     long age = boot.getCount() - stamp.getCount();
-    return stamp.getClusterUuid().equals(cluster.getUuid())
+    return stamp.getClusterUuid().equals(clusterUuid)
         && (age < 0
             || (age < boot.getIdsCount()
                 && boot.getIds(boot.getIdsCount() - 1 - (int) age) != stamp.getId()));

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The supported cluster settings and their defaults. */
 public final class ClusterSettings {
@@ -23,12 +24,14 @@ public final class ClusterSettings {
   private static final String MAX_SHARDS = "cluster.max_shards";
   private static final String AUTO_CREATE = "action.auto_create_index";
   private static final String DESTRUCTIVE_REQUIRES_NAME = "action.destructive_requires_name";
+  private static final String DEFAULT_MAX_STALENESS = "cluster.search.default_max_staleness";
   private static final Pattern SEEDS_KEY = Pattern.compile("cluster\\.remote\\.([\\w-]+)\\.seeds");
   private static final Pattern ADDRESS = Pattern.compile("[^\\s,/]+:(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
   private static final Map<String, Settings.Validator> VALIDATORS =
       Map.ofEntries(
           Map.entry(NODE_LEFT_DELAY, Quantities::parseDuration),
+          Map.entry(DEFAULT_MAX_STALENESS, Quantities::parseDuration),
           Map.entry(CONCURRENT_RECOVERIES, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(REBALANCE, Settings.requireOneOf("all", "none")),
           Map.entry(TARGET_SHARD_RATE, Settings.requireInteger(1, Integer.MAX_VALUE)),
@@ -58,6 +61,12 @@ public final class ClusterSettings {
   /** Returns whether a request may delete indices or streams that it selects by a wildcard. */
   public static boolean isWildcardDeletionAllowed(ClusterInfo cluster) {
     return cluster.getSettingsOrDefault(DESTRUCTIVE_REQUIRES_NAME, "true").equals("false");
+  }
+
+  /** Returns the {@code max_staleness} of reads that name none, or null. */
+  public static @Nullable Duration findDefaultMaxStaleness(ClusterInfo cluster) {
+    String value = cluster.getSettingsOrDefault(DEFAULT_MAX_STALENESS, "");
+    return value.isEmpty() ? null : Quantities.parseDuration(DEFAULT_MAX_STALENESS, value);
   }
 
   static Duration getNodeLeftDelay(ClusterInfo cluster) {

@@ -1,22 +1,38 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.LeadershipInfo;
 
 /**
  * What the leader may lack. The leader records it in its state and followers copy it with the
  * catalog, so the predicates hold on any node of any cluster.
  */
 public final class Completeness {
+  /**
+   * The completion id of a lineage whose leader has never had to take writes from another cluster.
+   */
+  public static final long INITIAL_COMPLETION_ID = 1;
+
   private Completeness() {}
+
+  /** Returns false while the cluster is joining, or is below {@link FeatureLevel#BRANCHES}. */
+  public static boolean isTracked(ClusterInfo cluster) {
+    return !cluster.getLeadership().getLineage().isEmpty();
+  }
+
+  /** Returns the id of the leader's current period of completeness, or 0 outside one. */
+  public static long getCompletionId(ClusterInfo cluster) {
+    return isTracked(cluster) ? cluster.getLeadership().getCompletionId() : INITIAL_COMPLETION_ID;
+  }
 
   /**
    * Returns whether another cluster may hold acknowledged writes, to any index, that the leader
    * lacks.
    */
   public static boolean mayLackWrites(ClusterInfo cluster) {
-    return !cluster.getLeadership().getLineage().isEmpty()
-        && cluster.getLeadership().getCompletionId() == 0;
+    return getCompletionId(cluster) == 0;
   }
 
   /** Returns whether reads of {@code index} are {@code incomplete}. */
@@ -36,8 +52,135 @@ public final class Completeness {
     return incarnation < cluster.getLeadership().getCatalogUnverifiedSince();
   }
 
+  /**
+   * Starts over if the cluster has changed its lineage or its feature level since the last call.
+   */
+  public static void trackLineage(Transaction transaction) {
+    ClusterInfo current = transaction.getCluster();
+    boolean isActive = FeatureLevel.BRANCHES.isActive(current);
+    String lineage = isActive ? current.getCatalog().getLineage() : "";
+    if (lineage.equals(current.getLeadership().getLineage())) {
+      return;
+    }
+    transaction.updateCluster(
+        cluster ->
+            cluster
+                .setIncarnation(isActive ? cluster.getIncarnation() : 0)
+                .setLeadership(
+                    LeadershipInfo.newBuilder()
+                        .setLineage(lineage)
+                        .setCompletionId(INITIAL_COMPLETION_ID)));
+    if (!lineage.isEmpty() && Leadership.isLeader(current)) {
+      Incarnations.beginAbove(transaction, 0);
+      EpochProofs.recordCurrent(transaction, current.getUuid());
+    }
+  }
+
   /** Call it in the transaction that applies the catalog of {@code leader} on a follower. */
   public static void copyFromLeader(Transaction transaction, ClusterInfo leader) {
     Incarnations.observeIncarnation(transaction, leader.getIncarnation());
+    if (!isTracked(leader)) {
+      return;
+    }
+    trackLineage(transaction);
+    LeadershipInfo source = leader.getLeadership();
+    EpochProofs.mergeRecords(transaction, source.getEpochsList());
+    source
+        .getMembersMap()
+        .forEach(
+            (name, member) -> {
+              ClusterInfo cluster = transaction.getCluster();
+              if (Members.hasSeeds(cluster, name)
+                  && !cluster.getLeadership().containsMembers(name)) {
+                Members.updateMember(
+                    transaction, name, added -> added.setFirstUuid(member.getFirstUuid()));
+              }
+            });
+    transaction.updateCluster(
+        cluster ->
+            cluster
+                .getLeadershipBuilder()
+                .setCompletionId(source.getCompletionId())
+                .setCatalogUnverifiedSince(source.getCatalogUnverifiedSince())
+                .clearExcludedMembers()
+                .addAllExcludedMembers(
+                    Lists.copyWithout(source.getExcludedMembersList(), cluster.getName())));
+  }
+
+  public static void markIncomplete(Transaction transaction) {
+    transaction.updateCluster(
+        cluster -> cluster.getLeadershipBuilder().clearCompletionId().clearLossAccepted());
+  }
+
+  /**
+   * Returns whether the leader is incomplete whatever grants it holds: an epoch lacks its proof, or
+   * what was merged has not taken full effect.
+   */
+  public static boolean isMergeOutstanding(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    boolean removesDuplicates =
+        mayLackWrites(cluster)
+            && !cluster.getLeadership().getLossAccepted()
+            && transaction.getCounts().getTailSourceCount(cluster.getName()) > 0;
+    return removesDuplicates
+        || cluster.getCatalog().getPendingIndexCount() > 0
+        || !EpochProofs.listUnproven(cluster).isEmpty();
+  }
+
+  /** Begins a new period of completeness. */
+  public static void markComplete(Transaction transaction) {
+    long id = transaction.getRandom().nextLong(INITIAL_COMPLETION_ID + 1, Long.MAX_VALUE);
+    transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setCompletionId(id));
+  }
+
+  /** On the leader, ends the doubt about its catalog once every member has reported. */
+  public static void verifyCatalog(Transaction transaction) {
+    ClusterInfo current = transaction.getCluster();
+    if (mayLackCatalogChange(current)
+        && MemberReports.haveAllReported(current, current.getLeadership().getBaseRound())) {
+      transaction.updateCluster(
+          cluster -> cluster.getLeadershipBuilder().clearCatalogUnverifiedSince());
+    }
+  }
+
+  static void markCatalogUnverified(Transaction transaction) {
+    transaction.updateCluster(
+        cluster ->
+            cluster.getLeadershipBuilder().setCatalogUnverifiedSince(cluster.getIncarnation()));
+  }
+
+  /**
+   * Call it in the transaction that made this cluster the leader of a new epoch.
+   *
+   * @param before the cluster before its promotion
+   */
+  static void beginEpoch(
+      Transaction transaction, ClusterInfo before, Leadership.Handover handover) {
+    if (!isTracked(transaction.getCluster())) {
+      return;
+    }
+    EpochProofs.recordCurrent(transaction, before.getUuid());
+    MemberReports.restartAll(transaction);
+    if (handover == Leadership.Handover.COMPLETE) {
+      MemberReports.inheritFrom(transaction, before.getLeader());
+      transaction.updateCluster(
+          cluster -> cluster.getLeadershipBuilder().setCompletionId(getCompletionId(before)));
+    }
+    // In a group, a majority holds every acknowledged change, and a grant counts only with them.
+    if (mayLackCatalogChange(before)
+        || (handover == Leadership.Handover.NONE && !Leadership.hasGroup(before))) {
+      markCatalogUnverified(transaction);
+    }
+  }
+
+  /** Stops waiting for writes and catalog changes. Those that arrive later are still merged. */
+  static void acceptLoss(Transaction transaction) {
+    if (isTracked(transaction.getCluster())) {
+      EpochProofs.acceptLoss(transaction);
+      MemberReports.acceptLoss(transaction);
+      transaction.updateCluster(
+          cluster ->
+              cluster.getLeadershipBuilder().clearCatalogUnverifiedSince().setLossAccepted(true));
+    }
   }
 }

@@ -1,10 +1,13 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.FailoverInfo;
+import dev.convoy.model.proto.Member;
 import dev.convoy.model.proto.RoleChange;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
@@ -12,8 +15,17 @@ import java.util.Set;
 
 /** The metadata changes by which a cluster becomes the leader or learns of another one. */
 public final class Leadership {
-  /** The error type of a refusal that usually ends within seconds. */
+
   private static final int MIN_GROUP_SIZE = 3;
+
+  /** What a successor has taken over from the leader that it replaces. */
+  public enum Handover {
+    NONE,
+    /** Every write that the predecessor acknowledged. */
+    DRAINED,
+    /** Every write that the predecessor held, and it lacked none. */
+    COMPLETE
+  }
 
   private Leadership() {}
 
@@ -27,12 +39,8 @@ public final class Leadership {
 
   /** Returns the UUID of the cluster that leads the current epoch, or "" if it is unknown. */
   public static String getLeaderUuid(ClusterInfo cluster) {
-    for (EpochRecord record : cluster.getLeadership().getEpochsList().reversed()) {
-      if (record.getEpoch() == cluster.getEpoch()) {
-        return record.getLeaderUuid();
-      }
-    }
-    return "";
+    EpochRecord record = EpochProofs.findCurrent(cluster);
+    return record == null ? "" : record.getLeaderUuid();
   }
 
   /** Returns whether this cluster was told to follow and has not yet reached the other one. */
@@ -41,31 +49,57 @@ public final class Leadership {
   }
 
   /**
-   * Returns whether this cluster has stopped writes for a successor, while it still leads or still
-   * has writable indices.
+   * Returns whether this cluster must not acknowledge, whatever lease it holds. It has stopped
+   * writes for a successor and still leads or has writable indices, or it waits after a boot.
    */
   public static boolean isFenced(ClusterInfo cluster) {
-    FailoverInfo failover = cluster.getFailover();
     return isLeader(cluster)
-        ? !failover.getSwitchoverTarget().isEmpty() || failover.getVotedEpoch() > cluster.getEpoch()
-        : failover.getRoleChange().getWasLeader();
+        ? isHandingOver(cluster) || isWaitingAfterBoot(cluster)
+        : cluster.getFailover().getRoleChange().getWasLeader();
+  }
+
+  /** Returns whether this leader has stopped writes for a switchover, or for good. */
+  public static boolean isHandingOver(ClusterInfo cluster) {
+    return !cluster.getFailover().getSwitchoverTarget().isEmpty() || hasResigned(cluster);
+  }
+
+  /** Returns whether this cluster never again acknowledges or grants in its current epoch. */
+  public static boolean hasResigned(ClusterInfo cluster) {
+    return cluster.getFailover().getVotedEpoch() > cluster.getEpoch();
+  }
+
+  /** Returns whether a member may hold a grant that this cluster made before its boot. */
+  public static boolean isWaitingAfterBoot(ClusterInfo cluster) {
+    return Boots.isWaiting(cluster) && !Members.listGrantors(cluster).isEmpty();
+  }
+
+  /** Stops acknowledging and granting below {@code epoch}, as a vote for no cluster would. */
+  public static void resign(Transaction transaction, long epoch) {
+    if (epoch > transaction.getCluster().getFailover().getVotedEpoch()) {
+      transaction.updateCluster(
+          cluster -> cluster.getFailoverBuilder().setVotedEpoch(epoch).clearVotedFor());
+    }
   }
 
   /**
    * Makes this cluster the leader of {@code epoch} and gives every stream a new write index. It
    * needs nothing from another cluster, and does nothing if the epoch has been reached.
-   *
-   * @param drained this cluster holds every write that the replaced leader acknowledged
    */
-  public static void promote(Transaction transaction, long epoch, boolean drained) {
+  public static void promote(Transaction transaction, long epoch, Handover handover) {
     ClusterInfo before = transaction.getCluster();
     if (epoch <= before.getEpoch()) {
       return;
     }
     RoleChanges.finishChange(transaction);
-    List<String> formerLeaders = listFormerLeaders(before, drained);
+    List<String> formerLeaders = listFormerLeaders(before, handover != Handover.NONE);
+    boolean isTracked = Completeness.isTracked(before);
     List<String> peers =
-        Lists.computeUnion(ClusterSettings.getRemoteSeeds(before).keySet(), formerLeaders);
+        Lists.computeUnion(
+            isTracked ? Members.listAll(before) : ClusterSettings.getRemoteSeeds(before).keySet(),
+            formerLeaders);
+    if (isTracked) {
+      EpochProofs.recordCurrent(transaction, "");
+    }
     transaction.updateCluster(
         cluster -> {
           enterEpoch(cluster, epoch, cluster.getName())
@@ -76,6 +110,7 @@ public final class Leadership {
           }
         });
     Incarnations.beginAbove(transaction, 0);
+    Completeness.beginEpoch(transaction, before, handover);
     RoleChanges.startChange(
         transaction,
         RoleChange.newBuilder()
@@ -99,11 +134,12 @@ public final class Leadership {
   public static void followLeader(Transaction transaction, long epoch, String leader) {
     RoleChanges.finishChange(transaction);
     ClusterInfo before = transaction.getCluster();
-    // Any cluster may have led an epoch that this one never heard of.
+    // Without epoch records, any cluster may have led an epoch that this one never heard of.
     List<String> formerLeaders =
         Lists.computeUnion(
             listFormerLeaders(before, false),
-            epoch > before.getEpoch() + 1
+            !Completeness.isTracked(before)
+                    && Epochs.getNumber(epoch) > Epochs.getNumber(before.getEpoch()) + 1
                 ? ClusterSettings.getRemoteSeeds(before).keySet()
                 : List.of());
     transaction.updateCluster(
@@ -114,6 +150,14 @@ public final class Leadership {
       Following.markResources(transaction, true);
       transaction.putResource(AutoFollowPattern.createFailbackPattern(leader));
     }
+  }
+
+  /** Returns whether this leader can give up its lineage: it has no index, or no follower. */
+  public static boolean mayJoin(ClusterState state) {
+    return state.indices().isEmpty()
+        || (Completeness.isTracked(state.cluster())
+            && state.cluster().getLeadership().getMembersMap().values().stream()
+                .noneMatch(Member::hasBoot));
   }
 
   static void checkCatalogWritable(Transaction transaction) {
@@ -135,7 +179,7 @@ public final class Leadership {
       if (current.getEpoch() == 1
           && isLeader(current)
           && !hasGroup(current)
-          && transaction.getState().indices().isEmpty()
+          && mayJoin(transaction.getState())
           && !group.getFirst().equals(current.getName())) {
         Following.join(transaction, group.getFirst());
       }

@@ -1,10 +1,11 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Member;
+import dev.convoy.model.proto.ShardPlacement;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * The leader's record of its members' reports. A member reports by entering the leader's epoch and
@@ -12,27 +13,39 @@ import java.util.function.UnaryOperator;
  *
  * <p>Each request has a new round number. A catalog or a tail counts only if it was fetched under
  * the member's current round, so a report holds everything that the member had at the request.
+ *
+ * <p>A grantor that has booted may have forgotten a grant to another leader, whose writes can be in
+ * any member. Its grant therefore counts for reads only once every member has reported in a round
+ * that began after the leader saw that boot. The leader's own boot or promotion voids all reports.
  */
 public final class MemberReports {
   private MemberReports() {}
 
   /** Returns the round of the latest request to {@code member}, or 0. */
   public static long getRound(ClusterInfo cluster, String member) {
-    return getMember(cluster, member).getRequestedRound();
+    return Members.getMember(cluster, member).getRequestedRound();
+  }
+
+  /** Returns whether the latest request to {@code member} has no complete report yet. */
+  public static boolean isOutstanding(ClusterInfo cluster, String member) {
+    return Members.getMember(cluster, member).getReportedRound() < getRound(cluster, member);
+  }
+
+  public static boolean isExcluded(ClusterInfo cluster, String member) {
+    return cluster.getLeadership().getExcludedMembersList().contains(member);
+  }
+
+  /** Returns whether a grant that {@code grantor} made in {@code boot} counts for reads. */
+  public static boolean isTrusted(ClusterInfo cluster, String grantor, BootStamp boot) {
+    Member member = Members.getMember(cluster, grantor);
+    return member.getBoot().equals(boot)
+        && member.hasRequiredRound()
+        && haveAllReported(cluster, member.getRequiredRound());
   }
 
   /** Requests a new report from {@code member}, which outdates one that is in progress. */
   public static void requestReport(Transaction transaction, String member) {
-    ClusterInfo current = transaction.getCluster();
-    if (!current.getFailover().getUnadoptedClustersList().contains(member)) {
-      transaction.updateCluster(
-          cluster -> cluster.getFailoverBuilder().addUnadoptedClusters(member));
-    }
-    if (FeatureLevel.BRANCHES.isActive(current)) {
-      long round = current.getLeadership().getLastRound() + 1;
-      transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setLastRound(round));
-      updateMember(transaction, member, updated -> updated.setRequestedRound(round));
-    }
+    requestReports(transaction, List.of(member));
   }
 
   /**
@@ -41,12 +54,22 @@ public final class MemberReports {
    */
   public static void requestAfterLoss(Transaction transaction) {
     Incarnations.beginAbove(transaction, 0);
+    restartAll(transaction);
+  }
+
+  /** Call it for every message that {@code grantor} sent in this leader's epoch. */
+  public static void observeGrantor(Transaction transaction, String grantor) {
+    Member member = Members.getMember(transaction.getCluster(), grantor);
+    if (!member.hasRequiredRound() && !member.getWaiting()) {
+      long round = requestReports(transaction, Members.listAll(transaction.getCluster()));
+      Members.updateMember(transaction, grantor, updated -> updated.setRequiredRound(round));
+    }
   }
 
   /** Records that the templates, policies and tombstones of {@code source} are merged. */
   public static void onChangesMerged(Transaction transaction, ClusterInfo source) {
-    if (getMember(transaction.getCluster(), source.getName()).getChangesUnmerged()) {
-      updateMember(transaction, source.getName(), Member.Builder::clearChangesUnmerged);
+    if (Members.getMember(transaction.getCluster(), source.getName()).getChangesUnmerged()) {
+      Members.updateMember(transaction, source.getName(), Member.Builder::clearChangesUnmerged);
     }
   }
 
@@ -54,24 +77,135 @@ public final class MemberReports {
   public static void onCatalogMerged(Transaction transaction, ClusterInfo source) {
     onChangesMerged(transaction, source);
     Incarnations.observeIncarnation(transaction, source.getIncarnation());
-    List<String> remaining =
+    stopAwaitingCatalog(transaction, source.getName());
+  }
+
+  /**
+   * Records that the catalog and every tail of {@code member}, in its recorded boot, are merged.
+   */
+  public static void completeReport(Transaction transaction, String member) {
+    Members.updateMember(
+        transaction, member, updated -> updated.setReportedRound(updated.getRequestedRound()));
+    EpochProofs.recordProof(transaction, member);
+    endExclusion(transaction, member);
+  }
+
+  public static void endExclusion(Transaction transaction, String member) {
+    if (isExcluded(transaction.getCluster(), member)) {
+      setExcluded(
+          transaction,
+          Lists.copyWithout(
+              transaction.getCluster().getLeadership().getExcludedMembersList(), member));
+    }
+  }
+
+  /** Returns whether every grantor that is not excluded has reported in {@code round} or later. */
+  static boolean haveAllReported(ClusterInfo cluster, long round) {
+    for (String member : Members.listGrantors(cluster)) {
+      if (Members.getMember(cluster, member).getReportedRound() < round
+          && !isExcluded(cluster, member)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** On a leader, voids every report and requests new ones. Reads are incomplete until then. */
+  static void restartAll(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    List<String> members = Members.listAll(cluster);
+    if (!Completeness.isTracked(cluster) || !Leadership.isLeader(cluster) || members.isEmpty()) {
+      return;
+    }
+    members.forEach(member -> distrustGrantor(transaction, member));
+    long round = requestReports(transaction, members);
+    transaction.updateCluster(updated -> updated.getLeadershipBuilder().setBaseRound(round));
+    Completeness.markIncomplete(transaction);
+  }
+
+  static void restartAfterMemberBoot(Transaction transaction, String name) {
+    distrustGrantor(transaction, name);
+    requestReport(transaction, name);
+  }
+
+  /** A member without a past has nothing to report, and its grant needs no further reports. */
+  static void admitNewMember(Transaction transaction, String member) {
+    long round = transaction.getCluster().getLeadership().getBaseRound();
+    Members.updateMember(
+        transaction,
+        member,
+        updated ->
+            updated
+                .setRequiredRound(round)
+                .setReportedRound(transaction.getCluster().getLeadership().getLastRound()));
+  }
+
+  /**
+   * A successor that holds all writes of a complete {@code predecessor} needs no reports for its
+   * grant.
+   */
+  static void inheritFrom(Transaction transaction, String predecessor) {
+    Members.updateMember(
+        transaction, predecessor, updated -> updated.setRequiredRound(0).clearChangesUnmerged());
+    EpochProofs.recordProof(transaction, predecessor);
+  }
+
+  /** Waives the outstanding reports, and excludes every member until it grants or reports. */
+  static void acceptLoss(Transaction transaction) {
+    List<String> grantors = Members.listGrantors(transaction.getCluster());
+    for (String grantor : grantors) {
+      Members.updateMember(
+          transaction,
+          grantor,
+          member -> member.hasRequiredRound() ? member.setRequiredRound(0) : member);
+    }
+    setExcluded(transaction, grantors);
+  }
+
+  static void cancelRequest(Transaction transaction, String member) {
+    stopAwaitingCatalog(transaction, member);
+    for (ShardPlacement shard : transaction.getState().shards().values()) {
+      TailSources.remove(transaction, shard, member);
+    }
+  }
+
+  /** Returns the new round, which is 0 below {@link FeatureLevel#BRANCHES}. */
+  private static long requestReports(Transaction transaction, List<String> members) {
+    ClusterInfo current = transaction.getCluster();
+    setUnadopted(
+        transaction, Lists.computeUnion(current.getFailover().getUnadoptedClustersList(), members));
+    if (!FeatureLevel.BRANCHES.isActive(current)) {
+      return 0;
+    }
+    long round = current.getLeadership().getLastRound() + 1;
+    transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setLastRound(round));
+    members.forEach(
+        member ->
+            Members.updateMember(transaction, member, updated -> updated.setRequestedRound(round)));
+    return round;
+  }
+
+  private static void distrustGrantor(Transaction transaction, String member) {
+    Members.updateMember(
+        transaction, member, updated -> updated.clearRequiredRound().setChangesUnmerged(true));
+  }
+
+  private static void stopAwaitingCatalog(Transaction transaction, String member) {
+    setUnadopted(
+        transaction,
         Lists.copyWithout(
-            transaction.getCluster().getFailover().getUnadoptedClustersList(), source.getName());
+            transaction.getCluster().getFailover().getUnadoptedClustersList(), member));
+  }
+
+  private static void setUnadopted(Transaction transaction, List<String> members) {
     transaction.updateCluster(
         cluster ->
-            cluster
-                .getFailoverBuilder()
-                .clearUnadoptedClusters()
-                .addAllUnadoptedClusters(remaining));
+            cluster.getFailoverBuilder().clearUnadoptedClusters().addAllUnadoptedClusters(members));
   }
 
-  static Member getMember(ClusterInfo cluster, String name) {
-    return cluster.getLeadership().getMembersOrDefault(name, Member.getDefaultInstance());
-  }
-
-  static void updateMember(
-      Transaction transaction, String name, UnaryOperator<Member.Builder> change) {
-    Member member = change.apply(getMember(transaction.getCluster(), name).toBuilder()).build();
-    transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().putMembers(name, member));
+  private static void setExcluded(Transaction transaction, List<String> members) {
+    transaction.updateCluster(
+        cluster ->
+            cluster.getLeadershipBuilder().clearExcludedMembers().addAllExcludedMembers(members));
   }
 }

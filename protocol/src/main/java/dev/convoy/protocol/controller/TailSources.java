@@ -4,6 +4,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Tracks, on a new leader, the clusters that may hold operations which its shards lack. */
 public final class TailSources {
@@ -24,15 +25,27 @@ public final class TailSources {
         .toList();
   }
 
-  /** Makes the removal of duplicates independent of a source whose import may never finish. */
+  /**
+   * Lists this cluster as a source, which stands for the removal of duplicates, if a recovery has
+   * begun to import operations. The removal starts where the earliest recovery did.
+   */
   static ShardPlacement.Builder scheduleDuplicateRemoval(
       Transaction transaction, ShardPlacement shard) {
     String localCluster = transaction.getCluster().getName();
-    boolean isNeeded =
-        shard.getTailSourcesList().stream().anyMatch(RemoteShard::hasRecoveryStart)
-            && findSource(shard, localCluster) < 0;
-    return shard.toBuilder()
-        .addAllTailSources(create(isNeeded ? List.of(localCluster) : List.of()));
+    OptionalLong start =
+        shard.getTailSourcesList().stream()
+            .filter(source -> source.hasRecoveryStart() || source.getCluster().equals(localCluster))
+            .mapToLong(RemoteShard::getRecoveryStart)
+            .min();
+    if (start.isEmpty()) {
+      return shard.toBuilder();
+    }
+    var local =
+        RemoteShard.newBuilder().setCluster(localCluster).setRecoveryStart(start.getAsLong());
+    int position = findSource(shard, localCluster);
+    return position < 0
+        ? shard.toBuilder().addTailSources(local)
+        : shard.toBuilder().setTailSources(position, local);
   }
 
   /** Returns the index of {@code cluster} in the shard's tail sources, or -1. */
@@ -66,17 +79,44 @@ public final class TailSources {
     }
   }
 
+  /**
+   * Removes a source whose tail is merged.
+   *
+   * @param lackingEpochs the epochs of which this shard has operations that the source lacks
+   */
+  static void recordRecovered(
+      Transaction transaction, ShardPlacement shard, String cluster, List<Long> lackingEpochs) {
+    // A leader holds every operation that its epoch committed, unless it was restored.
+    if (findSource(shard, cluster) >= 0
+        && EpochProofs.awaitsProof(transaction.getCluster(), cluster, lackingEpochs)) {
+      Members.recordRestore(transaction, cluster);
+    }
+    remove(transaction, shard, cluster);
+  }
+
+  /**
+   * If operations were imported from {@code cluster}, the removal of duplicates takes its place.
+   */
   static void remove(Transaction transaction, ShardPlacement shard, String cluster) {
     int position = findSource(shard, cluster);
     if (position < 0) {
       return;
     }
-    transaction.putShard(shard.toBuilder().removeTailSources(position));
+    String localCluster = transaction.getCluster().getName();
+    boolean hasImported =
+        shard.getTailSources(position).hasRecoveryStart() && !cluster.equals(localCluster);
+    transaction.putShard(
+        (hasImported ? scheduleDuplicateRemoval(transaction, shard) : shard.toBuilder())
+            .removeTailSources(position));
     IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
     IndexInfo.Builder updated = index.toBuilder();
+    if (hasImported && index.getIncomplete()) {
+      setIncomplete(
+          updated, Lists.computeUnion(index.getIncompleteClustersList(), List.of(localCluster)));
+    }
     List<ShardPlacement> shards = transaction.listShards(index);
     if (shards.stream().allMatch(other -> findSource(other, cluster) < 0)) {
-      setIncomplete(updated, Lists.copyWithout(index.getIncompleteClustersList(), cluster));
+      setIncomplete(updated, Lists.copyWithout(updated.getIncompleteClustersList(), cluster));
     }
     if (shards.stream().allMatch(other -> other.getTailSourcesCount() == 0)) {
       updated.clearLossAccepted();
@@ -99,6 +139,7 @@ public final class TailSources {
       throw Following.createWriteError(transaction.getCluster(), "_failover/accept_loss");
     }
     RoleChanges.finishChange(transaction);
+    Completeness.acceptLoss(transaction);
     for (IndexInfo index : transaction.getState().indices().values()) {
       if (index.getIncomplete()) {
         transaction.putIndex(

@@ -104,7 +104,7 @@ public final class Transaction {
     return mappingMerger;
   }
 
-  RandomGenerator getRandom() {
+  public RandomGenerator getRandom() {
     return random;
   }
 

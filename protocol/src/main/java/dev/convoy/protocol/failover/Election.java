@@ -1,12 +1,16 @@
 package dev.convoy.protocol.failover;
 
+import dev.convoy.model.Epochs;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.protocol.controller.Leadership;
-import java.util.HashSet;
+import dev.convoy.protocol.controller.Transaction;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to win {@code proposedEpoch}. A pre-vote round comes first, so that a cluster that is
@@ -14,41 +18,65 @@ import java.util.concurrent.TimeUnit;
  * promoting itself.
  */
 final class Election {
-  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final long proposedEpoch;
-  private final Set<String> supporters = new HashSet<>();
+
+  /** By cluster, when the request was sent that it granted in this round. */
+  private final Map<String, Long> supporters = new HashMap<>();
+
   private FailoverMessage.Kind round = FailoverMessage.Kind.PRE_VOTE;
-  private boolean leaseReleased;
-  private long releasedSwitchoverVersion;
+  private @Nullable FailoverMessage leaderVote;
 
   Election(long proposedEpoch) {
     this.proposedEpoch = proposedEpoch;
+  }
+
+  /** Returns the lowest epoch whose number exceeds that of every known epoch and vote. */
+  static long proposeEpoch(ClusterInfo cluster, long highestVotedEpoch) {
+    long highest =
+        Math.max(
+            cluster.getEpoch(), Math.max(cluster.getFailover().getVotedEpoch(), highestVotedEpoch));
+    return FeatureLevel.BRANCHES.isActive(cluster) || Epochs.isPacked(highest)
+        ? Epochs.pack(Epochs.getNumber(highest) + 1, 0)
+        : highest + 1;
+  }
+
+  /** Gives {@code proposedEpoch} its random id. Votes are cast for the number alone. */
+  static long drawEpoch(Transaction transaction, long proposedEpoch) {
+    return Epochs.isPacked(proposedEpoch)
+        ? Epochs.pack(Epochs.getNumber(proposedEpoch), transaction.getRandom().nextInt())
+        : proposedEpoch;
   }
 
   long getProposedEpoch() {
     return proposedEpoch;
   }
 
-  /** Returns whether the current leader has voted, which ends its lease early. */
-  boolean isLeaseReleased() {
-    return leaseReleased;
+  /** Returns the response in which the current leader voted, which ended its lease early. */
+  @Nullable FailoverMessage getLeaderVote() {
+    return leaderVote;
   }
 
-  long getReleasedSwitchoverVersion() {
-    return releasedSwitchoverVersion;
-  }
-
-  void recordResponse(ClusterInfo cluster, FailoverMessage request, FailoverMessage response) {
+  void recordResponse(ClusterInfo cluster, PeerRequest sent, FailoverMessage response) {
+    FailoverMessage request = sent.message();
     if (response.getGranted()
         && request.getKind() == round
         && request.getProposedEpoch() == proposedEpoch
         && request.getEpoch() == cluster.getEpoch()) {
-      supporters.add(response.getCluster());
+      supporters.put(response.getCluster(), sent.sentAtNanos());
       if (round == FailoverMessage.Kind.VOTE && response.getCluster().equals(cluster.getLeader())) {
-        leaseReleased = true;
-        releasedSwitchoverVersion = response.getSwitchoverVersion();
+        leaderVote = response;
       }
+    }
+  }
+
+  /** A voter that is restored forgets its vote, but then waits for one lease duration. */
+  void removeExpiredVotes(ClusterInfo cluster, long nowNanos) {
+    long lifetimeNanos =
+        WriteLease.discountClockDrift(WriteLease.getDurationNanos(Leadership.hasGroup(cluster)));
+    supporters.values().removeIf(sentAtNanos -> nowNanos - sentAtNanos >= lifetimeNanos);
+    if (!supporters.containsKey(cluster.getLeader())) {
+      leaderVote = null;
     }
   }
 
@@ -56,8 +84,16 @@ final class Election {
    * Requests the missing votes and returns whether the election is won.
    *
    * @param mayVoteForSelf this cluster's own grant to the leader does not forbid its vote
+   * @param addFields completes each request
    */
-  boolean advance(ClusterInfo cluster, Peers peers, boolean mayVoteForSelf, long nowNanos) {
+  boolean advance(
+      ClusterInfo cluster,
+      Peers peers,
+      boolean mayVoteForSelf,
+      long nowNanos,
+      UnaryOperator<FailoverMessage.Builder> addFields) {
+
+    boolean leaseReleased = leaderVote != null;
     List<String> voters =
         Leadership.hasGroup(cluster)
             ? cluster.getFailover().getGroupList()
@@ -68,19 +104,25 @@ final class Election {
     }
     // The leader's vote releases the lease, after which every other cluster can vote too.
     if (round == FailoverMessage.Kind.PRE_VOTE
-        && ((hasMajority && mayVoteForSelf) || supporters.contains(cluster.getLeader()))) {
+        && ((hasMajority && mayVoteForSelf) || supporters.containsKey(cluster.getLeader()))) {
       round = FailoverMessage.Kind.VOTE;
       supporters.clear();
     }
     for (String voter : voters) {
-      if (!voter.equals(cluster.getName()) && !supporters.contains(voter)) {
+      // A vote whose response is lost would only keep the voter from granting.
+      if (!voter.equals(cluster.getName())
+          && !supporters.containsKey(voter)
+          && (round == FailoverMessage.Kind.PRE_VOTE || peers.hasAnsweredLastRequest(voter))) {
         peers.sendIfDue(
+            cluster,
             voter,
-            Peers.createMessage(cluster, round)
-                .setProposedEpoch(proposedEpoch)
-                .setLeaseReleased(leaseReleased),
+            round,
             nowNanos,
-            RETRY_INTERVAL_NANOS);
+            request ->
+                addFields
+                    .apply(request)
+                    .setProposedEpoch(proposedEpoch)
+                    .setLeaseReleased(leaseReleased));
       }
     }
     return false;

@@ -1,15 +1,21 @@
 package dev.convoy.protocol.failover;
 
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.BootInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.Grant;
+import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.ClusterSettings;
-import dev.convoy.protocol.controller.Incarnations;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.Members;
 import dev.convoy.protocol.controller.RoleChanges;
 import dev.convoy.protocol.controller.Transaction;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,42 +25,42 @@ import org.jspecify.annotations.Nullable;
  * call returned. Times come from one monotonic clock. Not thread-safe.
  */
 public final class FailoverAgent {
-  private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-  private static final long SWITCHOVER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long LEADER_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_000);
-
-  /** Each cluster waits this much longer than the one before it in priority order. */
-  private static final long RANK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** How long a candidate that got a vote has to finish before others compete. */
-  private static final long CANDIDATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  private final Leases leases;
+  private final long startNanos;
+  private final OwnGrant ownGrant;
+  private final ElectionTimer timer;
   private final Peers peers;
+  private final CompletenessMonitor completeness;
+  private final Leases leases = new Leases();
   private final WriteFence fence = new WriteFence();
+  private LeaderAuthority authority = LeaderAuthority.NONE;
   private @Nullable ManualPromotion promotion;
+  private ManualPromotion.@Nullable Failure promotionFailure;
   private @Nullable Election election;
   private long highestVotedEpoch;
-  private long electionsDeferredUntilNanos;
 
-  public FailoverAgent(long nowNanos) {
-    leases = new Leases(nowNanos);
+  /** The grants that the previous leader gave up when it voted for this cluster. */
+  private Grant releasedGrant = Grant.getDefaultInstance();
+
+  /**
+   * Create it in the controller's first transaction, before any command.
+   *
+   * @param isBoot whether a majority of the controllers may have been down since the state's boot
+   */
+  public FailoverAgent(Transaction transaction, boolean isBoot, long nowNanos) {
+    Completeness.trackLineage(transaction);
+    if (isBoot && FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
+      Boots.beginBoot(transaction, transaction.getPendingVersion() == 1);
+    }
+    startNanos = nowNanos;
+    ownGrant = new OwnGrant(transaction.getCluster(), nowNanos);
+    timer = new ElectionTimer(nowNanos);
     peers = new Peers(nowNanos);
-    electionsDeferredUntilNanos = nowNanos;
+    completeness = new CompletenessMonitor(leases, peers, nowNanos);
   }
 
-  /** Returns the majority's lease. It is void while {@link Leadership#isFenced} holds. */
-  public WriteLease getLease() {
-    return leases.getHeldLease();
-  }
-
-  public WriteFence getFence() {
-    return fence;
-  }
-
-  /** Returns the promotion in progress, or null once it has succeeded or timed out. */
-  public @Nullable ManualPromotion getPromotion() {
-    return promotion;
+  /** Returns what the controller may promise once the last {@link #tick} is committed. */
+  public LeaderAuthority getAuthority() {
+    return authority;
   }
 
   /** Starts a manual promotion. With {@code force} it leaves the group and needs no vote. */
@@ -64,28 +70,54 @@ public final class FailoverAgent {
     }
   }
 
+  public boolean isPromoting() {
+    return promotion != null;
+  }
+
+  /** Returns why the last manual promotion failed, or null if it succeeded. */
+  public ManualPromotion.@Nullable Failure getPromotionFailure() {
+    return promotionFailure;
+  }
+
+  /** Returns the survey that a switchover needs next, on either side, or null. */
+  public @Nullable EndSurvey planEndSurvey(ClusterState state) {
+    long fenceVersion = fence.getUnconfirmedVersion();
+    if (fenceVersion != 0) {
+      return new EndSurvey(state, fenceVersion, result -> fence.recordSurvey(fenceVersion, result));
+    }
+    ManualPromotion current = promotion;
+    long version = current == null ? 0 : current.getUndrainedVersion(state.cluster());
+    return current == null || version == 0
+        ? null
+        : new EndSurvey(state, 0, result -> current.recordLocalEnds(version, state, result.ends()));
+  }
+
   /**
    * Answers another cluster.
    *
-   * @param confirmedAtNanos when this controller was last known to lead its cluster
+   * @param confirmedAtNanos from {@link LeadershipConfirmation}
    */
   public FailoverMessage handleRequest(
       Transaction transaction, FailoverMessage request, long nowNanos, long confirmedAtNanos) {
     FailoverMessage.Builder response = FailoverMessage.newBuilder();
     if (observeMessage(transaction, request, nowNanos)) {
+      ownGrant.releaseGrant(transaction, request.getReleasedGrant(), nowNanos);
       switch (request.getKind()) {
         case LEASE ->
-            response.setLeaseNanos(
-                leases.grantLease(transaction.getCluster(), request, nowNanos, confirmedAtNanos));
+            response.setLeaseNanos(grantLease(transaction, request, nowNanos, confirmedAtNanos));
         case PRE_VOTE -> response.setGranted(mayVote(transaction.getCluster(), request, nowNanos));
-        case VOTE -> response.setGranted(castVote(transaction, request, nowNanos));
+        case VOTE -> castVote(transaction, request, response, nowNanos);
         case SWITCHOVER -> fence.handleRequest(transaction, request, response, nowNanos);
         case STATUS, UNRECOGNIZED -> {}
       }
+      if (request.getEpochsHash() != EpochProofs.computeHash(transaction.getCluster())) {
+        response.addAllEpochs(transaction.getCluster().getLeadership().getEpochsList());
+      }
     }
     ClusterInfo cluster = transaction.getCluster();
+    MemberDiscovery.describeReceiver(cluster, request.getCluster(), response);
     return response
-        .mergeFrom(Peers.createMessage(cluster, request.getKind()).build())
+        .mergeFrom(Peers.createMessage(cluster, request.getCluster(), request.getKind()).build())
         .setSwitchoverVersion(cluster.getFailover().getSwitchoverVersion())
         .build();
   }
@@ -100,20 +132,23 @@ public final class FailoverAgent {
     boolean answered =
         response != null
             && response.getCluster().equals(request.cluster())
-            && observeMessage(transaction, response, nowNanos);
+            && observeResponse(transaction, response, nowNanos);
     peers.completeRequest(request, answered, nowNanos);
     if (response == null || !answered) {
       return;
     }
     ClusterInfo cluster = transaction.getCluster();
     if (response.getLeaseNanos() > 0) {
-      leases.recordGrant(cluster, request, response.getLeaseNanos(), nowNanos);
+      leases.recordGrant(request, response);
     }
-    if (promotion != null && response.getEpoch() == cluster.getEpoch()) {
+    if (response.getEpoch() == cluster.getEpoch() && Leadership.isLeader(cluster)) {
+      completeness.recordResponse(transaction, request, nowNanos);
+    }
+    if (response.getEpoch() == cluster.getEpoch() && promotion != null) {
       promotion.recordResponse(response);
     }
     if (election != null) {
-      election.recordResponse(cluster, request.message(), response);
+      election.recordResponse(cluster, request, response);
       if (!response.getGranted()
           && request.message().getProposedEpoch() == election.getProposedEpoch()
           && response.getVotedEpoch() >= election.getProposedEpoch()) {
@@ -129,37 +164,78 @@ public final class FailoverAgent {
    * @param isBehind whether following is paused or stale here, which ranks this cluster last
    */
   public List<PeerRequest> tick(Transaction transaction, long nowNanos, BooleanSupplier isBehind) {
-    if (transaction.getCluster().getIncarnation() == 0) {
-      Incarnations.beginAbove(transaction, 0);
-    }
+    Completeness.trackLineage(transaction);
+    Members.removeUnreachable(transaction);
+    advanceBootWait(transaction, nowNanos);
     RoleChanges.applyBatch(transaction);
+    ownGrant.removeIfExpired(transaction, nowNanos);
     fence.tick(transaction, nowNanos);
-    if (promotion != null) {
-      advancePromotion(transaction, promotion, nowNanos);
-    } else if (isElectionDue(transaction.getCluster(), nowNanos, isBehind)) {
-      advanceElection(transaction, nowNanos);
-    } else {
-      election = null;
+    advanceCandidacy(transaction, nowNanos, isBehind);
+    if (Leadership.isLeader(transaction.getCluster())) {
+      renewAuthority(transaction, nowNanos);
     }
     ClusterInfo cluster = transaction.getCluster();
+    authority = new LeaderAuthority(leases.getHeldLease(), completeness.getTrustedLease(), true);
+
+    List<String> grantors =
+        Leadership.isLeader(cluster) && !Leadership.hasResigned(cluster)
+            ? Members.listGrantors(cluster)
+            : List.of();
     for (String peer : ClusterSettings.getRemoteSeeds(cluster).keySet()) {
       // Grants whose responses are lost would keep the peer from voting and give no lease.
-      boolean requestsLease =
-          Leadership.isLeader(cluster)
-              && cluster.getFailover().getGroupList().contains(peer)
-              && cluster.getFailover().getVotedEpoch() <= cluster.getEpoch()
-              && peers.hasAnsweredLastRequest(peer);
+      boolean requestsLease = grantors.contains(peer) && peers.hasAnsweredLastRequest(peer);
       peers.sendIfDue(
+          cluster,
           peer,
-          Peers.createMessage(
-              cluster, requestsLease ? FailoverMessage.Kind.LEASE : FailoverMessage.Kind.STATUS),
+          requestsLease ? FailoverMessage.Kind.LEASE : FailoverMessage.Kind.STATUS,
           nowNanos,
-          STATUS_INTERVAL_NANOS);
+          request ->
+              requestsLease && !leases.holdsGrant(cluster, peer, nowNanos)
+                  ? request.setReleasedGrant(releasedGrant)
+                  : request);
     }
     return peers.takeRequests();
   }
 
+  /** A controller that takes over during the wait starts it again. */
+  private void advanceBootWait(Transaction transaction, long nowNanos) {
+    long elapsedNanos = nowNanos - startNanos;
+    if (transaction.getCluster().getBoot().getWait() != BootInfo.Wait.NONE
+        && elapsedNanos >= WriteLease.READ_DURATION_NANOS) {
+      BootInfo.Wait wait =
+          elapsedNanos < WriteLease.DURATION_NANOS
+              ? BootInfo.Wait.WRITE_LEASES
+              : BootInfo.Wait.NONE;
+      transaction.updateCluster(cluster -> cluster.getBootBuilder().setWait(wait));
+    }
+  }
+
+  private void renewAuthority(Transaction transaction, long nowNanos) {
+    WriteLease previous = leases.getHeldLease();
+    leases.renewLease(transaction, ownGrant, nowNanos);
+    if (!leases.getHeldLease().equals(previous)) {
+      timer.restartLease(nowNanos);
+    }
+    completeness.tick(transaction, nowNanos);
+  }
+
+  private boolean observeResponse(
+      Transaction transaction, FailoverMessage response, long nowNanos) {
+    String lineage = transaction.getCluster().getCatalog().getLineage();
+    LeaderDiscovery.joinLineage(transaction, response);
+    if (!transaction.getCluster().getCatalog().getLineage().equals(lineage)) {
+      highestVotedEpoch = 0;
+      restartTimers(nowNanos);
+    }
+    if (!observeMessage(transaction, response, nowNanos)) {
+      return false;
+    }
+    MemberDiscovery.recordDescription(transaction, response);
+    return true;
+  }
+
   private boolean observeMessage(Transaction transaction, FailoverMessage message, long nowNanos) {
+    Completeness.trackLineage(transaction);
     ClusterInfo before = transaction.getCluster();
     if (!LeaderDiscovery.observeMessage(transaction, message)) {
       return false;
@@ -174,7 +250,7 @@ public final class FailoverAgent {
   }
 
   private void restartTimers(long nowNanos) {
-    leases.extendGrant(nowNanos);
+    timer.restartLease(nowNanos);
     peers.resetIntervals();
     election = null;
     if (promotion != null) {
@@ -182,10 +258,31 @@ public final class FailoverAgent {
     }
   }
 
+  /**
+   * Returns the duration granted to the sender of {@code request}, or 0. The next controller starts
+   * after {@code confirmedAtNanos}, so a grant dated from then expires before that one assumes it
+   * to.
+   */
+  private long grantLease(
+      Transaction transaction, FailoverMessage request, long nowNanos, long confirmedAtNanos) {
+    ClusterInfo cluster = transaction.getCluster();
+    Grant grant = OwnGrant.describeGrant(request);
+    if (request.getEpoch() != cluster.getEpoch()
+        || !request.getCluster().equals(cluster.getLeader())
+        || Leadership.hasResigned(cluster)
+        || (promotion != null && promotion.withholdsGrant(cluster, peers))
+        || !ownGrant.tryGrant(transaction, grant, nowNanos)) {
+      return 0;
+    }
+    timer.restartLease(nowNanos);
+    return Math.max(nowNanos, Math.min(nowNanos, confirmedAtNanos) + grant.getDurationNanos())
+        - nowNanos;
+  }
+
   private void recordVotedEpoch(long votedEpoch, long nowNanos) {
     if (votedEpoch > highestVotedEpoch
         && (election == null || election.getProposedEpoch() < votedEpoch)) {
-      electionsDeferredUntilNanos = nowNanos + CANDIDATE_TIMEOUT_NANOS;
+      timer.deferElection(nowNanos);
       election = null;
     }
     highestVotedEpoch = Math.max(highestVotedEpoch, votedEpoch);
@@ -194,26 +291,40 @@ public final class FailoverAgent {
   private boolean mayVote(ClusterInfo cluster, FailoverMessage request, long nowNanos) {
     FailoverInfo failover = cluster.getFailover();
     String candidate = request.getCluster();
-    if (request.getEpoch() != cluster.getEpoch()
-        || request.getProposedEpoch() <= cluster.getEpoch()) {
+    if (request.getEpoch() < cluster.getEpoch()
+        || request.getProposedEpoch() <= request.getEpoch()
+        || Boots.isWaiting(cluster)) {
       return false;
     }
     if (request.getProposedEpoch() <= failover.getVotedEpoch()) {
       return request.getProposedEpoch() == failover.getVotedEpoch()
           && failover.getVotedFor().equals(candidate);
     }
-    if (fence.isConfirmedFor(failover, candidate, nowNanos)) {
+    if (fence.mayReleaseLease(cluster, request, nowNanos)) {
       return true;
     }
     return failover.getGroupList().contains(candidate)
-        && (nowNanos >= leases.getGrantedUntilNanos()
+        && !ownGrant.isHeldByOther(cluster, candidate, nowNanos)
+        && (timer.hasLeaseEnded(nowNanos)
             || request.getLeaseReleased()
             || candidate.equals(cluster.getLeader()));
   }
 
-  private boolean castVote(Transaction transaction, FailoverMessage request, long nowNanos) {
-    if (!mayVote(transaction.getCluster(), request, nowNanos)) {
-      return false;
+  private void castVote(
+      Transaction transaction,
+      FailoverMessage request,
+      FailoverMessage.Builder response,
+      long nowNanos) {
+    ClusterInfo before = transaction.getCluster();
+    if (!mayVote(before, request, nowNanos)) {
+      return;
+    }
+    response.setGranted(true);
+    if (Leadership.isLeader(before)) {
+      ownGrant.releaseGrant(transaction, OwnGrant.describeGrant(before), nowNanos);
+      if (leases.getTrustedUntilNanos(before) > nowNanos) {
+        response.setCompletionId(fence.getUnchangedCompletionId(before));
+      }
     }
     transaction.updateCluster(
         cluster ->
@@ -223,90 +334,82 @@ public final class FailoverAgent {
                 .setVotedFor(request.getCluster()));
     election = null;
     recordVotedEpoch(request.getProposedEpoch(), nowNanos);
-    return true;
   }
 
-  private boolean isElectionDue(ClusterInfo cluster, long nowNanos, BooleanSupplier isBehind) {
-    List<String> group = cluster.getFailover().getGroupList();
-    if (Leadership.isLeader(cluster)) {
-      // Votes for a candidate that never took over block this epoch's lease.
-      return !group.isEmpty()
-          && getNextEpoch(cluster) > cluster.getEpoch() + 1
-          // At the same time as the first follower, each would vote for the other and withdraw.
-          && nowNanos >= electionsDeferredUntilNanos + RANK_DELAY_NANOS / 2;
-    }
-    long overdueNanos =
-        nowNanos - Math.max(leases.getGrantedUntilNanos(), electionsDeferredUntilNanos);
-    long rank =
-        group.stream()
-            .takeWhile(member -> !member.equals(cluster.getName()))
-            .filter(member -> !member.equals(cluster.getLeader()))
-            .count();
-    return cluster.getFailover().getGroupConfirmed()
-        && overdueNanos >= rank * RANK_DELAY_NANOS
-        && (election != null
-            || overdueNanos >= (rank + group.size() - 1) * RANK_DELAY_NANOS
-            || !isBehind.getAsBoolean());
-  }
-
-  private void advancePromotion(Transaction transaction, ManualPromotion request, long nowNanos) {
+  private void advanceCandidacy(Transaction transaction, long nowNanos, BooleanSupplier isBehind) {
     ClusterInfo cluster = transaction.getCluster();
-    boolean isLeader = Leadership.isLeader(cluster);
-    if (request.isExpired(nowNanos)
-        || (isLeader
-            && !Leadership.isFenced(cluster)
-            && !(request.isForced() && Leadership.hasGroup(cluster)))) {
-      promotion = null;
-      return;
-    }
-    boolean isLeaderReachable =
-        !isLeader
-            && !Leadership.isJoining(cluster)
-            && nowNanos - peers.getAnsweredAtNanos(cluster.getLeader()) < LEADER_SILENCE_NANOS;
-    if (!isLeader) {
-      peers.sendIfDue(
-          cluster.getLeader(),
-          Peers.createMessage(cluster, FailoverMessage.Kind.SWITCHOVER)
-              .setSwitchoverVersion(request.getSwitchoverVersion()),
-          nowNanos,
-          SWITCHOVER_INTERVAL_NANOS);
-    }
-    if (isLeaderReachable) {
-      if (!request.isDraining(cluster, nowNanos)) {
-        advanceElection(transaction, nowNanos);
+    if (promotion != null) {
+      switch (promotion.advance(cluster, peers, isBehind, nowNanos)) {
+        case WAIT -> {}
+        case REQUEST_VOTES -> advanceElection(transaction, nowNanos);
+        case TAKE_OVER -> takeOver(transaction, nowNanos);
+        case FINISH -> {
+          promotionFailure = promotion.getFailure();
+          promotion = null;
+        }
       }
-    } else if (Leadership.hasGroup(cluster) && !request.isForced()) {
+    } else if (timer.isTakeoverDue(cluster, highestVotedEpoch, nowNanos)) {
+      takeOver(transaction, nowNanos);
+    } else if (!Boots.isWaiting(cluster)
+        && timer.isElectionDue(
+            cluster,
+            highestVotedEpoch,
+            () -> election == null && isBehind.getAsBoolean(),
+            nowNanos)) {
       advanceElection(transaction, nowNanos);
-    } else if (!Leadership.hasGroup(cluster)
-        || isLeader
-        || nowNanos >= leases.getGrantedUntilNanos()) {
+    } else {
+      election = null;
+    }
+  }
+
+  /** Leads without a group, once no other leader can count on this cluster's grant. */
+  private void takeOver(Transaction transaction, long nowNanos) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (!ownGrant.isHeldByOther(cluster, cluster.getName(), nowNanos)) {
       transaction.updateCluster(updated -> updated.getFailoverBuilder().clearGroup());
-      Leadership.promote(transaction, getNextEpoch(cluster), false);
-      restartTimers(nowNanos);
+      promote(
+          transaction,
+          Election.proposeEpoch(cluster, highestVotedEpoch),
+          Leadership.Handover.NONE,
+          nowNanos);
     }
   }
 
   private void advanceElection(Transaction transaction, long nowNanos) {
-    ClusterInfo cluster = transaction.getCluster();
     if (election == null) {
-      election = new Election(getNextEpoch(cluster));
+      election = new Election(Election.proposeEpoch(transaction.getCluster(), highestVotedEpoch));
     }
-    boolean mayVoteForSelf =
-        Leadership.isLeader(cluster) || nowNanos >= leases.getGrantedUntilNanos();
-    if (election.advance(cluster, peers, mayVoteForSelf, nowNanos)) {
-      boolean drained =
-          promotion != null
-              && promotion.isDrained(cluster)
-              && election.isLeaseReleased()
-              && election.getReleasedSwitchoverVersion() == promotion.getSwitchoverVersion();
-      Leadership.promote(transaction, election.getProposedEpoch(), drained);
-      restartTimers(nowNanos);
+    election.removeExpiredVotes(transaction.getCluster(), nowNanos);
+    FailoverMessage leaderVote = election.getLeaderVote();
+    if (leaderVote != null) {
+      releasedGrant = OwnGrant.describeGrant(leaderVote);
+      ownGrant.releaseGrant(transaction, releasedGrant, nowNanos);
+    }
+    ClusterInfo cluster = transaction.getCluster();
+    ManualPromotion manual = promotion;
+    boolean isElected =
+        election.advance(
+            cluster,
+            peers,
+            Leadership.isLeader(cluster) || timer.hasLeaseEnded(nowNanos),
+            nowNanos,
+            request ->
+                (manual == null ? request : manual.describeProgress(request))
+                    .setReleasedGrant(releasedGrant));
+    if (isElected && !ownGrant.isHeldByOther(cluster, cluster.getName(), nowNanos)) {
+      promote(
+          transaction,
+          election.getProposedEpoch(),
+          manual == null || leaderVote == null
+              ? Leadership.Handover.NONE
+              : manual.classifyHandover(cluster, leaderVote),
+          nowNanos);
     }
   }
 
-  private long getNextEpoch(ClusterInfo cluster) {
-    return Math.max(
-            cluster.getEpoch(), Math.max(cluster.getFailover().getVotedEpoch(), highestVotedEpoch))
-        + 1;
+  private void promote(
+      Transaction transaction, long proposedEpoch, Leadership.Handover handover, long nowNanos) {
+    Leadership.promote(transaction, Election.drawEpoch(transaction, proposedEpoch), handover);
+    restartTimers(nowNanos);
   }
 }

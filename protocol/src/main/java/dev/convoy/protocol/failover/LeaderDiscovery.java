@@ -1,12 +1,13 @@
 package dev.convoy.protocol.failover;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
-import dev.convoy.protocol.controller.CatalogAdoption;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.TailSources;
 import dev.convoy.protocol.controller.Transaction;
 import java.util.Set;
 
@@ -14,39 +15,52 @@ import java.util.Set;
 final class LeaderDiscovery {
   private LeaderDiscovery() {}
 
-  /** Returns whether the sender holds a copy of this cluster's catalog. */
-  static boolean observeMessage(Transaction transaction, FailoverMessage message) {
-    String sender = message.getCluster();
-    if (isRebuiltGroupMember(transaction.getState(), message)) {
-      Following.join(transaction, sender);
+  /**
+   * Joins the lineage of the sender of {@code response}, if this cluster should. Only a response
+   * does that, because its sender has then recorded this cluster as a member.
+   */
+  static void joinLineage(Transaction transaction, FailoverMessage response) {
+    if (isRebuiltGroupMember(transaction.getState(), response)) {
+      Following.join(transaction, response.getCluster());
     }
-    if (completesJoin(transaction.getCluster(), message)) {
+    if (completesJoin(transaction.getCluster(), response)) {
       transaction.updateCluster(
           cluster ->
               cluster
-                  .setEpoch(message.getEpoch())
-                  .setLeader(message.getLeader())
+                  .setEpoch(response.getEpoch())
+                  .setLeader(response.getLeader())
                   .getCatalogBuilder()
-                  .setLineage(message.getLineage())
-                  .setJoinedEpoch(message.getEpoch()));
+                  .setLineage(response.getLineage())
+                  .setJoinedEpoch(response.getEpoch()));
     }
-    ClusterInfo current = transaction.getCluster();
-    if (Leadership.isJoining(current)
-        || !message.getLineage().equals(current.getCatalog().getLineage())) {
-      if (TailSources.isPending(transaction, sender)) {
-        CatalogAdoption.forgetSource(transaction, sender);
-      }
+    Completeness.trackLineage(transaction);
+  }
+
+  /** Returns whether the sender holds a copy of this cluster's catalog, and its message counts. */
+  static boolean observeMessage(Transaction transaction, FailoverMessage message) {
+    if (Leadership.isJoining(transaction.getCluster())
+        || !message.getLineage().equals(transaction.getCluster().getCatalog().getLineage())) {
+      MemberDiscovery.observeOutsider(transaction, message);
       return false;
     }
+    if (!MemberDiscovery.compareBoots(transaction, message)) {
+      return false;
+    }
+    EpochProofs.mergeRecords(transaction, message.getEpochsList());
+    ClusterInfo current = transaction.getCluster();
     if (message.getEpoch() > current.getEpoch() && !message.getLeader().equals(current.getName())) {
       Leadership.followLeader(transaction, message.getEpoch(), message.getLeader());
-    } else if (message.getEpoch() > current.getEpoch() && !Leadership.hasGroup(current)) {
-      // This cluster's disks predate its own promotion. A group would elect a successor instead.
-      Leadership.promote(transaction, message.getEpoch() + 1, false);
+    } else if (message.getEpoch() > current.getEpoch()) {
+      // This cluster's disks predate its own promotion, so that epoch has no leader.
+      Leadership.resign(transaction, message.getEpoch());
     } else if (winsTie(current, message)) {
-      Leadership.promote(transaction, current.getEpoch() + 1, true);
+      Leadership.promote(
+          transaction,
+          Election.drawEpoch(transaction, Election.proposeEpoch(current, 0)),
+          Leadership.Handover.DRAINED);
     }
     confirmGroup(transaction, message);
+    MemberDiscovery.observeMember(transaction, message);
     return true;
   }
 
@@ -64,7 +78,7 @@ final class LeaderDiscovery {
         && Leadership.hasGroup(cluster)
         && hasSameMembers(cluster, message)
         && !message.getLineage().equals(cluster.getCatalog().getLineage())
-        && state.indices().isEmpty();
+        && Leadership.mayJoin(state);
   }
 
   /**
@@ -73,13 +87,16 @@ final class LeaderDiscovery {
    */
   private static boolean completesJoin(ClusterInfo cluster, FailoverMessage message) {
     return Leadership.isJoining(cluster)
-        && message.getCluster().equals(cluster.getLeader())
+        && (message.getCluster().equals(cluster.getLeader())
+            || (message.getEpoch() > Epochs.FIRST
+                && Leadership.hasGroup(cluster)
+                && hasSameMembers(cluster, message)))
         && !message.getLineage().isEmpty()
         && (!message.getLeader().equals(cluster.getName())
             || message.getLineage().startsWith(cluster.getUuid()));
   }
 
-  /** Without a majority, operators can promote two clusters to one epoch. One of them moves on. */
+  /** Operators can promote two clusters to one epoch that has no id. One of them moves on. */
   private static boolean winsTie(ClusterInfo cluster, FailoverMessage message) {
     return message.getEpoch() == cluster.getEpoch()
         && message.getCluster().equals(message.getLeader())

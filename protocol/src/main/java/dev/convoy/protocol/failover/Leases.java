@@ -1,83 +1,109 @@
 package dev.convoy.protocol.failover;
 
+import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.MemberReports;
+import dev.convoy.protocol.controller.Members;
+import dev.convoy.protocol.controller.Transaction;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * The lease that this cluster granted, and the grants that it holds as the leader.
+ * The grants that this cluster holds as the leader.
  *
- * <p>A lease needs grants from a majority. A cluster votes only after its grant has expired, and
- * then grants nothing below the epoch that it voted in. Two majorities intersect, so an epoch's
- * lease ends before any later epoch is elected.
+ * <p>In a group, any majority of grants lets it write, and a majority of trusted ones shows that no
+ * other leader has written. Without a group it needs no grant to write, but a trusted one from
+ * every follower for the same proof. Its own grant is always among them.
  */
 final class Leases {
-  private final Map<String, WriteLease> grantsByCluster = new HashMap<>();
+  private static final long NO_EXPIRY = Long.MAX_VALUE;
+  private static final long NOT_HELD = Long.MIN_VALUE;
+
+  private final Map<String, HeldGrant> grantsByCluster = new HashMap<>();
+
+  /** How far the other clusters' grants reached when this cluster last granted to itself. */
   private WriteLease heldLease = WriteLease.NONE;
-  private long grantedUntilNanos;
 
-  /** Grants are not persisted, so a new controller assumes that its predecessor just made one. */
-  Leases(long nowNanos) {
-    grantedUntilNanos = nowNanos + WriteLease.DURATION_NANOS;
-  }
-
-  long getGrantedUntilNanos() {
-    return grantedUntilNanos;
-  }
+  private record HeldGrant(WriteLease lease, BootStamp grantorBoot) {}
 
   WriteLease getHeldLease() {
     return heldLease;
   }
 
-  void extendGrant(long nowNanos) {
-    grantedUntilNanos = Math.max(grantedUntilNanos, nowNanos + WriteLease.DURATION_NANOS);
+  /** Counts a grant from the send time of its request, which precedes the grantor's decision. */
+  void recordGrant(PeerRequest request, FailoverMessage response) {
+    long expiresAtNanos =
+        request.sentAtNanos() + WriteLease.discountClockDrift(response.getLeaseNanos());
+    grantsByCluster.put(
+        request.cluster(),
+        new HeldGrant(
+            new WriteLease(request.message().getEpoch(), expiresAtNanos),
+            MemberDiscovery.getSenderBoot(response)));
+  }
+
+  boolean holdsGrant(ClusterInfo cluster, String grantor, long nowNanos) {
+    return getExpiryNanos(cluster, grantor, false) > nowNanos;
+  }
+
+  /** Extends the held lease to what the recorded grants allow, if this cluster can add its own. */
+  void renewLease(Transaction transaction, OwnGrant ownGrant, long nowNanos) {
+    ClusterInfo cluster = transaction.getCluster();
+    List<Long> expiries = listExpiries(cluster, false);
+    if (expiries.isEmpty() || Leadership.hasResigned(cluster)) {
+      return;
+    }
+    long expiresAtNanos =
+        Leadership.hasGroup(cluster) ? selectMajority(expiries) : expiries.getFirst();
+    if (expiresAtNanos > Math.max(nowNanos, heldLease.getExpiryNanos(cluster))
+        && ownGrant.tryGrant(transaction, OwnGrant.describeGrant(cluster), nowNanos)) {
+      heldLease = new WriteLease(cluster.getEpoch(), expiresAtNanos);
+    }
   }
 
   /**
-   * Returns the duration granted to the sender of {@code request}, or 0.
-   *
-   * @param confirmedAtNanos when this controller was last known to lead its cluster. A successor
-   *     started later, so a grant dated from then expires before the successor votes.
+   * Returns a time before which no other leader acknowledges a write that no member has reported.
+   * It is {@link Long#MIN_VALUE} if the grants show no such time.
    */
-  long grantLease(
-      ClusterInfo cluster, FailoverMessage request, long nowNanos, long confirmedAtNanos) {
-    if (request.getEpoch() != cluster.getEpoch()
-        || !request.getCluster().equals(cluster.getLeader())
-        || cluster.getFailover().getVotedEpoch() > cluster.getEpoch()) {
-      return 0;
+  long getTrustedUntilNanos(ClusterInfo cluster) {
+    List<Long> expiries = listExpiries(cluster, true);
+    if (expiries.isEmpty()) {
+      return NO_EXPIRY;
     }
-    extendGrant(nowNanos);
-    return Math.max(0, WriteLease.DURATION_NANOS - Math.max(0, nowNanos - confirmedAtNanos));
+    long grantedUntilNanos =
+        Leadership.hasGroup(cluster) ? selectMajority(expiries) : expiries.getLast();
+    return Math.min(grantedUntilNanos, heldLease.getExpiryNanos(cluster));
   }
 
-  /** Counts a grant from the send time of its request, which precedes the grantor's decision. */
-  void recordGrant(ClusterInfo cluster, PeerRequest request, long durationNanos, long nowNanos) {
-    long epoch = cluster.getEpoch();
-    List<String> group = cluster.getFailover().getGroupList();
-    if (request.message().getEpoch() != epoch
-        || cluster.getFailover().getVotedEpoch() > epoch
-        || group.isEmpty()) {
-      return;
+  /** The leader's own grant completes the majority. */
+  private static long selectMajority(List<Long> latestFirst) {
+    return latestFirst.get((latestFirst.size() + 1) / 2 - 1);
+  }
+
+  /** Returns one expiry for each grantor that counts, the latest first. */
+  private List<Long> listExpiries(ClusterInfo cluster, boolean forReads) {
+    List<Long> expiries = new ArrayList<>();
+    for (String grantor : Members.listGrantors(cluster)) {
+      if (Leadership.hasGroup(cluster) || !MemberReports.isExcluded(cluster, grantor)) {
+        boolean counts =
+            !Members.getMember(cluster, grantor).getChangesUnmerged()
+                || !cluster.getFailover().getUnadoptedClustersList().contains(grantor);
+        expiries.add(counts ? getExpiryNanos(cluster, grantor, forReads) : NOT_HELD);
+      }
     }
-    grantsByCluster.put(
-        request.cluster(),
-        new WriteLease(
-            epoch, request.sentAtNanos() + WriteLease.discountClockDrift(durationNanos)));
-    List<WriteLease> newestFirst =
-        group.stream()
-            .map(member -> grantsByCluster.getOrDefault(member, WriteLease.NONE))
-            .filter(grant -> grant.epoch() == epoch)
-            .sorted(Comparator.comparingLong(WriteLease::expiresAtNanos).reversed())
-            .toList();
-    // The leader's own grant completes the majority.
-    int requiredCount = group.size() / 2;
-    if (newestFirst.size() >= requiredCount
-        && newestFirst.get(requiredCount - 1).expiresAtNanos() > nowNanos) {
-      heldLease = newestFirst.get(requiredCount - 1);
-      extendGrant(nowNanos);
-    }
+    expiries.sort(Comparator.reverseOrder());
+    return expiries;
+  }
+
+  private long getExpiryNanos(ClusterInfo cluster, String grantor, boolean forReads) {
+    HeldGrant grant = grantsByCluster.get(grantor);
+    return grant == null
+            || (forReads && !MemberReports.isTrusted(cluster, grantor, grant.grantorBoot))
+        ? NOT_HELD
+        : grant.lease.getExpiryNanos(cluster);
   }
 }

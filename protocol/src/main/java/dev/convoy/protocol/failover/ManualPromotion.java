@@ -1,13 +1,21 @@
 package dev.convoy.protocol.failover;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
+import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.CatalogMirror;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.Members;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's request to lead, and the progress of draining the current leader. */
@@ -15,35 +23,153 @@ public final class ManualPromotion {
   /** Covers a full lease, plus another one if a voter's controller changes meanwhile. */
   public static final Duration TIMEOUT = Duration.ofSeconds(40);
 
-  /** A lagging successor takes over anyway; the rest arrives by tail recovery. */
-  private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** How long a switchover may stop the leader's writes before it fails. */
+  public static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
+  /** A forced successor then takes over anyway, and the rest arrives by tail recovery. */
+  private static final Duration FORCED_DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final long LEADER_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final boolean forced;
   private final long startNanos;
+  private @Nullable Long drainStartNanos;
   private long switchoverVersion;
   private @Nullable ShardSurvey finalEnds;
   private boolean caughtUp;
+  private boolean followsEveryShard;
+  private boolean leaderSilent;
+  private @Nullable Failure failure;
+
+  /** Why a promotion ended without a change of leader. */
+  public enum Failure {
+    /** No majority voted in time. */
+    NOT_ELECTED,
+    /** The leader is reachable, and following is paused or stale here. */
+    NOT_FOLLOWING,
+    /** The leader is reachable, and this cluster did not get all its writes in time. */
+    NOT_CAUGHT_UP,
+    /** The leader is unreachable, and would answer complete reads beside this cluster. */
+    UNLISTED
+  }
+
+  /** What the promotion needs next. */
+  enum Step {
+    WAIT,
+    REQUEST_VOTES,
+    /** Lead without a group and without a vote, once this cluster's grant has expired. */
+    TAKE_OVER,
+    FINISH
+  }
 
   ManualPromotion(boolean forced, long nowNanos) {
     this.forced = forced;
     this.startNanos = nowNanos;
   }
 
-  /**
-   * Returns whether the caller should survey this cluster's shards for {@link #recordLocalEnds}.
-   */
-  public boolean needsLocalEnds() {
-    return finalEnds != null && !caughtUp;
+  /** Asks a reachable leader to stop its writes, and returns the next step. */
+  Step advance(ClusterInfo cluster, Peers peers, BooleanSupplier isBehind, long nowNanos) {
+    boolean isLeader = Leadership.isLeader(cluster);
+    if (isLeader
+        && !Leadership.isHandingOver(cluster)
+        && !(forced && Leadership.hasGroup(cluster))) {
+      return Step.FINISH;
+    }
+    if (nowNanos - startNanos > TIMEOUT.toNanos()) {
+      return recordFailure(Failure.NOT_ELECTED);
+    }
+    if (Boots.isWaiting(cluster) && !Leadership.isJoining(cluster)) {
+      return Step.WAIT;
+    }
+    long answeredAtNanos = peers.getAnsweredAtNanos(cluster.getLeader());
+    leaderSilent =
+        isLeader
+            || Leadership.isJoining(cluster)
+            || nowNanos - answeredAtNanos >= LEADER_SILENCE_NANOS;
+    if (!leaderSilent && !forced && drainStartNanos == null && isBehind.getAsBoolean()) {
+      // An earlier answer does not show that the leader is still reachable.
+      return answeredAtNanos - startNanos > LEADER_SILENCE_NANOS
+          ? recordFailure(Failure.NOT_FOLLOWING)
+          : Step.WAIT;
+    }
+    if (!isLeader) {
+      peers.sendIfDue(
+          cluster,
+          cluster.getLeader(),
+          FailoverMessage.Kind.SWITCHOVER,
+          nowNanos,
+          request -> request.setSwitchoverVersion(switchoverVersion));
+    }
+    if (!leaderSilent) {
+      return advanceDrain(nowNanos);
+    }
+    if (forced) {
+      return Step.TAKE_OVER;
+    }
+    if (Leadership.hasGroup(cluster)) {
+      return Step.REQUEST_VOTES;
+    }
+    return cluster.getLeadership().getUnlisted() && !isLeader
+        ? recordFailure(Failure.UNLISTED)
+        : Step.TAKE_OVER;
   }
 
-  public void recordLocalEnds(Map<ShardId, Long> localEnds) {
-    caughtUp =
-        finalEnds != null
-            && finalEnds.getSamplesList().stream()
-                .allMatch(
-                    sample ->
-                        localEnds.getOrDefault(ShardId.fromKey(sample.getKey()), 0L)
-                            >= sample.getEnd());
+  /** Returns null unless the promotion has finished and failed. */
+  @Nullable Failure getFailure() {
+    return failure;
+  }
+
+  /** Returns whether the promotion waits for this cluster's grant to expire, so none is renewed. */
+  boolean withholdsGrant(ClusterInfo cluster, Peers peers) {
+    return leaderSilent
+        && (forced || !Leadership.hasGroup(cluster))
+        && !peers.hasAnsweredLastRequest(cluster.getLeader());
+  }
+
+  /** Adds what the leader needs to know before it gives up its lease. */
+  FailoverMessage.Builder describeProgress(FailoverMessage.Builder voteRequest) {
+    return voteRequest.setForced(forced).setSwitchoverVersion(caughtUp ? switchoverVersion : 0);
+  }
+
+  /** Returns what this cluster has taken over from the leader that sent {@code leaderVote}. */
+  Leadership.Handover classifyHandover(ClusterInfo cluster, FailoverMessage leaderVote) {
+    if (!caughtUp || !followsEveryShard || leaderVote.getSwitchoverVersion() != switchoverVersion) {
+      return Leadership.Handover.NONE;
+    }
+    return leaderVote.getCompletionId() != 0
+            && leaderVote.getCompletionId() == Completeness.getCompletionId(cluster)
+            && Members.getMember(cluster, leaderVote.getCluster())
+                .getBoot()
+                .equals(MemberDiscovery.getSenderBoot(leaderVote))
+        ? Leadership.Handover.COMPLETE
+        : Leadership.Handover.DRAINED;
+  }
+
+  /** Returns the switchover for which {@link #recordLocalEnds} needs a survey, or 0. */
+  long getUndrainedVersion(ClusterInfo cluster) {
+    return finalEnds != null
+            && !caughtUp
+            && CatalogMirror.getAppliedVersion(cluster) >= switchoverVersion
+        ? switchoverVersion
+        : 0;
+  }
+
+  /** Compares the leader's final ends with those of a survey that began in {@code state}. */
+  void recordLocalEnds(long surveyedVersion, ClusterState state, Map<ShardId, Long> localEnds) {
+    if (finalEnds == null || surveyedVersion != switchoverVersion) {
+      return;
+    }
+    caughtUp = true;
+    followsEveryShard = true;
+    for (ShardSample sample : finalEnds.getSamplesList()) {
+      IndexInfo index = state.indices().get(sample.getKey().getIndexUuid());
+      if (state.cluster().getCatalog().getPartial() && (index == null || !index.hasFollow())) {
+        // An index outside this cluster's patterns is adopted after the promotion.
+        followsEveryShard = false;
+      } else if (localEnds.getOrDefault(ShardId.fromKey(sample.getKey()), 0L) < sample.getEnd()) {
+        caughtUp = false;
+      }
+    }
   }
 
   void recordResponse(FailoverMessage response) {
@@ -61,23 +187,19 @@ public final class ManualPromotion {
     caughtUp = false;
   }
 
-  boolean isForced() {
-    return forced;
+  private Step advanceDrain(long nowNanos) {
+    if (drainStartNanos == null) {
+      drainStartNanos = nowNanos;
+    }
+    long drainNanos = nowNanos - drainStartNanos;
+    if (caughtUp || (forced && drainNanos >= FORCED_DRAIN_TIMEOUT.toNanos())) {
+      return Step.REQUEST_VOTES;
+    }
+    return drainNanos < DRAIN_TIMEOUT.toNanos() ? Step.WAIT : recordFailure(Failure.NOT_CAUGHT_UP);
   }
 
-  long getSwitchoverVersion() {
-    return switchoverVersion;
-  }
-
-  boolean isDrained(ClusterInfo cluster) {
-    return caughtUp && CatalogMirror.getAppliedVersion(cluster) >= switchoverVersion;
-  }
-
-  boolean isDraining(ClusterInfo cluster, long nowNanos) {
-    return !isDrained(cluster) && nowNanos - startNanos < MAX_DRAIN_NANOS;
-  }
-
-  boolean isExpired(long nowNanos) {
-    return nowNanos - startNanos > TIMEOUT.toNanos();
+  private Step recordFailure(Failure cause) {
+    failure = cause;
+    return Step.FINISH;
   }
 }

@@ -1,13 +1,19 @@
 package dev.convoy.protocol.failover;
 
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.EpochProofs;
+import dev.convoy.protocol.controller.Members;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /** Paces requests to other clusters: one in flight per cluster and kind. */
 final class Peers {
@@ -19,9 +25,18 @@ final class Peers {
     startNanos = nowNanos;
   }
 
-  /** Returns a message that holds {@code cluster}'s view of leadership. */
-  static FailoverMessage.Builder createMessage(ClusterInfo cluster, FailoverMessage.Kind kind) {
+  /** Returns a message for {@code receiver} that holds {@code cluster}'s view of leadership. */
+  static FailoverMessage.Builder createMessage(
+      ClusterInfo cluster, String receiver, FailoverMessage.Kind kind) {
+    EpochRecord epoch = EpochProofs.findCurrent(cluster);
     return FailoverMessage.newBuilder()
+        .setClusterUuid(cluster.getUuid())
+        .setBoot(cluster.getBoot().toBuilder().clearWait().clearWaivedLineage().clearOriginalUuid())
+        .setWaiting(Boots.isWaiting(cluster))
+        .setReceiverBoot(Members.getMember(cluster, receiver).getBoot())
+        .setIncarnation(cluster.getIncarnation())
+        .setEpochsHash(EpochProofs.computeHash(cluster))
+        .addAllEpochs(epoch == null ? List.of() : List.of(epoch))
         .setKind(kind)
         .setCluster(cluster.getName())
         .setLineage(cluster.getCatalog().getLineage())
@@ -31,15 +46,21 @@ final class Peers {
         .setVotedEpoch(cluster.getFailover().getVotedEpoch());
   }
 
-  /** Queues {@code message} unless one of its kind is in flight or was sent within the interval. */
+  /** Queues a request unless one of its kind is in flight or was sent within its interval. */
   void sendIfDue(
-      String cluster, FailoverMessage.Builder message, long nowNanos, long intervalNanos) {
-    Peer peer = getPeer(cluster);
-    Long sentAtNanos = peer.sentAtNanos.get(message.getKind());
-    if ((sentAtNanos == null || nowNanos - sentAtNanos >= intervalNanos)
-        && peer.inFlight.add(message.getKind())) {
-      peer.sentAtNanos.put(message.getKind(), nowNanos);
-      outbox.add(new PeerRequest(cluster, message.build(), nowNanos));
+      ClusterInfo cluster,
+      String receiver,
+      FailoverMessage.Kind kind,
+      long nowNanos,
+      UnaryOperator<FailoverMessage.Builder> addFields) {
+    Peer peer = getPeer(receiver);
+    Long sentAtNanos = peer.sentAtNanos.get(kind);
+    if ((sentAtNanos == null || nowNanos - sentAtNanos >= getIntervalNanos(kind))
+        && peer.inFlight.add(kind)) {
+      peer.sentAtNanos.put(kind, nowNanos);
+      outbox.add(
+          new PeerRequest(
+              receiver, addFields.apply(createMessage(cluster, receiver, kind)).build(), nowNanos));
     }
   }
 
@@ -69,6 +90,15 @@ final class Peers {
     List<PeerRequest> requests = List.copyOf(outbox);
     outbox.clear();
     return requests;
+  }
+
+  private static long getIntervalNanos(FailoverMessage.Kind kind) {
+    return TimeUnit.MILLISECONDS.toNanos(
+        switch (kind) {
+          case SWITCHOVER -> 20;
+          case PRE_VOTE, VOTE -> 200;
+          case STATUS, LEASE, UNRECOGNIZED -> 400;
+        });
   }
 
   private Peer getPeer(String cluster) {

@@ -4,6 +4,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.ShardSurvey;
+import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.Transaction;
 import java.util.concurrent.TimeUnit;
@@ -13,31 +14,30 @@ import org.jspecify.annotations.Nullable;
  * The leader's side of a switchover. It stops writes, and may then vote before its lease expires,
  * once no primary can still acknowledge one. It resumes writes if the successor falls silent.
  */
-public final class WriteFence {
+final class WriteFence {
   private static final long SUCCESSOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private long version;
   private long startNanos;
   private long requestedAtNanos;
+  private long completionId;
   private boolean confirmed;
   private @Nullable ShardSurvey finalEnds;
 
   WriteFence() {}
 
-  /** Returns the state version that the caller must confirm with {@link #confirm}, or 0. */
-  public long getUnconfirmedVersion() {
+  /** Returns the state version for which {@link #recordSurvey} needs a survey, or 0. */
+  long getUnconfirmedVersion() {
     return finalEnds == null ? version : 0;
   }
 
   /**
-   * Records that no node that lacks state {@code fenceVersion} can commit a write.
-   *
-   * @param ends the committed end of every shard since then, or null if some are unknown
+   * Once every primary or every node has state {@code fenceVersion}, none can acknowledge a write.
    */
-  public void confirm(long fenceVersion, @Nullable ShardSurvey ends) {
-    if (fenceVersion == version) {
+  void recordSurvey(long fenceVersion, EndSurvey.Result result) {
+    if (fenceVersion == version && (result.coversAllShards() || result.coversAllNodes())) {
       confirmed = true;
-      finalEnds = ends;
+      finalEnds = result.coversAllShards() ? result.toSurvey() : null;
     }
   }
 
@@ -62,7 +62,7 @@ public final class WriteFence {
     }
     FailoverInfo failover = transaction.getCluster().getFailover();
     if (failover.getSwitchoverTarget().equals(request.getCluster())) {
-      trackVersion(failover, nowNanos);
+      trackVersion(transaction.getCluster(), nowNanos);
       requestedAtNanos = nowNanos;
       if (finalEnds != null && request.getSwitchoverVersion() != version) {
         response.setFinalEnds(finalEnds);
@@ -71,25 +71,41 @@ public final class WriteFence {
   }
 
   void tick(Transaction transaction, long nowNanos) {
-    trackVersion(transaction.getCluster().getFailover(), nowNanos);
+    trackVersion(transaction.getCluster(), nowNanos);
     if (version != 0 && nowNanos - requestedAtNanos > SUCCESSOR_TIMEOUT_NANOS) {
       transaction.updateCluster(
           cluster -> cluster.getFailoverBuilder().clearSwitchoverTarget().clearSwitchoverVersion());
     }
   }
 
-  /** Nodes get no lease while the fence stands, so a full lease duration confirms it too. */
-  boolean isConfirmedFor(FailoverInfo failover, String successor, long nowNanos) {
-    trackVersion(failover, nowNanos);
-    return failover.getSwitchoverTarget().equals(successor)
+  /**
+   * Returns whether writes have stopped, and the sender of {@code voteRequest} holds all of them.
+   */
+  boolean mayReleaseLease(ClusterInfo cluster, FailoverMessage voteRequest, long nowNanos) {
+    trackVersion(cluster, nowNanos);
+    // The first release does not say whether it has caught up.
+    boolean isDrained =
+        voteRequest.getSwitchoverVersion() == version
+            || voteRequest.getForced()
+            || voteRequest.getClusterUuid().isEmpty();
+    // Nodes get no lease while the fence stands, so a full lease duration confirms it too.
+    return cluster.getFailover().getSwitchoverTarget().equals(voteRequest.getCluster())
+        && isDrained
         && (confirmed || nowNanos - startNanos >= WriteLease.DURATION_NANOS);
   }
 
-  private void trackVersion(FailoverInfo failover, long nowNanos) {
+  /** Returns the leader's completion id if the final ends were read under it, and otherwise 0. */
+  long getUnchangedCompletionId(ClusterInfo cluster) {
+    return completionId == Completeness.getCompletionId(cluster) ? completionId : 0;
+  }
+
+  private void trackVersion(ClusterInfo cluster, long nowNanos) {
+    FailoverInfo failover = cluster.getFailover();
     if (failover.getSwitchoverVersion() != version) {
       version = failover.getSwitchoverVersion();
       startNanos = nowNanos;
       requestedAtNanos = nowNanos;
+      completionId = Completeness.getCompletionId(cluster);
       confirmed = false;
       finalEnds = null;
     }

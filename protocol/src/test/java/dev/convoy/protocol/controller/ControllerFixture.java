@@ -267,7 +267,7 @@ public final class ControllerFixture {
   }
 
   void promote(long epoch) {
-    update(transaction -> Leadership.promote(transaction, epoch, false));
+    update(transaction -> Leadership.promote(transaction, epoch, Leadership.Handover.NONE));
   }
 
   /** Makes {@code source} follow this cluster, and adopts its indices. */

@@ -2,13 +2,16 @@ package dev.convoy.protocol.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.ShardSurvey;
+import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.MemberReports;
 import dev.convoy.protocol.controller.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -128,7 +131,7 @@ class FailoverAgentTest {
         switch (random.nextInt(6)) {
           case 0 -> isolate(region.name);
           case 1 -> cutLinks.clear();
-          case 2 -> region.restartController();
+          case 2 -> region.restartController(random.nextInt(4) == 0);
           case 3 -> region.promote(false);
           case 4 -> region.crashesOnNextChange = true;
           default -> cutLinks.add(List.of(region.name, NAMES.get(random.nextInt(regions.size()))));
@@ -140,7 +143,7 @@ class FailoverAgentTest {
       runSeconds(80);
       assertThat(listWritable()).as("seed %d", seed).hasSize(1);
       ClusterInfo leader = regions.get(listWritable().getFirst()).getCluster();
-      assertAllFollow(leader.getName(), leader.getEpoch());
+      assertAllFollow(leader.getName(), Epochs.getNumber(leader.getEpoch()));
     }
   }
 
@@ -182,10 +185,13 @@ class FailoverAgentTest {
     return regions.values().stream().filter(Region::isWritable).map(region -> region.name).toList();
   }
 
-  private void assertAllFollow(String leader, long epoch) {
+  private void assertAllFollow(String leader, long epochNumber) {
     assertThat(regions.values())
         .map(Region::getCluster)
-        .allMatch(cluster -> cluster.getLeader().equals(leader) && cluster.getEpoch() == epoch);
+        .allMatch(
+            cluster ->
+                cluster.getLeader().equals(leader)
+                    && Epochs.getNumber(cluster.getEpoch()) == epochNumber);
   }
 
   private final class Region {
@@ -195,7 +201,7 @@ class FailoverAgentTest {
     final ControllerFixture fixture;
     final double clockRate = random.nextDouble(0.98, 1.02);
     final long clockOffsetNanos = random.nextLong(-1L << 50, 1L << 50);
-    FailoverAgent agent = new FailoverAgent(getNanos());
+    FailoverAgent agent;
     boolean isBehind;
     boolean crashesOnNextChange;
 
@@ -208,6 +214,7 @@ class FailoverAgentTest {
       fixture.execute(
           Command.newBuilder()
               .setSetFailoverGroup(FailoverGroup.newBuilder().addAllClusters(group)));
+      restartController(false);
     }
 
     long getNanos() {
@@ -227,9 +234,13 @@ class FailoverAgentTest {
       agent.requestPromotion(force, getNanos());
     }
 
-    void restartController() {
+    void restartController(boolean isBoot) {
       fixture.restartController();
-      agent = new FailoverAgent(getNanos());
+      agent =
+          fixture
+              .getController()
+              .compute(0, transaction -> new FailoverAgent(transaction, isBoot, getNanos()));
+      fixture.getState();
     }
 
     /** Returns the result of {@code change}, unless the controller crashes around its commit. */
@@ -244,7 +255,7 @@ class FailoverAgentTest {
       if (random.nextBoolean()) {
         fixture.getState();
       }
-      restartController();
+      restartController(false);
       return Optional.empty();
     }
 
@@ -252,31 +263,45 @@ class FailoverAgentTest {
       commit(transaction -> agent.tick(transaction, getNanos(), () -> isBehind))
           .orElse(List.of())
           .forEach(this::send);
-      if (agent.getLease().epoch() == getCluster().getEpoch()
-          && !Leadership.isFenced(getCluster())) {
-        nodeLeaseExpiryNanos = Math.max(nodeLeaseExpiryNanos, agent.getLease().expiresAtNanos());
+      if (!Leadership.isFenced(getCluster())) {
+        nodeLeaseExpiryNanos =
+            Math.max(
+                nodeLeaseExpiryNanos,
+                agent.getAuthority().writeLease().getExpiryNanos(getCluster()));
       }
-      long fenceVersion = agent.getFence().getUnconfirmedVersion();
-      if (fenceVersion != 0
-          && Leadership.isFenced(getCluster())
-          && random.nextInt(maxDelaySteps * maxDelaySteps) < 4) {
-        nodeLeaseExpiryNanos = Long.MIN_VALUE;
-        agent.getFence().confirm(fenceVersion, ShardSurvey.getDefaultInstance());
+      EndSurvey survey = agent.planEndSurvey(fixture.getState());
+      if (survey != null && random.nextInt(maxDelaySteps * maxDelaySteps) < 4) {
+        if (Leadership.isFenced(getCluster())) {
+          nodeLeaseExpiryNanos = Long.MIN_VALUE;
+        }
+        survey.finishSurvey(List.of(ShardSurvey.getDefaultInstance()));
       }
-      ManualPromotion promotion = agent.getPromotion();
-      if (promotion != null && promotion.needsLocalEnds()) {
-        promotion.recordLocalEnds(Map.of());
-        fixture
-            .getController()
-            .update(
-                0,
-                transaction ->
-                    transaction.updateCluster(
-                        cluster ->
-                            cluster
-                                .getCatalogBuilder()
-                                .setAppliedEpoch(cluster.getEpoch())
-                                .setAppliedVersion(promotion.getSwitchoverVersion())));
+      for (Region other : regions.values()) {
+        if (!cutLinks.contains(List.of(name, other.name))
+            && !cutLinks.contains(List.of(other.name, name))) {
+          fixture.getController().update(0, transaction -> readCatalog(transaction, other));
+        }
+      }
+    }
+
+    /** The regions have no index, so a catalog is a whole report. */
+    void readCatalog(Transaction transaction, Region other) {
+      ClusterInfo own = transaction.getCluster();
+      ClusterInfo source = other.getCluster();
+      if (source.getEpoch() != own.getEpoch()
+          || !source.getCatalog().getLineage().equals(own.getCatalog().getLineage())) {
+        return;
+      }
+      if (own.getFailover().getUnadoptedClustersList().contains(other.name)) {
+        MemberReports.onCatalogMerged(transaction, source);
+      } else if (!Leadership.isLeader(own) && Leadership.isLeader(source)) {
+        Completeness.copyFromLeader(transaction, source);
+        transaction.updateCluster(
+            cluster ->
+                cluster
+                    .getCatalogBuilder()
+                    .setAppliedEpoch(own.getEpoch())
+                    .setAppliedVersion(other.fixture.getState().version()));
       }
     }
 

@@ -2,6 +2,7 @@ package dev.convoy.protocol.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
@@ -19,11 +20,17 @@ class LeaderDiscoveryTest {
 
   @Test
   void clusterRestoredFromBeforeItsPromotionStartsALaterEpoch() {
-    ClusterInfo cluster =
-        observeEast(home.getState().cluster().getCatalog().getLineage(), 3, "home");
+    assertThat(observeEast(home.getState().cluster().getCatalog().getLineage(), 3, "home"))
+        .matches(Leadership::isFenced);
+    home.getController()
+        .update(
+            0,
+            transaction ->
+                new FailoverAgent(transaction, true, 0).tick(transaction, 0, () -> false));
+    ClusterInfo cluster = home.getState().cluster();
 
     assertThat(cluster.getLeader()).isEqualTo("home");
-    assertThat(cluster.getEpoch()).isEqualTo(4);
+    assertThat(Epochs.getNumber(cluster.getEpoch())).isEqualTo(4);
   }
 
   @Test
@@ -53,14 +60,19 @@ class LeaderDiscoveryTest {
   /** Returns home's view after a message with east's. */
   private ClusterInfo observeEast(String lineage, long epoch, String leader) {
     FailoverMessage status =
-        Peers.createMessage(home.getState().cluster(), FailoverMessage.Kind.STATUS)
+        Peers.createMessage(home.getState().cluster(), "home", FailoverMessage.Kind.STATUS)
             .setCluster("east")
             .setLineage(lineage)
             .setEpoch(epoch)
             .setLeader(leader)
             .build();
     home.getController()
-        .update(0, transaction -> LeaderDiscovery.observeMessage(transaction, status));
+        .update(
+            0,
+            transaction -> {
+              LeaderDiscovery.joinLineage(transaction, status);
+              LeaderDiscovery.observeMessage(transaction, status);
+            });
     return home.getState().cluster();
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.server.admin;
 
+import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.LinkTraffic;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.admin.TrafficReport.LinkKind;
@@ -85,17 +86,13 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
 
   private void addClusterGauges(MetadataService metadata) {
     monitor.addGauge("convoy.cluster.state.version", () -> metadata.getState().version());
-    monitor.addGauge("convoy.cluster.epoch", () -> metadata.getState().cluster().getEpoch());
+    monitor.addGauge(
+        "convoy.cluster.epoch", () -> Epochs.getNumber(metadata.getState().cluster().getEpoch()));
     monitor.addGauge("convoy.cluster.nodes", () -> metadata.getState().nodes().size());
     monitor.addGauge(
         "convoy.cluster.live.nodes",
         () -> metadata.getState().nodes().values().stream().filter(NodeInfo::getAlive).count());
-    monitor.addGauge(
-        "convoy.cluster.writable",
-        () -> {
-          boolean leads = metadata.getState().cluster().getLeader().equals(config.clusterName());
-          return leads && metadata.hasWriteLease() ? 1 : 0;
-        });
+    monitor.addGauge("convoy.cluster.writable", () -> metadata.findWriteObstacle() == null ? 1 : 0);
   }
 
   private void addCopyGauges(ShardService shards) {

@@ -2,13 +2,13 @@ package dev.convoy.server.console;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.Epochs;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.Overview;
 import dev.convoy.protocol.controller.ClusterSettings;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.transport.Action;
@@ -55,11 +55,13 @@ record RegionOverviews(Transport transport, MetadataService metadata) {
         CompletableFuture.completedFuture(
             Overview.newBuilder()
                 .setLeader(state.cluster().getLeader())
-                .setEpoch(state.cluster().getEpoch())
+                .setEpoch(Epochs.getNumber(state.cluster().getEpoch()))
                 .setNodeCount(state.nodes().size())
                 .setIncompleteIndexCount(
-                    state.indices().values().stream().filter(IndexInfo::getIncomplete).count())
-                .setWritable(Leadership.isLeader(state.cluster()) && metadata.hasWriteLease())
+                    state.indices().values().stream()
+                        .filter(index -> Completeness.mayLackWrites(state.cluster(), index))
+                        .count())
+                .setWritable(metadata.findWriteObstacle() == null)
                 .build());
     for (NodeInfo node : state.nodes().values()) {
       if (node.getAlive()) {

@@ -2,6 +2,7 @@ package dev.convoy.server.copy;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.CopyStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -38,11 +39,7 @@ public interface ShardService {
      */
     boolean isSettledPrimary(long term);
 
-    /**
-     * Returns whether this follower primary found its log to be a prefix of the leader's in {@code
-     * term}.
-     */
-    boolean isPrefixOfUpstream(long term);
+    CopyStatus getStatus();
 
     /** Runs {@code task} on the primary of {@code term} and commits its record like a write's. */
     CompletableFuture<ShardWriteResponse> runOnWriter(long term, WriterTask task);

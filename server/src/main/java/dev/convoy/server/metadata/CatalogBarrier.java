@@ -27,7 +27,7 @@ public final class CatalogBarrier {
 
   private static CompletableFuture<?> poll(
       MetadataService metadata, Executor executor, long startNanos) {
-    if (metadata.getCatalogFreshAtNanos() - startNanos >= 0
+    if (metadata.getCatalogFreshAtNanos() >= startNanos
         || !Leadership.isLeader(metadata.getState().cluster())) {
       return CompletableFuture.completedFuture(metadata);
     }

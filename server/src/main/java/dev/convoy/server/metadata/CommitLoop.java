@@ -63,9 +63,12 @@ final class CommitLoop {
     this.context = context;
   }
 
-  /** Starts the thread. {@code onBatch} runs at the end of every batch and at least every tick. */
-  void start(Consumer<Controller> onBatch) {
-    Thread.ofPlatform().name("controller-leader").daemon().start(() -> run(onBatch));
+  /**
+   * Starts the thread. {@code onStart} precedes every task. {@code onBatch} runs at the end of
+   * every batch and at least every tick.
+   */
+  void start(Consumer<Controller> onStart, Consumer<Controller> onBatch) {
+    Thread.ofPlatform().name("controller-leader").daemon().start(() -> run(onStart, onBatch));
   }
 
   boolean isRunning() {
@@ -158,7 +161,7 @@ final class CommitLoop {
     wakeUp();
   }
 
-  private void run(Consumer<Controller> onBatch) {
+  private void run(Consumer<Controller> onStart, Consumer<Controller> onBatch) {
     try {
       var controller =
           new Controller(
@@ -167,6 +170,7 @@ final class CommitLoop {
               CommitLoop::mergeMappings,
               random);
       LOGGER.info("leading the controllers in Raft term {}", context.raftTerm());
+      onStart.accept(controller);
       Consumer<Controller> task = null;
       while (!stopped) {
         tickIntervalMillis = TICK_INTERVAL_MILLIS;

@@ -2,25 +2,27 @@ package dev.convoy.server.metadata;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.FailoverMessage;
-import dev.convoy.protocol.controller.ClusterSettings;
+import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.RoleChanges;
+import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
+import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.PeerRequest;
-import dev.convoy.protocol.failover.WriteLease;
 import dev.convoy.transport.Action;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,13 +34,10 @@ final class FailoverDriver {
   private final CommitLoop loop;
   private final RemoteClusters remotes;
   private final ShardSurveyor surveyor;
-  private final FailoverAgent agent = new FailoverAgent(System.nanoTime());
-  private volatile WriteLease committedLease = WriteLease.NONE;
+  private @Nullable FailoverAgent agent;
+  private volatile LeaderAuthority committedAuthority = LeaderAuthority.NONE;
   private final List<CompletableFuture<CommandResult>> promotionResults = new ArrayList<>();
-  private final Set<String> respondedClusters = new HashSet<>();
-  private final long startNanos = System.nanoTime();
-  private volatile boolean successorChecked;
-  private long loggedEpoch;
+  private ClusterInfo loggedCluster = ClusterInfo.getDefaultInstance();
 
   FailoverDriver(CommitLoop loop, RemoteClusters remotes, ShardSurveyor surveyor) {
     this.loop = loop;
@@ -46,16 +45,16 @@ final class FailoverDriver {
     this.surveyor = surveyor;
   }
 
-  WriteLease getLease() {
-    return committedLease;
+  /** Call it on the loop, before any task. */
+  void startAgent(Controller controller, boolean isBoot) {
+    agent =
+        controller.compute(
+            System.currentTimeMillis(),
+            transaction -> new FailoverAgent(transaction, isBoot, System.nanoTime()));
   }
 
-  /**
-   * Returns whether every remote cluster has responded, or has had the time to. Without a group,
-   * only their responses tell a restarted leader that it was replaced while it was down.
-   */
-  boolean hasCheckedForSuccessor() {
-    return successorChecked;
+  LeaderAuthority getAuthority() {
+    return committedAuthority;
   }
 
   CompletableFuture<FailoverMessage> handleRequest(FailoverMessage request, long confirmedAtNanos) {
@@ -64,8 +63,8 @@ final class FailoverDriver {
             controller.compute(
                 System.currentTimeMillis(),
                 transaction ->
-                    agent.handleRequest(
-                        transaction, request, System.nanoTime(), confirmedAtNanos)));
+                    getAgent()
+                        .handleRequest(transaction, request, System.nanoTime(), confirmedAtNanos)));
   }
 
   /** Completes once this cluster leads. Concurrent requests share one attempt. */
@@ -74,7 +73,7 @@ final class FailoverDriver {
     Async.addCallbacks(
         loop.submit(
             _ -> {
-              agent.requestPromotion(force, System.nanoTime());
+              getAgent().requestPromotion(force, System.nanoTime());
               return promotionResults.add(result);
             }),
         _ -> {},
@@ -86,20 +85,12 @@ final class FailoverDriver {
     List<PeerRequest> requests =
         controller.compute(
             System.currentTimeMillis(),
-            transaction -> agent.tick(transaction, System.nanoTime(), controller::isBehind));
+            transaction -> getAgent().tick(transaction, System.nanoTime(), controller::isBehind));
     ClusterState state = controller.getState();
-    boolean checked =
-        successorChecked
-            || !Leadership.isLeader(state.cluster())
-            || System.nanoTime() - startNanos > WriteLease.DURATION_NANOS
-            || respondedClusters.containsAll(
-                ClusterSettings.getRemoteSeeds(state.cluster()).keySet());
+
     loop.runAfterCommit(
         () -> {
-          if (checked) {
-            successorChecked = true;
-          }
-          committedLease = agent.getLease();
+          committedAuthority = getAgent().getAuthority();
           requests.forEach(this::sendRequest);
           surveyForSwitchover(state);
           reportLeadership(state);
@@ -114,67 +105,87 @@ final class FailoverDriver {
             .thenApply(bytes -> MetadataCodec.parse(FailoverMessage.parser(), bytes)),
         (controller, response) -> {
           response.ifPresent(
-              message -> {
-                client.setControllerAddresses(message.getControllerAddressesList());
-                respondedClusters.add(message.getCluster());
-              });
+              message -> client.setControllerAddresses(message.getControllerAddressesList()));
           controller.update(
               System.currentTimeMillis(),
               transaction ->
-                  agent.handleResponse(
-                      transaction, request, response.orElse(null), System.nanoTime()));
+                  getAgent()
+                      .handleResponse(
+                          transaction, request, response.orElse(null), System.nanoTime()));
         });
   }
 
+  private FailoverAgent getAgent() {
+    return Objects.requireNonNull(agent);
+  }
+
   private void surveyForSwitchover(ClusterState state) {
-    long fenceVersion = agent.getFence().getUnconfirmedVersion();
-    ManualPromotion promotion = agent.getPromotion();
-    if (fenceVersion != 0 || promotion != null || RoleChanges.isPending(state.cluster())) {
+    EndSurvey survey = getAgent().planEndSurvey(state);
+    if (survey != null || getAgent().isPromoting() || RoleChanges.isPending(state.cluster())) {
       loop.shortenNextTick();
     }
-    if (fenceVersion != 0) {
-      surveyor.surveyEnds(
-          state,
-          fenceVersion,
-          result -> {
-            if (result.coversAllShards() || result.coversAllNodes()) {
-              agent
-                  .getFence()
-                  .confirm(fenceVersion, result.coversAllShards() ? result.toSurvey() : null);
-            }
-          });
-    } else if (promotion != null && promotion.needsLocalEnds()) {
-      surveyor.surveyEnds(state, 0, result -> promotion.recordLocalEnds(result.ends()));
+    if (survey != null) {
+      surveyor.surveyEnds(survey);
     }
   }
 
   private void reportLeadership(ClusterState state) {
-    ClusterInfo cluster = state.cluster();
-    if (cluster.getEpoch() != loggedEpoch) {
-      loggedEpoch = cluster.getEpoch();
-      LOGGER.info("cluster [{}] leads epoch {}", cluster.getLeader(), loggedEpoch);
+    logChanges(loggedCluster, state.cluster());
+    loggedCluster = state.cluster();
+    if (getAgent().isPromoting()) {
+      return;
     }
-    if (agent.getPromotion() == null) {
-      promotionResults.forEach(result -> completePromotion(result, state));
-      promotionResults.clear();
+    ManualPromotion.Failure failure = getAgent().getPromotionFailure();
+    for (CompletableFuture<CommandResult> result : promotionResults) {
+      if (failure == null) {
+        result.complete(CommandResult.newBuilder().setVersion(state.version()).build());
+      } else {
+        result.completeExceptionally(
+            new ConvoyException(
+                ErrorCode.PROMOTION_FAILED, describeFailure(failure, state.cluster())));
+      }
+    }
+    promotionResults.clear();
+  }
+
+  private static void logChanges(ClusterInfo before, ClusterInfo after) {
+    if (after.getEpoch() != before.getEpoch() || !after.getLeader().equals(before.getLeader())) {
+      LOGGER.info(
+          "cluster [{}] leads epoch {}", after.getLeader(), Epochs.format(after.getEpoch()));
+    }
+    if (!before.getUuid().isEmpty() && !after.getUuid().equals(before.getUuid())) {
+      LOGGER.warn(
+          "this cluster was restored from older disks: its UUID changes from [{}] to [{}]",
+          before.getUuid(),
+          after.getUuid());
+    }
+    if (Leadership.isWaitingAfterBoot(after) && !Leadership.isWaitingAfterBoot(before)) {
+      LOGGER.info("this cluster has booted, and waits until its earlier leases have expired");
+    }
+    if (Completeness.mayLackWrites(after) != Completeness.mayLackWrites(before)) {
+      LOGGER.info("reads are {}", Completeness.mayLackWrites(after) ? "incomplete" : "complete");
     }
   }
 
-  private static void completePromotion(
-      CompletableFuture<CommandResult> promotionResult, ClusterState state) {
-    ClusterInfo cluster = state.cluster();
-    if (Leadership.isLeader(cluster) && !Leadership.isFenced(cluster)) {
-      promotionResult.complete(CommandResult.newBuilder().setVersion(state.version()).build());
-    } else {
-      promotionResult.completeExceptionally(
-          new ConvoyException(
-              ErrorCode.PROMOTION_FAILED,
-              "cluster [%s] was not elected within %d s: a majority of %s is unreachable or still grants the lease to [%s]"
+  private static String describeFailure(ManualPromotion.Failure failure, ClusterInfo cluster) {
+    String leader = cluster.getLeader();
+    return "cluster [%s] was not promoted: ".formatted(cluster.getName())
+        + switch (failure) {
+          case NOT_ELECTED ->
+              "for %d s, a majority of %s was unreachable or still granted the lease to [%s]"
                   .formatted(
-                      cluster.getName(),
                       ManualPromotion.TIMEOUT.toSeconds(),
                       cluster.getFailover().getGroupList(),
-                      cluster.getLeader())));
-    }
+                      leader);
+          case NOT_FOLLOWING ->
+              "it cannot catch up with [%s], because an index is paused or a shard is stale"
+                  .formatted(leader);
+          case NOT_CAUGHT_UP ->
+              "it did not get every write of [%s] within %d s, so that cluster resumes"
+                  .formatted(leader, ManualPromotion.DRAIN_TIMEOUT.toSeconds());
+          case UNLISTED ->
+              "[%s] has no seeds for it or omits it from its group, and would go on answering complete reads; stop that cluster and set [force=true]"
+                  .formatted(leader);
+        };
   }
 }

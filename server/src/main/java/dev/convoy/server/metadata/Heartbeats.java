@@ -2,29 +2,24 @@ package dev.convoy.server.metadata;
 
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
-import dev.convoy.protocol.failover.WriteLease;
+import dev.convoy.protocol.failover.NodeLeaseTracker;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's heartbeats to every controller. The responses name the Raft leader and carry the catalog
- * freshness and the write lease, both dated from the heartbeat's send time.
+ * A node's heartbeats to every controller. The responses name the Raft leader and feed the {@link
+ * NodeLeaseTracker}.
  */
 final class Heartbeats {
   private static final Duration LEADER_INTERVAL = Duration.ofMillis(100);
   private static final Duration STANDBY_INTERVAL = Duration.ofMillis(400);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final long NEVER_FRESH_NANOS = TimeUnit.DAYS.toNanos(365);
-  private static final int MAX_PENDING_VERSIONS = 64;
 
   private final String nodeName;
   private final Transport transport;
@@ -34,13 +29,10 @@ final class Heartbeats {
   private final Async timer;
   private final Supplier<@Nullable LeaderSession> localSession;
 
-  /** Freshness that counts once the node's state reaches the key's version. */
-  private final TreeMap<Long, Long> freshAtNanosByVersion = new TreeMap<>();
+  private final NodeLeaseTracker tracker = new NodeLeaseTracker();
 
   private volatile long sessionId;
-  private volatile long catalogFreshAtNanos = System.nanoTime() - NEVER_FRESH_NANOS;
-  private volatile WriteLease lease = WriteLease.NONE;
-  private long stateVersion;
+
   private long leaderTerm;
 
   Heartbeats(
@@ -71,21 +63,8 @@ final class Heartbeats {
     sessionId = newSessionId;
   }
 
-  long getCatalogFreshAtNanos() {
-    return catalogFreshAtNanos;
-  }
-
-  WriteLease getLease() {
-    return lease;
-  }
-
-  /** Call after a state of {@code version} has become visible on this node. */
-  synchronized void recordStateVersion(long version) {
-    stateVersion = version;
-    Collection<Long> reached = freshAtNanosByVersion.headMap(version, true).values();
-    long newest = reached.stream().reduce(catalogFreshAtNanos, Math::max);
-    catalogFreshAtNanos = newest;
-    reached.clear();
+  NodeLeaseTracker getTracker() {
+    return tracker;
   }
 
   /** A node that hears no responses learns of no placement, so it must not count as alive. */
@@ -121,25 +100,7 @@ final class Heartbeats {
 
   /** Returns whether the sender is the newest leader that this node has heard from. */
   private synchronized boolean recordLeaderStatus(ControllerStatus status, long sentAtNanos) {
-    if (status.hasCatalogAgeNanos()) {
-      freshAtNanosByVersion.merge(
-          status.getStateVersion(),
-          sentAtNanos + WriteLease.discountClockDrift(-status.getCatalogAgeNanos()),
-          Math::max);
-      if (freshAtNanosByVersion.size() > MAX_PENDING_VERSIONS) {
-        freshAtNanosByVersion.pollLastEntry();
-      }
-      recordStateVersion(stateVersion);
-    }
-    var offered =
-        new WriteLease(
-            status.getLeaseEpoch(),
-            sentAtNanos + WriteLease.discountClockDrift(status.getLeaseRemainingNanos()));
-    if (offered.epoch() > lease.epoch()
-        || (offered.epoch() == lease.epoch()
-            && offered.expiresAtNanos() > lease.expiresAtNanos())) {
-      lease = offered;
-    }
+    tracker.recordStatus(status, sentAtNanos);
 
     leaderTerm = Math.max(leaderTerm, status.getRaftTerm());
     return status.getRaftTerm() == leaderTerm;

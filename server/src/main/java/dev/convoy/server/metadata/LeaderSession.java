@@ -1,7 +1,5 @@
 package dev.convoy.server.metadata;
 
-import dev.convoy.model.ClusterState;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandRequest;
 import dev.convoy.model.proto.CommandResult;
@@ -9,15 +7,12 @@ import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.failover.WriteLease;
+import dev.convoy.protocol.failover.LeaderAuthority;
+import dev.convoy.protocol.failover.LeadershipConfirmation;
+import dev.convoy.protocol.replication.CopyStatus;
 import java.io.Closeable;
-import java.util.Comparator;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,25 +21,27 @@ import org.slf4j.LoggerFactory;
 final class LeaderSession implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderSession.class);
   private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long RECENT_CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final LeaderContext context;
   private final CommitLoop loop;
   private final ShardSurveyor surveyor;
   private final CatalogFetcher catalogFetcher;
   private final FailoverDriver failover;
-  private final Map<String, Long> confirmationsByPeer = new ConcurrentHashMap<>();
+  private final LeadershipConfirmation confirmation;
   private final RolloverPacer rolloverPacer = new RolloverPacer(System.nanoTime());
   private long lastMaintenanceNanos = System.nanoTime();
 
   LeaderSession(LeaderContext context) {
     this.context = context;
+    confirmation = new LeadershipConfirmation(context.raftTerm());
     loop = new CommitLoop(context);
     surveyor = new ShardSurveyor(context.transport(), loop);
     var remotes = new RemoteClusters(context);
     catalogFetcher = new CatalogFetcher(loop, remotes, context.executors());
     failover = new FailoverDriver(loop, remotes, surveyor);
-    loop.start(this::runBackgroundWork);
+    loop.start(
+        controller -> failover.startAgent(controller, BootPoll.detectBoot(context).join()),
+        this::runBackgroundWork);
   }
 
   boolean isActive() {
@@ -83,10 +80,9 @@ final class LeaderSession implements Closeable {
   }
 
   CompletableFuture<FailoverMessage> handleFailoverRequest(FailoverMessage request) {
-    long confirmedAtNanos =
-        getConfirmedAtNanos().orElse(System.nanoTime() - WriteLease.DURATION_NANOS);
+
     return failover
-        .handleRequest(request, confirmedAtNanos)
+        .handleRequest(request, getConfirmedAtNanos())
         .thenApply(
             response ->
                 response.toBuilder()
@@ -96,22 +92,11 @@ final class LeaderSession implements Closeable {
 
   /** Records another controller's answer to a heartbeat that was sent at {@code sentAtNanos}. */
   void recordPeerTerm(String peer, long term, long sentAtNanos) {
-    Set<String> members = context.raft().getMembers();
-    confirmationsByPeer.keySet().retainAll(members);
-    if (term == context.raftTerm() && members.contains(peer)) {
-      confirmationsByPeer.merge(peer, sentAtNanos, Math::max);
-    }
+    confirmation.recordPeerTerm(peer, term, sentAtNanos);
   }
 
-  /**
-   * Returns whether a majority needs frequent answers from {@code peer}, as those before it lag.
-   */
   boolean needsConfirmationFrom(String peer) {
-    long oldestNanos = System.nanoTime() - RECENT_CONFIRMATION_NANOS;
-    return confirmationsByPeer.entrySet().stream()
-            .filter(other -> other.getKey().compareTo(peer) < 0 && other.getValue() > oldestNanos)
-            .count()
-        < context.raft().getMembers().size() / 2;
+    return confirmation.needsConfirmationFrom(context.raft().getMembers(), peer, System.nanoTime());
   }
 
   CompletableFuture<Boolean> confirmLeadership() {
@@ -124,45 +109,26 @@ final class LeaderSession implements Closeable {
 
   ControllerStatus getStatus() {
     // The times are read before the state, which therefore holds everything that they vouch for.
-    OptionalLong freshAtNanos = getCatalogFreshAtNanos();
-    WriteLease lease = getLease();
-    ClusterState state = context.history().getState();
-    long nowNanos = System.nanoTime();
-    ControllerStatus.Builder status =
-        ControllerStatus.newBuilder()
-            .setLeader(true)
-            .setRaftTerm(context.raftTerm())
-            .setStateVersion(state.version());
-    freshAtNanos.ifPresent(nanos -> status.setCatalogAgeNanos(Math.max(0, nowNanos - nanos)));
-    if (lease.epoch() == state.cluster().getEpoch() && !Leadership.isFenced(state.cluster())) {
-      status
-          .setLeaseEpoch(lease.epoch())
-          .setLeaseRemainingNanos(Math.max(0, lease.expiresAtNanos() - nowNanos));
-    }
-    return status.build();
+    LeaderAuthority authority = failover.getAuthority();
+    long confirmedAtNanos = getConfirmedAtNanos();
+    long mirroredAtNanos = getMirroredAtNanos();
+    return authority
+        .createStatus(
+            context.history().getState(), confirmedAtNanos, mirroredAtNanos, System.nanoTime())
+        .setRaftTerm(context.raftTerm())
+        .setNoWritableShard(surveyor.lacksWritableShard())
+        .build();
   }
 
   /** Returns a time before which every acknowledged catalog change is in the committed state. */
   OptionalLong getCatalogFreshAtNanos() {
-    OptionalLong confirmedAtNanos = getConfirmedAtNanos();
-    WriteLease lease = getLease();
-    ClusterInfo cluster = context.history().getState().cluster();
-    OptionalLong limit;
-    if (!Leadership.isLeader(cluster)) {
-      limit = catalogFetcher.getFreshAtNanos();
-    } else if (cluster.getFailover().getVotedEpoch() > cluster.getEpoch()) {
-      limit = OptionalLong.empty();
-    } else if (Leadership.hasGroup(cluster)) {
-      limit =
-          lease.epoch() == cluster.getEpoch()
-              ? OptionalLong.of(lease.expiresAtNanos())
-              : OptionalLong.empty();
-    } else {
-      limit = failover.hasCheckedForSuccessor() ? confirmedAtNanos : OptionalLong.empty();
-    }
-    return confirmedAtNanos.isPresent() && limit.isPresent()
-        ? OptionalLong.of(Math.min(confirmedAtNanos.getAsLong(), limit.getAsLong()))
-        : OptionalLong.empty();
+    LeaderAuthority authority = failover.getAuthority();
+    long confirmedAtNanos = getConfirmedAtNanos();
+    long mirroredAtNanos = getMirroredAtNanos();
+    long freshAtNanos =
+        authority.getCatalogFreshAtNanos(
+            context.history().getState().cluster(), confirmedAtNanos, mirroredAtNanos);
+    return freshAtNanos == CopyStatus.NEVER ? OptionalLong.empty() : OptionalLong.of(freshAtNanos);
   }
 
   @Override
@@ -171,41 +137,20 @@ final class LeaderSession implements Closeable {
     catalogFetcher.close();
   }
 
-  /**
-   * Returns a time at which a majority was still in this term, so that no successor existed.
-   * Ratis's read index cannot tell this: it skips the check while the commit index is unchanged.
-   */
-  private OptionalLong getConfirmedAtNanos() {
-    int requiredPeerCount = context.raft().getMembers().size() / 2;
-    OptionalLong confirmed =
-        requiredPeerCount == 0
-            ? OptionalLong.of(System.nanoTime())
-            : confirmationsByPeer.values().stream()
-                .sorted(Comparator.reverseOrder())
-                .skip(requiredPeerCount - 1L)
-                .mapToLong(Long::longValue)
-                .findFirst();
-    return isActive() ? confirmed : OptionalLong.empty();
+  private long getConfirmedAtNanos() {
+    long confirmedAtNanos =
+        confirmation.getConfirmedAtNanos(context.raft().getMembers(), System.nanoTime());
+    return isActive() ? confirmedAtNanos : CopyStatus.NEVER;
   }
 
-  /** A successor waits one lease duration from its start, so this session's lease ends by then. */
-  private WriteLease getLease() {
-    WriteLease lease = failover.getLease();
-    OptionalLong confirmedAtNanos = getConfirmedAtNanos();
-    return confirmedAtNanos.isEmpty()
-        ? WriteLease.NONE
-        : new WriteLease(
-            lease.epoch(),
-            Math.min(
-                lease.expiresAtNanos(),
-                confirmedAtNanos.getAsLong()
-                    + WriteLease.discountClockDrift(WriteLease.DURATION_NANOS)));
+  private long getMirroredAtNanos() {
+    return catalogFetcher.getFreshAtNanos().orElse(CopyStatus.NEVER);
   }
 
   private boolean holdsLease(Controller controller) {
-    WriteLease lease = failover.getLease();
-    return lease.epoch() == controller.getState().cluster().getEpoch()
-        && lease.expiresAtNanos() > System.nanoTime();
+    return failover
+        .getAuthority()
+        .holdsWriteLease(controller.getState().cluster(), System.nanoTime());
   }
 
   private void runBackgroundWork(Controller controller) {

@@ -7,18 +7,18 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogRequest;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandRequest;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.ControllerHeartbeat;
+import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.model.proto.Promotion;
 import dev.convoy.model.proto.ShardSurveyRequest;
-import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.failover.ManualPromotion;
-import dev.convoy.protocol.failover.WriteLease;
+import dev.convoy.protocol.failover.WriteObstacle;
+import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -40,8 +40,8 @@ public final class MetadataNode implements MetadataService, Closeable {
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofDays(3650);
   private static final Duration BLOCKED_RETRY_DELAY = Duration.ofMillis(100);
 
-  /** Covers a switchover, and the first lease of a new Raft leader. */
-  private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(10);
+  /** Covers a switchover, the wait after a boot, and the first lease of a new Raft leader. */
+  private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(20);
 
   private final NodeConfig config;
   private final Transport transport;
@@ -80,7 +80,8 @@ public final class MetadataNode implements MetadataService, Closeable {
     var controllers = new ControllerDirectory(config);
     var node = new MetadataNode(config, transport, controllers, executors);
     node.registerHandlers();
-    node.replica.addListener((state, _) -> node.heartbeats.recordStateVersion(state.version()));
+    node.replica.addListener(
+        (state, _) -> node.heartbeats.getTracker().recordState(state, System.nanoTime()));
     node.replica.addListener(
         (state, _) -> {
           controllers.recordState(state);
@@ -153,20 +154,29 @@ public final class MetadataNode implements MetadataService, Closeable {
 
   @Override
   public long getCatalogFreshAtNanos() {
-    return heartbeats.getCatalogFreshAtNanos();
+    return heartbeats.getTracker().getCatalogFreshAtNanos();
+  }
+
+  @Override
+  public ReadAdmission createReadAdmission() {
+    return ReadAdmission.create(heartbeats.getTracker(), this::getState, System::nanoTime);
   }
 
   @Override
   public long getWriteLeaseRemainingNanos() {
-    ClusterInfo cluster = getState().cluster();
-    if (Leadership.isFenced(cluster)) {
-      return 0;
-    }
-    if (!Leadership.hasGroup(cluster)) {
-      return Long.MAX_VALUE;
-    }
-    WriteLease lease = heartbeats.getLease();
-    return lease.epoch() == cluster.getEpoch() ? lease.expiresAtNanos() - System.nanoTime() : 0;
+    return heartbeats
+        .getTracker()
+        .getWriteLeaseRemainingNanos(getState().cluster(), System.nanoTime());
+  }
+
+  @Override
+  public boolean isWriteLeaseLost() {
+    return heartbeats.getTracker().isWriteLeaseLost(getState().cluster(), System.nanoTime());
+  }
+
+  @Override
+  public @Nullable WriteObstacle findWriteObstacle() {
+    return WriteObstacle.findObstacle(getState(), heartbeats.getTracker(), System.nanoTime());
   }
 
   public ControllerAdministration getControllerAdministration() {
@@ -197,12 +207,8 @@ public final class MetadataNode implements MetadataService, Closeable {
         Action.CONTROLLER_HEARTBEAT,
         (sender, payload) ->
             CompletableFuture.completedFuture(
-                controller == null
-                    ? new byte[0]
-                    : controller
-                        .handleHeartbeat(
-                            sender, MetadataCodec.parse(ControllerHeartbeat.parser(), payload))
-                        .toByteArray()));
+                answerHeartbeat(sender, MetadataCodec.parse(ControllerHeartbeat.parser(), payload))
+                    .toByteArray()));
     transport.registerRequestHandler(
         Action.CONTROLLER_COMMAND,
         (_, payload) ->
@@ -236,6 +242,16 @@ public final class MetadataNode implements MetadataService, Closeable {
                     session
                         .handleFailoverRequest(parseFailoverRequest(sender, payload))
                         .thenApply(FailoverMessage::toByteArray)));
+  }
+
+  private ControllerStatus answerHeartbeat(Peer sender, ControllerHeartbeat heartbeat) {
+    if (controller == null) {
+      return ControllerStatus.getDefaultInstance();
+    }
+    ControllerStatus status = controller.handleHeartbeat(sender, heartbeat);
+    return heartbeats.getTracker().hasWitnessedBoot()
+        ? status.toBuilder().setBootWitnessed(true).build()
+        : status;
   }
 
   /**

@@ -4,7 +4,12 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.failover.NodeLeaseTracker;
+import dev.convoy.protocol.failover.WriteObstacle;
+import dev.convoy.protocol.read.ReadAdmission;
+import dev.convoy.protocol.replication.CopyStatus;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A node's view of the cluster state, and its channel to the controller. No method blocks. */
 public interface MetadataService {
@@ -30,9 +35,12 @@ public interface MetadataService {
 
   /**
    * Returns a {@link System#nanoTime} such that {@link #getState}, read afterwards, holds every
-   * catalog change that the leader cluster committed before that time.
+   * catalog change that the leader cluster committed before that time, or {@link CopyStatus#NEVER}.
    */
   long getCatalogFreshAtNanos();
+
+  /** Returns what reads on this node may claim now. */
+  ReadAdmission createReadAdmission();
 
   /**
    * Returns for how much longer this cluster may acknowledge writes: zero or less without the write
@@ -43,6 +51,12 @@ public interface MetadataService {
   default boolean hasWriteLease() {
     return getWriteLeaseRemainingNanos() > 0;
   }
+
+  /** See {@link NodeLeaseTracker#isWriteLeaseLost}. */
+  boolean isWriteLeaseLost();
+
+  /** Returns why this cluster does not itself take writes, or null if it does. */
+  @Nullable WriteObstacle findWriteObstacle();
 
   /**
    * The controller's answer to a boot.

@@ -4,12 +4,10 @@ import dev.convoy.index.ShardStatistics;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.model.proto.ShardSurveyRequest;
-import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.server.copy.ShardService;
 import java.io.IOException;
 import java.util.HashMap;
@@ -41,17 +39,19 @@ final class ShardSampler {
     ShardSurvey.Builder survey = ShardSurvey.newBuilder();
     Map<ShardId, ShardSample> samples = new HashMap<>();
     for (ShardService.LocalCopy copy : shards.listCopies()) {
-      ShardPlacement placement =
-          copy.isActivePrimary() ? state.shards().get(copy.getShardId()) : null;
-      if (placement == null || !copy.isSettledPrimary(placement.getTerm())) {
+      ShardSample end =
+          copy.isActivePrimary()
+              ? EndSurvey.sampleEnd(
+                  state, copy.getShardId(), copy.getStatus(), copy.getIndex().getAppliedEnd())
+              : null;
+      if (end == null) {
         continue;
       }
-      var sample = ShardSample.newBuilder().setKey(placement.getKey()).setTerm(placement.getTerm());
       if (request.getEndsOnly()) {
-        survey.addSamples(
-            sample.setEnd(getComparableEnd(state.cluster(), copy, placement.getTerm())));
+        survey.addSamples(end);
         continue;
       }
+      ShardSample.Builder sample = end.toBuilder();
       ShardSample position =
           sample
               .setEnd(copy.getIndex().getAppliedEnd())
@@ -74,14 +74,5 @@ final class ShardSampler {
       reportedSamples = samples;
     }
     return survey.build();
-  }
-
-  /** A forked follower log can be as long as the leader's without holding its operations. */
-  private static long getComparableEnd(
-      ClusterInfo cluster, ShardService.LocalCopy copy, long term) {
-    if (Leadership.isLeader(cluster)) {
-      return copy.getKnownCommittedEnd();
-    }
-    return copy.isPrefixOfUpstream(term) ? copy.getIndex().getAppliedEnd() : 0;
   }
 }

@@ -1,29 +1,29 @@
 package dev.convoy.server.metadata;
 
-import dev.convoy.model.ClusterState;
-import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.model.proto.ShardSurveyRequest;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.controller.Transaction;
+import dev.convoy.protocol.controller.WriteTargets;
+import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /** Asks data nodes about the shards that they are primary of. Commit loop thread only. */
 final class ShardSurveyor {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long END_SURVEY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** The time for a primary to win its election and be sampled. */
+  private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final Transport transport;
@@ -35,19 +35,27 @@ final class ShardSurveyor {
 
   private long lastSampleNanos = System.nanoTime();
   private long nextEndSurveyNanos = Long.MIN_VALUE;
+  private long primarySeenAtNanos = System.nanoTime();
+  private volatile boolean noWritableShard;
 
   ShardSurveyor(Transport transport, CommitLoop loop) {
     this.transport = transport;
     this.loop = loop;
   }
 
+  /** Any thread may call it. */
+  boolean lacksWritableShard() {
+    return noWritableShard;
+  }
+
   /** Collects the samples for lifecycle policies and load balancing. */
   void tick(Controller controller) {
+    controller.update(System.currentTimeMillis(), this::checkWriteTargets);
     if (System.nanoTime() - lastSampleNanos < SAMPLE_INTERVAL_NANOS) {
       return;
     }
     lastSampleNanos = System.nanoTime();
-    for (NodeInfo node : listLiveDataNodes(controller.getState())) {
+    for (NodeInfo node : EndSurvey.listLiveDataNodes(controller.getState())) {
       if (nodesInFlight.add(node.getName())) {
         var request =
             ShardSurveyRequest.newBuilder().setAllShards(!synchronizedNodes.remove(node.getName()));
@@ -64,54 +72,35 @@ final class ShardSurveyor {
     }
   }
 
-  /**
-   * Collects committed ends from primaries whose state has {@code minStateVersion}. Does nothing
-   * while the previous call is in progress.
-   */
-  void surveyEnds(ClusterState state, long minStateVersion, Consumer<Ends> consumer) {
+  /** Runs {@code survey}. Does nothing while the previous call is in progress. */
+  void surveyEnds(EndSurvey survey) {
     if (System.nanoTime() < nextEndSurveyNanos) {
       return;
     }
     nextEndSurveyNanos = Long.MAX_VALUE;
-    var request =
-        ShardSurveyRequest.newBuilder().setEndsOnly(true).setMinStateVersion(minStateVersion);
+    var request = survey.createRequest().toBuilder();
     List<CompletableFuture<ShardSurvey>> responses =
-        listLiveDataNodes(state).stream().map(node -> sendRequest(node, request)).toList();
+        survey.listNodes().stream().map(node -> sendRequest(node, request)).toList();
     loop.runOnCompletion(
         CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> true),
         (_, _) -> {
           nextEndSurveyNanos = System.nanoTime() + END_SURVEY_INTERVAL_NANOS;
-          consumer.accept(
-              collectEnds(
-                  state,
-                  responses.stream()
-                      .filter(response -> !response.isCompletedExceptionally())
-                      .map(CompletableFuture::resultNow)
-                      .toList()));
+          survey.finishSurvey(
+              responses.stream()
+                  .filter(response -> !response.isCompletedExceptionally())
+                  .map(CompletableFuture::resultNow)
+                  .toList());
         });
   }
 
-  private static Ends collectEnds(ClusterState state, List<ShardSurvey> surveys) {
-    Map<ShardId, Long> ends = new HashMap<>();
-    for (ShardSurvey survey : surveys) {
-      for (ShardSample sample : survey.getSamplesList()) {
-        ShardId shardId = ShardId.fromKey(sample.getKey());
-        ShardPlacement shard = state.shards().get(shardId);
-        // A deposed primary cannot speak for its successor.
-        if (shard != null && sample.getTerm() >= shard.getTerm()) {
-          ends.merge(shardId, sample.getEnd(), Math::max);
-        }
-      }
+  private void checkWriteTargets(Transaction transaction) {
+    if (WriteTargets.hasWritableShard(transaction, /* requiresSample= */ true)) {
+      primarySeenAtNanos = System.nanoTime();
     }
-    long dataNodeCount = state.nodes().values().stream().filter(NodeInfo::getHoldsData).count();
-    return new Ends(ends, ends.size() == state.shards().size(), surveys.size() == dataNodeCount);
-  }
-
-  private static List<NodeInfo> listLiveDataNodes(ClusterState state) {
-    return state.nodes().values().stream()
-        .filter(node -> node.getHoldsData() && node.getAlive())
-        .toList();
+    noWritableShard =
+        System.nanoTime() - primarySeenAtNanos > ELECTION_TIMEOUT_NANOS
+            || !WriteTargets.hasWritableShard(transaction, /* requiresSample= */ false);
   }
 
   private CompletableFuture<ShardSurvey> sendRequest(
@@ -123,15 +112,5 @@ final class ShardSurveyor {
             request.build().toByteArray(),
             REQUEST_TIMEOUT)
         .thenApply(bytes -> MetadataCodec.parse(ShardSurvey.parser(), bytes));
-  }
-
-  /** The committed ends that were reported, and whether all shards or all data nodes reported. */
-  record Ends(Map<ShardId, Long> ends, boolean coversAllShards, boolean coversAllNodes) {
-    ShardSurvey toSurvey() {
-      ShardSurvey.Builder survey = ShardSurvey.newBuilder();
-      ends.forEach(
-          (shardId, end) -> survey.addSamplesBuilder().setKey(shardId.toKey()).setEnd(end));
-      return survey.build();
-    }
   }
 }

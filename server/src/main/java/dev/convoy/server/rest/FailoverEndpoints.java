@@ -1,27 +1,20 @@
 package dev.convoy.server.rest;
 
-import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.Json;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
-import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.RemoteShard;
-import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataNode;
+import dev.convoy.server.monitor.MonitorRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,9 +25,12 @@ public final class FailoverEndpoints {
       CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
   private final MetadataNode metadata;
+  private final FailoverStatus status;
 
-  public FailoverEndpoints(MetadataNode metadata) {
+  public FailoverEndpoints(MetadataNode metadata, MonitorRegistry monitor) {
     this.metadata = metadata;
+    status = new FailoverStatus(metadata);
+    status.registerMetrics(monitor);
   }
 
   public void registerRoutes(Router router) {
@@ -66,6 +62,17 @@ public final class FailoverEndpoints {
         _ ->
             CatalogEndpoints.submitCommands(
                 metadata, List.of(Command.newBuilder().setAcceptLoss(true))));
+    router.add(
+        "POST",
+        "/_failover/mark_restored",
+        Privilege.ADMIN,
+        Set.of(),
+        _ ->
+            CatalogEndpoints.submitCommands(
+                metadata,
+                List.of(
+                    Command.newBuilder()
+                        .setMarkRestored(metadata.getState().cluster().getUuid()))));
   }
 
   private static List<String> parseGroup(RestRequest request) {
@@ -90,13 +97,12 @@ public final class FailoverEndpoints {
   }
 
   private boolean isWritable() {
-    return Leadership.isLeader(metadata.getState().cluster()) && metadata.hasWriteLease();
+    return metadata.findWriteObstacle() == null;
   }
 
   private RestResponse checkWritable() {
-    boolean writable = isWritable();
-    return RestResponse.ofJson(
-        writable ? 200 : 503, Json.MAPPER.createObjectNode().put("writable", writable));
+    ObjectNode body = status.describeWritability();
+    return RestResponse.ofJson(body.path("writable").asBoolean() ? 200 : 503, body);
   }
 
   /** The first lease follows the election by one round trip to another region. */
@@ -108,47 +114,6 @@ public final class FailoverEndpoints {
   }
 
   private RestResponse getStatus() {
-    ClusterState state = metadata.getState();
-    ClusterInfo cluster = state.cluster();
-    ObjectNode status =
-        Json.MAPPER
-            .createObjectNode()
-            .put("leader", cluster.getLeader())
-            .put("epoch", cluster.getEpoch())
-            .put("writable", isWritable())
-            .put("cluster", cluster.getName());
-    String controllerAddress = metadata.getControllerLeaderAddress();
-    state.nodes().values().stream()
-        .filter(node -> node.getTransportAddress().equals(controllerAddress))
-        .forEach(node -> status.put("controller", node.getName()));
-    cluster.getFailover().getGroupList().forEach(status.putArray("group")::add);
-    status.put(
-        "automatic_failover",
-        Leadership.hasGroup(cluster)
-            && (Leadership.isLeader(cluster) || cluster.getFailover().getGroupConfirmed()));
-    if (Leadership.hasGroup(cluster) && Leadership.isLeader(cluster)) {
-      status.put(
-          "lease_remaining_ms",
-          Math.max(0, TimeUnit.NANOSECONDS.toMillis(metadata.getWriteLeaseRemainingNanos())));
-    }
-    if (!cluster.getFailover().getSwitchoverTarget().isEmpty()) {
-      status.put("switchover_target", cluster.getFailover().getSwitchoverTarget());
-    }
-    status.put(
-        "catalog_staleness_ms",
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - metadata.getCatalogFreshAtNanos()));
-    // Before the first failover there is nothing to count.
-    ClusterState counted = cluster.getEpoch() > 1 ? state : ClusterState.EMPTY;
-    status.put(
-        "incomplete_indices",
-        counted.indices().values().stream().filter(IndexInfo::getIncomplete).count());
-    status.putPOJO(
-        "unreconciled_shards",
-        counted.shards().values().stream()
-            .flatMap(shard -> shard.getTailSourcesList().stream())
-            .collect(
-                Collectors.groupingBy(
-                    RemoteShard::getCluster, TreeMap::new, Collectors.counting())));
-    return RestResponse.ofJson(status);
+    return RestResponse.ofJson(status.describeLeadership());
   }
 }

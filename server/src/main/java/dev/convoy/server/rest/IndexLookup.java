@@ -1,7 +1,9 @@
 package dev.convoy.server.rest;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.Completeness;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,7 @@ public final class IndexLookup {
 
   private final Map<Long, IndexInfo> indices;
   private final AtomicReferenceArray<@Nullable IndexInfo> slots;
-  private volatile @Nullable Long oldestIncompleteEpoch;
+  private volatile @Nullable Boolean hasIncompleteIndex;
 
   private IndexLookup(Map<Long, IndexInfo> indices) {
     this.indices = indices;
@@ -34,19 +36,20 @@ public final class IndexLookup {
     return index;
   }
 
-  /** Returns the first epoch that created an incomplete index, or {@link Long#MAX_VALUE}. */
-  public static long findOldestIncompleteEpoch(ClusterState state) {
-    IndexLookup lookup = getLookup(state);
-    Long epoch = lookup.oldestIncompleteEpoch;
-    if (epoch == null) {
-      epoch =
-          lookup.indices.values().stream()
-              .filter(IndexInfo::getIncomplete)
-              .mapToLong(index -> index.getOrigin().getEpoch())
-              .reduce(Long.MAX_VALUE, Math::min);
-      lookup.oldestIncompleteEpoch = epoch;
+  /** Returns whether some index has its own {@code incomplete} flag. */
+  public static boolean hasIncompleteIndex(ClusterState state) {
+    // Only a promotion or a member's report sets one.
+    if (state.cluster().getEpoch() == Epochs.FIRST
+        && Completeness.getCompletionId(state.cluster()) == Completeness.INITIAL_COMPLETION_ID) {
+      return false;
     }
-    return epoch;
+    IndexLookup lookup = getLookup(state);
+    Boolean result = lookup.hasIncompleteIndex;
+    if (result == null) {
+      result = lookup.indices.values().stream().anyMatch(IndexInfo::getIncomplete);
+      lookup.hasIncompleteIndex = result;
+    }
+    return result;
   }
 
   @SuppressWarnings("ReferenceEquality") // States share the map until an index changes.

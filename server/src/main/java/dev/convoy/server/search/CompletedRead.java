@@ -4,6 +4,7 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.transport.TransportException;
 import java.util.List;
@@ -43,7 +44,9 @@ record CompletedRead<R>(
    * promise.
    */
   void checkFailures(ReadOptions options) {
-    boolean isPromised = options.requirements().limitsStaleness() || options.hasMinCheckpoint();
+    boolean isPromised =
+        options.resolvePromise(state.cluster()).limitsStaleness()
+            || options.minCheckpoint().isPresent();
     if (!options.allowsPartialResults() || isPromised || results.isEmpty()) {
       requireAllShards();
     }
@@ -81,7 +84,15 @@ record CompletedRead<R>(
       json.writeEndArray();
     }
     json.writeEndObject();
-    freshness.render(json);
+    renderFreshness(json);
+  }
+
+  void renderFreshness(JsonGenerator json) {
+    json.writeObjectPropertyStart("_freshness");
+    json.writeNumberProperty("staleness_ms", freshness.getStalenessMillis());
+    json.writeBooleanProperty("stale", freshness.stale());
+    json.writeBooleanProperty("incomplete", freshness.incomplete());
+    json.writeEndObject();
   }
 
   private String getIndexName(ShardId shardId) {

@@ -24,9 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -72,19 +72,19 @@ record GetEndpoints(ReadCoordinator coordinator) {
   }
 
   private CompletableFuture<RestResponse> getOne(
-      RestRequest request, Function<Item, RestResponse> renderer) {
+      RestRequest request, BiFunction<Item, CompletedRead<?>, RestResponse> renderer) {
     SourceFilter source = SourceFilter.parse(SearchParameters.buildSourceOption(request));
     var item = new Item(request.getParameter("target"), request.getParameter("id"), source);
     return readItems(
         request,
         List.of(item),
-        () -> item.error == null ? renderer.apply(item) : RestResponse.ofError(item.error));
+        read -> item.error == null ? renderer.apply(item, read) : renderError(item.error, read));
   }
 
   private CompletableFuture<RestResponse> getMany(RestRequest request) {
     List<Item> items = parseItems(request);
-    Consumer<JsonOutput> writer =
-        output -> {
+    BiConsumer<JsonOutput, CompletedRead<?>> writer =
+        (output, read) -> {
           output.getGenerator().writeArrayPropertyStart("docs");
           for (Item item : items) {
             output.getGenerator().writeStartObject();
@@ -92,8 +92,12 @@ record GetEndpoints(ReadCoordinator coordinator) {
             output.getGenerator().writeEndObject();
           }
           output.getGenerator().writeEndArray();
+          read.renderFreshness(output.getGenerator());
         };
-    return readItems(request, items, () -> ReadRoutes.renderObject(200, 0, writer));
+    return readItems(
+        request,
+        items,
+        read -> ReadRoutes.renderObject(200, 0, output -> writer.accept(output, read)));
   }
 
   private static List<Item> parseItems(RestRequest request) {
@@ -118,7 +122,7 @@ record GetEndpoints(ReadCoordinator coordinator) {
   }
 
   private CompletableFuture<RestResponse> readItems(
-      RestRequest request, List<Item> items, Supplier<RestResponse> renderer) {
+      RestRequest request, List<Item> items, Function<CompletedRead<?>, RestResponse> renderer) {
     ReadOptions options = ReadOptions.parse(request, request.getBoolean("realtime", true));
     ClusterState known = coordinator.metadata().getState();
     CompletableFuture<?> barrier =
@@ -132,7 +136,7 @@ record GetEndpoints(ReadCoordinator coordinator) {
                 state -> planRead(state, request, items),
                 read -> {
                   assignResults(read, items);
-                  return renderer.get();
+                  return renderer.apply(read);
                 }));
   }
 
@@ -204,19 +208,40 @@ record GetEndpoints(ReadCoordinator coordinator) {
     }
   }
 
-  private static RestResponse renderDocument(Item item) {
+  private static RestResponse renderDocument(Item item, CompletedRead<?> read) {
     return ReadRoutes.renderObject(
-        item.document == null ? 404 : 200, 0, output -> writeProperties(output, item));
+        item.document == null ? 404 : 200,
+        0,
+        output -> {
+          writeProperties(output, item);
+          read.renderFreshness(output.getGenerator());
+        });
   }
 
-  private static RestResponse renderSource(Item item) {
+  /** That an index or a document is absent is an answer too, so a 404 says how fresh it is. */
+  private static RestResponse renderError(ConvoyException error, CompletedRead<?> read) {
+    if (!error.isIndexNotFound() && !error.hasCode(ErrorCode.RESOURCE_NOT_FOUND)) {
+      return RestResponse.ofError(error);
+    }
+    return ReadRoutes.renderObject(
+        404,
+        0,
+        output -> {
+          RestErrors.formatResponse(error).forEachEntry(output.getGenerator()::writePOJOProperty);
+          read.renderFreshness(output.getGenerator());
+        });
+  }
+
+  private static RestResponse renderSource(Item item, CompletedRead<?> read) {
     if (!item.source.enabled()) {
       throw ConvoyException.illegalArgument("parameter [_source] must not be [false] here");
     }
     if (item.document == null) {
-      throw new ConvoyException(
-          ErrorCode.RESOURCE_NOT_FOUND,
-          "Document not found [%s]/[%s]".formatted(item.indexName, item.id));
+      return renderError(
+          new ConvoyException(
+              ErrorCode.RESOURCE_NOT_FOUND,
+              "Document not found [%s]/[%s]".formatted(item.indexName, item.id)),
+          read);
     }
     return RestResponse.ofJson(200, item.document.source());
   }

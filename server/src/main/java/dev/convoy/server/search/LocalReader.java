@@ -6,8 +6,13 @@ import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.read.Freshness;
+import dev.convoy.protocol.read.FreshnessPromise;
+import dev.convoy.protocol.read.ReadAdmission;
+import dev.convoy.protocol.read.Violation;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.metadata.MetadataService;
@@ -160,9 +165,10 @@ record LocalReader(
   private <R> ReadOutcome<R> readSnapshots(NodeRequest<R> request, SearchBudget budget) {
     List<OpenShard> opened = new ArrayList<>(request.targets().size());
     List<ShardFailure> failures = new ArrayList<>();
+    ReadAdmission admission = metadata.createReadAdmission();
     try {
       for (ShardTarget target : request.targets()) {
-        ShardFailure failure = openShard(target, request, budget, opened);
+        ShardFailure failure = openShard(admission, target, request, budget, opened);
         if (failure != null) {
           failures.add(failure);
         }
@@ -206,14 +212,18 @@ record LocalReader(
 
   /** Adds the shard to {@code opened}, or returns why its copy on this node may not answer. */
   private @Nullable ShardFailure openShard(
-      ShardTarget target, NodeRequest<?> request, SearchBudget budget, List<OpenShard> opened) {
+      ReadAdmission admission,
+      ShardTarget target,
+      NodeRequest<?> request,
+      SearchBudget budget,
+      List<OpenShard> opened) {
     ReadRequirements requirements = request.requirements();
     ShardId shardId = target.shardId();
     if (requirements.pin() != null) {
       opened.add(pins.acquireShard(requirements.pin(), shardId));
       return null;
     }
-    IndexInfo index = IndexLookup.findIndex(metadata.getState(), shardId.indexUuid());
+    IndexInfo index = IndexLookup.findIndex(admission.state(), shardId.indexUuid());
     LocalCopy copy = shards.findCopy(shardId);
     ShardService.State state = copy == null ? ShardService.State.RECOVERING : copy.getState();
     if (index == null || copy == null || state == ShardService.State.RECOVERING) {
@@ -223,23 +233,25 @@ record LocalReader(
       return createStaleFailure(target, "is catching up", true);
     }
     // The staleness bound holds only for a snapshot that is acquired after it was read.
-    var freshness =
-        new Freshness(
-            copy.getStalenessNanos(), state == ShardService.State.STALE, index.getIncomplete());
-    String violation = freshness.findViolation(requirements);
+    FreshnessPromise promise = requirements.promise();
+    Freshness freshness =
+        admission.assessCopy(
+            index, copy.getStalenessNanos(), state == ShardService.State.STALE, promise);
+    Violation violation = promise.findViolation(freshness);
     if (violation != null) {
-      return createStaleFailure(target, violation, freshness.isLikelyToImprove(requirements));
+      return createViolationFailure(target, violation, promise, freshness);
     }
     budget.checkDeadline();
     if (!ShardReadException.attributeFailure(shardId, copy.getIndex()::isSnapshotCheap)) {
       budget.abortTrial();
     }
+
     var shared =
         new SharedSnapshot(
             ShardReadException.attributeFailure(shardId, copy.getIndex()::acquireSnapshot));
     if (shared.getSnapshot().getEnd() < target.minEnd()) {
       shared.release();
-      return createStaleFailure(target, "has not reached [min_checkpoint]", !freshness.stale());
+      return createViolationFailure(target, Violation.BEFORE_CHECKPOINT, promise, freshness);
     }
     opened.add(new OpenShard(index, shared, freshness));
     return null;
@@ -250,9 +262,16 @@ record LocalReader(
         target, ConvoyException.shardUnavailable(describeCopy(condition)), true);
   }
 
+  private ShardFailure createViolationFailure(
+      ShardTarget target, Violation violation, FreshnessPromise promise, Freshness freshness) {
+    return createStaleFailure(
+        target, violation.describe(freshness), promise.isTransient(violation, freshness));
+  }
+
   private ShardFailure createStaleFailure(
       ShardTarget target, String condition, boolean isTransient) {
-    return new ShardFailure(target, Freshness.createError(describeCopy(condition)), isTransient);
+    return new ShardFailure(
+        target, new ConvoyException(ErrorCode.STALE_COPY, describeCopy(condition)), isTransient);
   }
 
   private String describeCopy(String condition) {

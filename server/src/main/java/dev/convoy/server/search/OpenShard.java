@@ -2,6 +2,7 @@ package dev.convoy.server.search;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.read.Freshness;
 
 /** A snapshot that is being read, and how fresh it was when it was acquired. */
 record OpenShard(IndexInfo index, SharedSnapshot shared, Freshness freshness) {

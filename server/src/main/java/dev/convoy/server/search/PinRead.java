@@ -4,6 +4,7 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.read.Freshness;
 import dev.convoy.transport.Action;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.convoy.server.search;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.read.Freshness;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;

@@ -5,6 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
@@ -61,7 +62,9 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
         state ->
             ReadCoordinator.Plan.ofIndices(
                 new PinRead(
-                    remoteReader.localReader(), pin, Math.max(0, System.nanoTime() - freshAtNanos)),
+                    remoteReader.localReader(),
+                    pin,
+                    Freshness.computeStalenessNanos(freshAtNanos, System.nanoTime())),
                 TargetResolver.resolveIndices(state, request)),
         read -> {
           Map<ShardId, String> nodesByShard = new LinkedHashMap<>();

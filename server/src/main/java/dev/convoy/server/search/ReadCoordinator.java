@@ -1,11 +1,17 @@
 package dev.convoy.server.search;
 
 import dev.convoy.index.search.common.SearchBudget;
-import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.read.Freshness;
+import dev.convoy.protocol.read.FreshnessPromise;
+import dev.convoy.protocol.read.MinCheckpoint;
+import dev.convoy.protocol.read.ReadAdmission;
+import dev.convoy.protocol.read.Violation;
 import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.IndexLookup;
@@ -69,36 +75,28 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       Function<ClusterState, Plan<R>> planner,
       SearchBudget budget,
       boolean isFirst) {
-    // The catalog's freshness holds only for a state that is read afterwards.
-    long freshAtNanos = metadata.getCatalogFreshAtNanos();
-    ClusterState state = metadata.getState();
-    long nowNanos = System.nanoTime();
-    var catalog =
-        new Freshness(
-            Math.max(0, nowNanos - freshAtNanos), false, mayLackCheckpoint(state, options));
-    ReadRequirements requirements =
-        options.resolveRequirements(state).addElapsedTime(nowNanos - options.receivedNanos());
-    String violation = catalog.findViolation(requirements);
-    boolean isTransient = catalog.isLikelyToImprove(requirements);
-    if (violation == null && precedesCheckpoint(state, freshAtNanos, options)) {
-      violation = "has not reached [min_checkpoint]";
-    }
+    ReadAdmission admission = metadata.createReadAdmission();
+    ClusterState state = admission.state();
     if (state.version() == 0) {
       throw ConvoyException.shardUnavailable("this node has not joined its cluster yet");
     }
+    long requestAgeNanos = admission.nowNanos() - options.receivedNanos();
+    FreshnessPromise promise =
+        options.resolvePromise(state.cluster()).addElapsedTime(requestAgeNanos);
+    Freshness catalog = admission.assessCatalog(IndexLookup.hasIncompleteIndex(state), promise);
+    Violation violation = promise.findViolation(catalog);
+    if (violation == null
+        && options.minCheckpoint().mayLackIndex(state, catalog, requestAgeNanos)) {
+      violation = Violation.BEFORE_CHECKPOINT;
+    }
     if (violation != null) {
-      if (isTransient && mayRetry(options, budget)) {
+      if (promise.isTransient(violation, catalog) && mayRetry(options, budget)) {
         return retryLater(options, planner, budget);
       }
-      throw Freshness.createError("the catalog " + violation);
+      throw new ConvoyException(ErrorCode.STALE_COPY, "the catalog " + violation.describe(catalog));
     }
     Plan<R> plan = planner.apply(state);
-    var unknownIndices =
-        new Freshness(0, false, FormerLeaderIndices.mayMatchTarget(state, plan.shardIds));
-    violation = unknownIndices.findViolation(requirements);
-    if (violation != null) {
-      throw Freshness.createError("the catalog " + violation);
-    }
+    var requirements = new ReadRequirements(promise, options.requirements().pin());
     // If every copy declines, the next attempt takes any of them.
     boolean mayBeDeclined =
         isFirst
@@ -115,7 +113,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
               if (shouldRetry(outcome, options) && mayRetry(options, budget)) {
                 return retryLater(options, planner, budget);
               }
-              Freshness freshness = outcome.freshness().combine(catalog).combine(unknownIndices);
+              Freshness freshness = outcome.freshness().combine(catalog);
               return CompletableFuture.completedFuture(
                   new CompletedRead<>(
                       state,
@@ -127,33 +125,23 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
             });
   }
 
-  private static boolean precedesCheckpoint(
-      ClusterState state, long freshAtNanos, ReadOptions options) {
-    if (!options.hasMinCheckpoint()) {
-      return false;
-    }
-    CheckpointToken token = options.minCheckpoint();
-    // An index that a catalog newer than the request still lacks was deleted or is not followed.
-    return token.epoch() > state.cluster().getEpoch()
-        || (freshAtNanos - options.receivedNanos() < 0
-            && !token.committedEnds().keySet().stream()
-                .allMatch(shardId -> state.indices().containsKey(shardId.indexUuid())));
-  }
-
-  /** A former leader's writes may be in an index that is unknown here, so any index counts. */
-  private static boolean mayLackCheckpoint(ClusterState state, ReadOptions options) {
-    return options.hasMinCheckpoint()
-        && options.minCheckpoint().epoch() < state.cluster().getEpoch()
-        && IndexLookup.findOldestIncompleteEpoch(state) != Long.MAX_VALUE;
-  }
-
   private static List<ShardTarget> listTargets(
       ClusterState state, Plan<?> plan, ReadOptions options) {
     List<ShardTarget> targets = new ArrayList<>(plan.shardIds.size());
     for (ShardId shardId : plan.shardIds) {
-      IndexInfo index = options.isRealtime() ? state.indices().get(shardId.indexUuid()) : null;
-      long minEnd = options.getMinEnd(state, shardId);
-      targets.add(new ShardTarget(shardId, minEnd, index != null && !index.hasFollow()));
+      MinCheckpoint checkpoint = options.minCheckpoint();
+      IndexInfo index =
+          options.isRealtime() || checkpoint.isPresent()
+              ? IndexLookup.findIndex(state, shardId.indexUuid())
+              : null;
+      targets.add(
+          index == null
+              ? new ShardTarget(shardId, 0, HighWaterMarks.EMPTY, false)
+              : new ShardTarget(
+                  shardId,
+                  checkpoint.getMinEnd(state.cluster(), shardId),
+                  checkpoint.getMarks(index, shardId.shard()),
+                  options.isRealtime() && !index.hasFollow()));
     }
     return targets;
   }

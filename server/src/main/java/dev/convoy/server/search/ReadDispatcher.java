@@ -3,6 +3,7 @@ package dev.convoy.server.search;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.transport.TransportException;
@@ -127,7 +128,7 @@ record ReadDispatcher(
               }
               // Another read may accept a copy that is too stale for this one.
               outcome.failures().stream()
-                  .filter(failure -> !Freshness.isFreshnessError(failure.error()))
+                  .filter(failure -> !failure.error().hasCode(ErrorCode.STALE_COPY))
                   .forEach(
                       failure -> selector.recordUnavailableCopy(failure.target().shardId(), node));
               List<ShardTarget> failed =

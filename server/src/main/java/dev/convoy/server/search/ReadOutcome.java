@@ -3,6 +3,7 @@ package dev.convoy.server.search;
 import dev.convoy.index.search.common.WireLists;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.protocol.read.Freshness;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,7 @@ package dev.convoy.server.search;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.transport.TransportException;
 
 /**
@@ -32,7 +33,7 @@ record ShardFailure(ShardTarget target, ConvoyException error, boolean isTransie
   ShardFailure combine(ShardFailure later) {
     boolean prefersLater =
         (error instanceof TransportException && later.isTransient)
-            || Freshness.isFreshnessError(later.error);
+            || later.error.hasCode(ErrorCode.STALE_COPY);
     return new ShardFailure(
         target, prefersLater ? later.error : error, isTransient || later.isTransient);
   }

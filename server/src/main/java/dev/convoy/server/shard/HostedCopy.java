@@ -1,14 +1,13 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
-import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.replication.RebuildRequest;
@@ -117,11 +116,6 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   }
 
   @Override
-  public boolean isPrefixOfUpstream(long term) {
-    return status.isPrefixOfUpstream(term);
-  }
-
-  @Override
   public CompletableFuture<ShardWriteResponse> runOnWriter(long term, WriterTask task) {
     PrimaryWrites currentWrites = writes;
     if (currentWrites == null) {
@@ -140,7 +134,8 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   @Override
   public long getStalenessNanos() {
-    if (isFailoverUnprocessed()) {
+    if (ReadAdmission.isFailoverUnprocessed(
+        context.processedState, context.metadata.getState(), shardId.indexUuid())) {
       return Long.MAX_VALUE;
     }
     long freshAtNanos = status.getFreshAtNanos(index.getAppliedEnd());
@@ -320,22 +315,6 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   private boolean shouldIndexOnApply(RecordBatch batch) {
     return maintenance.isSearchExpected()
         || (writes == null && batch.bytes().length >= MIN_CATCH_UP_BATCH_BYTES);
-  }
-
-  /** Readers see a new state before the protocol has discarded the freshness that it outdates. */
-  private boolean isFailoverUnprocessed() {
-    ClusterState processed = context.processedState;
-    ClusterState newest = context.metadata.getState();
-    if (processed.version() == newest.version()) {
-      return false;
-    }
-    IndexInfo before = processed.indices().get(shardId.indexUuid());
-    IndexInfo after = newest.indices().get(shardId.indexUuid());
-    return processed.cluster().getEpoch() != newest.cluster().getEpoch()
-        || (before != null
-            && after != null
-            && (before.getIncomplete() != after.getIncomplete()
-                || before.getFollow().getListedEpoch() != after.getFollow().getListedEpoch()));
   }
 
   private void discardIfReplaceable() {

@@ -8,6 +8,7 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
@@ -37,7 +38,7 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
 
   @Test
   void prefersLocalCopyThenOwnZoneThenResponsiveNode() {
-    var target = new ShardTarget(new ShardId(1, 0), 0, false);
+    var target = new ShardTarget(new ShardId(1, 0), 0, HighWaterMarks.EMPTY, false);
     Function<CopySelector, String> select =
         selector ->
             selector.selectNode(

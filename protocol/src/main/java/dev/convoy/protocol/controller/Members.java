@@ -1,0 +1,103 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.proto.BootStamp;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Member;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** The other clusters of this cluster's lineage, and the boot in which each was last seen. */
+public final class Members {
+  private Members() {}
+
+  public static Member getMember(ClusterInfo cluster, String name) {
+    return cluster.getLeadership().getMembersOrDefault(name, Member.getDefaultInstance());
+  }
+
+  /** Returns whether {@code cluster} can send requests to {@code name}, as it must to a member. */
+  public static boolean hasSeeds(ClusterInfo cluster, String name) {
+    return !cluster.getSettingsOrDefault("cluster.remote." + name + ".seeds", "").isBlank()
+        && !name.equals(cluster.getName());
+  }
+
+  /** Returns the members that could be promoted, and whose grants a leader therefore requests. */
+  public static List<String> listGrantors(ClusterInfo cluster) {
+    return Leadership.hasGroup(cluster)
+        ? Lists.copyWithout(cluster.getFailover().getGroupList(), cluster.getName())
+        : List.copyOf(cluster.getLeadership().getMembersMap().keySet());
+  }
+
+  /** Returns the grantors, and the followers outside the failover group. */
+  static List<String> listAll(ClusterInfo cluster) {
+    return Lists.computeUnion(
+        listGrantors(cluster), cluster.getLeadership().getMembersMap().keySet());
+  }
+
+  /**
+   * Records the boot in which {@code name} sent a message.
+   *
+   * @param waiting whether it was still waiting after that boot
+   * @param isNew whether it cannot have granted to, or followed, a leader that this cluster does
+   *     not know. This counts only for a member that was never seen before.
+   */
+  public static void recordBoot(
+      Transaction transaction, String name, BootStamp boot, boolean waiting, boolean isNew) {
+    ClusterInfo cluster = transaction.getCluster();
+    Member known = getMember(cluster, name);
+    if (boot.equals(known.getBoot()) && waiting == known.getWaiting()) {
+      return;
+    }
+    String firstUuid =
+        known.getFirstUuid().isEmpty() ? boot.getClusterUuid() : known.getFirstUuid();
+    updateMember(
+        transaction,
+        name,
+        member -> member.setBoot(boot).setWaiting(waiting).setFirstUuid(firstUuid));
+    if (!Leadership.isLeader(cluster)) {
+      return;
+    }
+    if (isNew && known.getFirstUuid().isEmpty()) {
+      MemberReports.admitNewMember(transaction, name);
+    } else {
+      MemberReports.restartAfterMemberBoot(transaction, name);
+    }
+  }
+
+  /**
+   * Records that {@code name} has lost committed operations of its own epoch. No boot follows the
+   * stored stamp, so its messages are ignored until it has seen that stamp and taken a new UUID.
+   */
+  static void recordRestore(Transaction transaction, String name) {
+    updateMember(
+        transaction,
+        name,
+        member -> member.setBoot(member.getBoot().toBuilder().setCount(Long.MAX_VALUE)));
+  }
+
+  /** Forgets the members outside the failover group whose seeds an operator has removed. */
+  public static void removeUnreachable(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    for (String name : cluster.getLeadership().getMembersMap().keySet()) {
+      if (!hasSeeds(cluster, name)) {
+        removeMember(transaction, name);
+      }
+    }
+  }
+
+  /**
+   * Stops awaiting a cluster that has left, unless it is in the group. Its epochs stay unproven.
+   */
+  public static void removeMember(Transaction transaction, String name) {
+    if (!transaction.getCluster().getFailover().getGroupList().contains(name)) {
+      MemberReports.cancelRequest(transaction, name);
+      MemberReports.endExclusion(transaction, name);
+      transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().removeMembers(name));
+    }
+  }
+
+  static void updateMember(
+      Transaction transaction, String name, UnaryOperator<Member.Builder> change) {
+    Member member = change.apply(getMember(transaction.getCluster(), name).toBuilder()).build();
+    transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().putMembers(name, member));
+  }
+}

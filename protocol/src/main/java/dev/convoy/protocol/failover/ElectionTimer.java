@@ -1,0 +1,84 @@
+package dev.convoy.protocol.failover;
+
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.controller.Leadership;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Decides when this cluster regards the leader as gone, and when it is its turn to be a candidate.
+ */
+final class ElectionTimer {
+  /** Each cluster waits this much longer than the one before it in priority order. */
+  private static final long RANK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How long a candidate that got a vote has to finish before others compete. */
+  private static final long CANDIDATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private long leaseEndNanos;
+  private long deferredUntilNanos;
+
+  /** A new controller assumes that its predecessor has just granted a lease. */
+  ElectionTimer(long nowNanos) {
+    leaseEndNanos = nowNanos + WriteLease.DURATION_NANOS;
+    deferredUntilNanos = nowNanos;
+  }
+
+  /** Gives the leader one more lease duration. */
+  void restartLease(long nowNanos) {
+    leaseEndNanos = nowNanos + WriteLease.DURATION_NANOS;
+  }
+
+  /** Gives another candidate the time to finish. */
+  void deferElection(long nowNanos) {
+    deferredUntilNanos = nowNanos + CANDIDATE_TIMEOUT_NANOS;
+  }
+
+  boolean hasLeaseEnded(long nowNanos) {
+    return nowNanos >= leaseEndNanos;
+  }
+
+  /**
+   * Returns whether a cluster without a group must promote itself, because no election would
+   * replace its epoch: it was restored, or a candidate that got a vote never took over.
+   */
+  boolean isTakeoverDue(ClusterInfo cluster, long highestVotedEpoch, long nowNanos) {
+    // A leader that voted cannot know whether its successor leads, so only an operator promotes it.
+    boolean isAbandoned =
+        Leadership.hasResigned(cluster)
+            ? cluster.getFailover().getVotedFor().isEmpty()
+            : Leadership.isLeader(cluster) && highestVotedEpoch > cluster.getEpoch();
+    return isAbandoned && !Leadership.hasGroup(cluster) && nowNanos >= deferredUntilNanos;
+  }
+
+  /**
+   * Returns whether this cluster should be a candidate.
+   *
+   * @param highestVotedEpoch the highest epoch in which any member is known to have voted
+   * @param ranksLast whether every other member should get its turn first
+   */
+  boolean isElectionDue(
+      ClusterInfo cluster, long highestVotedEpoch, BooleanSupplier ranksLast, long nowNanos) {
+    List<String> group = cluster.getFailover().getGroupList();
+    if (Leadership.isLeader(cluster)) {
+      // Votes for a candidate that never took over block this epoch's lease.
+      return !group.isEmpty()
+          && (highestVotedEpoch > cluster.getEpoch() || Leadership.hasResigned(cluster))
+          // At the same time as the first follower, each would vote for the other and withdraw.
+          && nowNanos >= deferredUntilNanos + RANK_DELAY_NANOS / 2;
+    }
+    long overdueNanos = nowNanos - Math.max(leaseEndNanos, deferredUntilNanos);
+    if (overdueNanos < 0 || !cluster.getFailover().getGroupConfirmed()) {
+      return false;
+    }
+    long rank =
+        group.stream()
+            .takeWhile(member -> !member.equals(cluster.getName()))
+            .filter(member -> !member.equals(cluster.getLeader()))
+            .count();
+    return overdueNanos >= rank * RANK_DELAY_NANOS
+        && (overdueNanos >= (rank + group.size() - 1) * RANK_DELAY_NANOS
+            || !ranksLast.getAsBoolean());
+  }
+}

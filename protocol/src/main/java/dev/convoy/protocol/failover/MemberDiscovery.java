@@ -1,0 +1,126 @@
+package dev.convoy.protocol.failover;
+
+import dev.convoy.model.proto.BootStamp;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.Member;
+import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.Incarnations;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.MemberReports;
+import dev.convoy.protocol.controller.Members;
+import dev.convoy.protocol.controller.Transaction;
+
+/** Learns of members, their boots and restores from the messages between clusters. */
+final class MemberDiscovery {
+  private MemberDiscovery() {}
+
+  static BootStamp getSenderBoot(FailoverMessage message) {
+    return Boots.createStamp(message.getClusterUuid(), message.getBoot());
+  }
+
+  /** Handles a message from a cluster that has not joined this lineage, or has left it. */
+  static void observeOutsider(Transaction transaction, FailoverMessage message) {
+    ClusterInfo cluster = transaction.getCluster();
+    String sender = message.getCluster();
+    Member member = Members.getMember(cluster, sender);
+    if (!Completeness.isTracked(cluster) || !Members.hasSeeds(cluster, sender)) {
+      return;
+    }
+    if (message.getLineage().isEmpty()) {
+      // The response completes the sender's join, after which it could be promoted.
+      if (message.getLeader().equals(cluster.getName()) && member.getFirstUuid().isEmpty()) {
+        recordSender(transaction, message, message.getBoot().getFirst());
+      }
+    } else if (member.getBoot().equals(getSenderBoot(message))
+        && !message.getLineage().equals(message.getClusterUuid())) {
+      // The same boot has another lineage than its original one, so it stopped following on
+      // purpose.
+      Members.removeMember(transaction, sender);
+    }
+  }
+
+  /**
+   * Checks each side's memory of the other's boots. Returns false if the sender lacks a boot that
+   * is known here: it was restored and has yet to learn that, or the message is outdated.
+   */
+  static boolean compareBoots(Transaction transaction, FailoverMessage message) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (Boots.isForgotten(cluster.getUuid(), cluster.getBoot(), message.getReceiverBoot())) {
+      Boots.markRestored(transaction);
+    }
+    return !Boots.isForgotten(
+        message.getClusterUuid(),
+        message.getBoot(),
+        Members.getMember(cluster, message.getCluster()).getBoot());
+  }
+
+  /** Handles a message from this lineage, after this cluster has entered the sender's epoch. */
+  static void observeMember(Transaction transaction, FailoverMessage message) {
+    ClusterInfo cluster = transaction.getCluster();
+    String sender = message.getCluster();
+    if (!Completeness.isTracked(cluster) || !Members.hasSeeds(cluster, sender)) {
+      return;
+    }
+    Incarnations.observeIncarnation(transaction, message.getIncarnation());
+    // A leader that has neither booted nor replaced another one knows all of its members' leaders.
+    recordSender(
+        transaction,
+        message,
+        cluster.getLeadership().getBaseRound() == 0
+            && (cluster.getBoot().getFirst() || !cluster.hasBoot()));
+    if (message.getEpoch() == cluster.getEpoch()
+        && Leadership.isLeader(cluster)
+        && Members.listGrantors(cluster).contains(sender)) {
+      MemberReports.observeGrantor(transaction, sender);
+    }
+  }
+
+  /** Tells the sender of a request how this cluster, if it leads, regards it. */
+  static void describeReceiver(
+      ClusterInfo cluster, String receiver, FailoverMessage.Builder response) {
+    if (Completeness.isTracked(cluster) && Leadership.isLeader(cluster)) {
+      Member member = Members.getMember(cluster, receiver);
+      response
+          .setReceiverIsFirst(member.getFirstUuid().equals(member.getBoot().getClusterUuid()))
+          .setReceiverIsUnlisted(!Members.listGrantors(cluster).contains(receiver));
+    }
+  }
+
+  /** Stores what the leader says in {@link #describeReceiver}. */
+  static void recordDescription(Transaction transaction, FailoverMessage response) {
+    ClusterInfo current = transaction.getCluster();
+    if (!Completeness.isTracked(current)
+        || response.getEpoch() != current.getEpoch()
+        || !response.getCluster().equals(current.getLeader())) {
+      return;
+    }
+    if (Boots.isWaiting(current, true)
+        && current.getBoot().getFirst()
+        && response.getReceiverIsFirst()
+        && response.getReceiverBoot().getClusterUuid().equals(current.getUuid())) {
+      transaction.updateCluster(
+          cluster -> cluster.getBootBuilder().setWaivedLineage(response.getLineage()));
+    }
+    if (current.getLeadership().getUnlisted() != response.getReceiverIsUnlisted()) {
+      transaction.updateCluster(
+          cluster -> cluster.getLeadershipBuilder().setUnlisted(response.getReceiverIsUnlisted()));
+    }
+  }
+
+  private static void recordSender(
+      Transaction transaction, FailoverMessage message, boolean isNew) {
+    String firstUuid =
+        Members.getMember(transaction.getCluster(), message.getCluster()).getFirstUuid();
+    boolean isWaitWaived =
+        message.getBoot().getFirst()
+            && (firstUuid.isEmpty() || firstUuid.equals(message.getClusterUuid()));
+    Members.recordBoot(
+        transaction,
+        message.getCluster(),
+        getSenderBoot(message),
+        message.getWaiting() && !isWaitWaived,
+        isNew);
+  }
+}

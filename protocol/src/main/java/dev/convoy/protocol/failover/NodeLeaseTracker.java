@@ -1,0 +1,146 @@
+package dev.convoy.protocol.failover;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.replication.CopyStatus;
+import java.util.Collection;
+import java.util.TreeMap;
+
+/**
+ * A node's write lease and the freshness of its catalog. Both come in the Raft leader's answers to
+ * heartbeats, and date from the heartbeat's send time. Thread-safe; no query takes a lock.
+ */
+public final class NodeLeaseTracker {
+  private static final int MAX_PENDING_VERSIONS = 64;
+
+  /** Freshness that counts once the node's state reaches the key's version. */
+  private final TreeMap<Long, Long> freshAtNanosByVersion = new TreeMap<>();
+
+  private volatile long catalogFreshAtNanos = CopyStatus.NEVER;
+  private volatile long leaderHeardAtNanos = CopyStatus.NEVER;
+  private volatile WriteLease lease = WriteLease.NONE;
+  private volatile Completion completion = new Completion(0, 0);
+  private volatile boolean bootWitnessed;
+  private volatile boolean noWritableShard;
+  private long stateVersion;
+
+  /** When this node first saw a completion id. */
+  private record Completion(long id, long seenAtNanos) {}
+
+  /** Records a Raft leader's answer to a heartbeat that was sent at {@code sentAtNanos}. */
+  public synchronized void recordStatus(ControllerStatus status, long sentAtNanos) {
+    leaderHeardAtNanos = Math.max(leaderHeardAtNanos, sentAtNanos);
+    noWritableShard = status.getNoWritableShard();
+    if (status.getBootWitnessed()) {
+      bootWitnessed = true;
+    }
+    if (status.hasCatalogAgeNanos()) {
+      freshAtNanosByVersion.merge(
+          status.getStateVersion(),
+          sentAtNanos + WriteLease.discountClockDrift(-status.getCatalogAgeNanos()),
+          Math::max);
+      if (freshAtNanosByVersion.size() > MAX_PENDING_VERSIONS) {
+        freshAtNanosByVersion.pollLastEntry();
+      }
+      applyReachedVersions();
+    }
+    var offered =
+        new WriteLease(
+            status.getLeaseEpoch(),
+            sentAtNanos + WriteLease.discountClockDrift(status.getLeaseRemainingNanos()));
+    if (offered.epoch() > lease.epoch()
+        || (offered.epoch() == lease.epoch()
+            && offered.expiresAtNanos() > lease.expiresAtNanos())) {
+      lease = offered;
+    }
+  }
+
+  /** Call after {@code state} has become visible on this node. */
+  public synchronized void recordState(ClusterState state, long nowNanos) {
+    long completionId = Completeness.getCompletionId(state.cluster());
+    if (completionId != completion.id) {
+      completion = new Completion(completionId, nowNanos);
+    }
+    stateVersion = state.version();
+    applyReachedVersions();
+  }
+
+  /**
+   * Returns a time such that the node's state, read afterwards, holds every catalog change that the
+   * leader cluster committed before it, or {@link CopyStatus#NEVER}.
+   */
+  public long getCatalogFreshAtNanos() {
+    return catalogFreshAtNanos;
+  }
+
+  /**
+   * Returns the earliest freshness that counts under {@code cluster}. The leader may have vouched
+   * for an earlier time before it merged the writes that made it complete.
+   */
+  public long getMinFreshAtNanos(ClusterInfo cluster) {
+    long completionId = Completeness.getCompletionId(cluster);
+    if (completionId == 0 || completionId == Completeness.INITIAL_COMPLETION_ID) {
+      return CopyStatus.NEVER;
+    }
+    Completion seen = completion;
+    return seen.id == completionId ? seen.seenAtNanos : Long.MAX_VALUE;
+  }
+
+  /** Returns zero without the write lease, and {@link Long#MAX_VALUE} if none is needed. */
+  public long getWriteLeaseRemainingNanos(ClusterInfo cluster, long nowNanos) {
+    if (Leadership.isFenced(cluster)) {
+      return 0;
+    }
+    return Leadership.hasGroup(cluster)
+        ? Math.max(nowNanos, lease.getExpiryNanos(cluster)) - nowNanos
+        : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether this leader's lease has expired or was given up, so that writes should fail at
+   * once. They should wait instead after a boot, for an epoch's first lease, and in a switchover.
+   */
+  public boolean isWriteLeaseLost(ClusterInfo cluster, long nowNanos) {
+    if (!Leadership.isLeader(cluster)
+        || Boots.isWaiting(cluster)
+        || !cluster.getFailover().getSwitchoverTarget().isEmpty()) {
+      return false;
+    }
+    WriteLease held = lease;
+    return Leadership.hasResigned(cluster)
+        || (Leadership.hasGroup(cluster)
+            && held.epoch() == cluster.getEpoch()
+            && held.expiresAtNanos() <= nowNanos);
+  }
+
+  /**
+   * Returns when the last heartbeat was sent that a Raft leader answered, or {@link
+   * CopyStatus#NEVER}.
+   */
+  long getLeaderHeardAtNanos() {
+    return leaderHeardAtNanos;
+  }
+
+  boolean lacksWritableShard() {
+    return noWritableShard;
+  }
+
+  /**
+   * Returns whether this process has seen a Raft leader whose state records the cluster's boot.
+   * While a majority of the controllers has, no majority has been down since.
+   */
+  public boolean hasWitnessedBoot() {
+    return bootWitnessed;
+  }
+
+  private void applyReachedVersions() {
+    Collection<Long> reached = freshAtNanosByVersion.headMap(stateVersion, true).values();
+    long newest = reached.stream().reduce(catalogFreshAtNanos, Math::max);
+    catalogFreshAtNanos = newest;
+    reached.clear();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.convoy.protocol.failover;
+
+import dev.convoy.model.proto.BootInfo;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.Grant;
+import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.Transaction;
+
+/**
+ * The lease that this cluster has granted, to another leader or to itself. It has one holder at a
+ * time. Two majorities intersect, so two leaders never hold a write lease at once.
+ *
+ * <p>Only the holder and the duration are persisted. A new controller assumes that its predecessor
+ * has just renewed the grant.
+ */
+final class OwnGrant {
+  private long expiresAtNanos;
+
+  OwnGrant(ClusterInfo cluster, long nowNanos) {
+    expiresAtNanos = nowNanos + cluster.getLeadership().getGrant().getDurationNanos();
+  }
+
+  /** Describes a grant to the sender of {@code message} in its epoch. */
+  static Grant describeGrant(FailoverMessage message) {
+    return describeGrant(
+        message.getCluster(), message.getBoot(), message.getEpoch(), message.getGroupCount() > 0);
+  }
+
+  /** Describes the grant of {@code leader} to itself. */
+  static Grant describeGrant(ClusterInfo leader) {
+    return describeGrant(
+        leader.getName(), leader.getBoot(), leader.getEpoch(), Leadership.hasGroup(leader));
+  }
+
+  private static Grant describeGrant(String holder, BootInfo boot, long epoch, boolean inGroup) {
+    return Grant.newBuilder()
+        .setHolder(holder)
+        .setHolderBootId(Boots.getId(boot))
+        .setEpoch(epoch)
+        .setDurationNanos(WriteLease.getDurationNanos(inGroup))
+        .build();
+  }
+
+  /** Returns whether a cluster other than {@code holder} may count on this one's grant. */
+  boolean isHeldByOther(ClusterInfo cluster, String holder, long nowNanos) {
+    return nowNanos < expiresAtNanos
+        && cluster.getLeadership().hasGrant()
+        && !cluster.getLeadership().getGrant().getHolder().equals(holder);
+  }
+
+  /** Makes or renews {@code grant} from now on, unless another one may be in force. */
+  boolean tryGrant(Transaction transaction, Grant grant, long nowNanos) {
+    ClusterInfo current = transaction.getCluster();
+    boolean inGroup =
+        Leadership.hasGroup(current) || grant.getDurationNanos() > WriteLease.READ_DURATION_NANOS;
+    if (Boots.isWaiting(current, inGroup) || isHeldByOther(current, grant.getHolder(), nowNanos)) {
+      return false;
+    }
+    expiresAtNanos = Math.max(expiresAtNanos, nowNanos + grant.getDurationNanos());
+    // A write lease can outlast the read lease that renews it.
+    Grant stored =
+        expiresAtNanos - nowNanos > grant.getDurationNanos()
+            ? grant.toBuilder().setDurationNanos(WriteLease.DURATION_NANOS).build()
+            : grant;
+    if (Completeness.isTracked(current) && !stored.equals(current.getLeadership().getGrant())) {
+      transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setGrant(stored));
+    }
+    return true;
+  }
+
+  /**
+   * Ends the grant if it went to the boot and the epoch in which its holder gave up {@code
+   * released}.
+   */
+  void releaseGrant(Transaction transaction, Grant released, long nowNanos) {
+    Grant grant = transaction.getCluster().getLeadership().getGrant();
+    if (grant.getHolder().equals(released.getHolder())
+        && grant.getHolderBootId() == released.getHolderBootId()
+        && grant.getEpoch() == released.getEpoch()) {
+      expiresAtNanos = nowNanos;
+      removeIfExpired(transaction, nowNanos);
+    }
+  }
+
+  void removeIfExpired(Transaction transaction, long nowNanos) {
+    if (nowNanos >= expiresAtNanos && transaction.getCluster().getLeadership().hasGrant()) {
+      transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().clearGrant());
+    }
+  }
+}

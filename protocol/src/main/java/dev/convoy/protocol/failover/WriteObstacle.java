@@ -1,0 +1,51 @@
+package dev.convoy.protocol.failover;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.controller.Leadership;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Why a cluster does not itself take writes, as one of its nodes sees it. */
+public enum WriteObstacle {
+  NO_CONTROLLER("no controller leader has answered this node recently"),
+  FOLLOWER("this cluster is a follower"),
+  BOOT_WAIT("this cluster has booted, and waits until its earlier leases have expired"),
+  HANDOVER("this cluster has stopped writes for a successor"),
+  NO_LEASE("no majority of the failover group grants the write lease"),
+  NO_WRITABLE_SHARD(
+      "no shard of a write index has an active primary and a majority with free disk space");
+
+  /** Outlasts the replacement of a Raft leader, during which writes continue. */
+  private static final long CONTROLLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final String description;
+
+  WriteObstacle(String description) {
+    this.description = description;
+  }
+
+  /** Returns null if the cluster takes writes. */
+  public static @Nullable WriteObstacle findObstacle(
+      ClusterState state, NodeLeaseTracker tracker, long nowNanos) {
+    ClusterInfo cluster = state.cluster();
+    if (state.version() == 0
+        || tracker.getLeaderHeardAtNanos() < nowNanos - CONTROLLER_TIMEOUT_NANOS) {
+      return NO_CONTROLLER;
+    }
+    if (!Leadership.isLeader(cluster)) {
+      return FOLLOWER;
+    }
+    if (Leadership.isFenced(cluster)) {
+      return Leadership.isHandingOver(cluster) ? HANDOVER : BOOT_WAIT;
+    }
+    if (tracker.getWriteLeaseRemainingNanos(cluster, nowNanos) == 0) {
+      return NO_LEASE;
+    }
+    return tracker.lacksWritableShard() ? NO_WRITABLE_SHARD : null;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

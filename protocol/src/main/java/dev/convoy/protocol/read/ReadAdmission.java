@@ -1,0 +1,82 @@
+package dev.convoy.protocol.read;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.failover.NodeLeaseTracker;
+import dev.convoy.protocol.replication.CopyStatus;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * What one node may claim at one moment. Read each copy's staleness and then its snapshot
+ * afterwards: a bound holds only for what is read after it.
+ *
+ * @param catalogFreshAtNanos from {@link NodeLeaseTracker#getCatalogFreshAtNanos}
+ * @param minFreshAtNanos from {@link NodeLeaseTracker#getMinFreshAtNanos}
+ */
+public record ReadAdmission(
+    long catalogFreshAtNanos, ClusterState state, long minFreshAtNanos, long nowNanos) {
+  public static ReadAdmission create(
+      NodeLeaseTracker tracker, Supplier<ClusterState> nodeState, LongSupplier clock) {
+    long catalogFreshAtNanos = tracker.getCatalogFreshAtNanos();
+    ClusterState state = nodeState.get();
+    return new ReadAdmission(
+        catalogFreshAtNanos, state, tracker.getMinFreshAtNanos(state.cluster()), clock.getAsLong());
+  }
+
+  /**
+   * Returns whether a copy's freshness is void, because readers see state {@code newest} before
+   * replication, which is at {@code processed}, has discarded the marks that it outdates.
+   */
+  public static boolean isFailoverUnprocessed(
+      ClusterState processed, ClusterState newest, long indexUuid) {
+    if (processed.version() == newest.version()) {
+      return false;
+    }
+    IndexInfo before = processed.indices().get(indexUuid);
+    IndexInfo after = newest.indices().get(indexUuid);
+    return processed.cluster().getEpoch() != newest.cluster().getEpoch()
+        || (before != null
+            && after != null
+            && (before.getIncomplete() != after.getIncomplete()
+                || before.getFollow().getListedEpoch() != after.getFollow().getListedEpoch()));
+  }
+
+  /**
+   * Returns the freshness of the list of indices.
+   *
+   * @param hasIncompleteIndex whether any index has its own flag. The cluster that holds its tail
+   *     may also hold indices that are unknown here.
+   */
+  public Freshness assessCatalog(boolean hasIncompleteIndex, FreshnessPromise promise) {
+    return assess(catalogFreshAtNanos, false, hasIncompleteIndex, promise);
+  }
+
+  /**
+   * Returns the freshness of a copy of {@code index} on this node. A primary vouches for its own
+   * writes only, so the catalog's bound applies too: it shows that no other cluster has written.
+   */
+  public Freshness assessCopy(
+      IndexInfo index, long copyStalenessNanos, boolean stale, FreshnessPromise promise) {
+    long freshAtNanos =
+        copyStalenessNanos == Freshness.UNBOUNDED
+            ? CopyStatus.NEVER
+            : nowNanos - copyStalenessNanos;
+    return assess(
+        Math.min(freshAtNanos, catalogFreshAtNanos), stale, index.getIncomplete(), promise);
+  }
+
+  private Freshness assess(
+      long freshAtNanos, boolean stale, boolean isFlagged, FreshnessPromise promise) {
+    boolean incomplete = isFlagged || Completeness.mayLackWrites(state.cluster());
+    boolean predatesCompletion = freshAtNanos < minFreshAtNanos;
+    if (predatesCompletion && !incomplete && !promise.allowsIncomplete()) {
+      return new Freshness(Freshness.UNBOUNDED, stale, false);
+    }
+    return new Freshness(
+        Freshness.computeStalenessNanos(freshAtNanos, nowNanos),
+        stale,
+        incomplete || predatesCompletion);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.convoy.server.rest;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Epochs;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.EpochRecord;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.EpochProofs;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.failover.WriteObstacle;
+import dev.convoy.protocol.read.Freshness;
+import dev.convoy.server.metadata.MetadataNode;
+import dev.convoy.server.monitor.MonitorRegistry;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A node's view of region leadership, for {@code GET /_failover} and as metrics. */
+record FailoverStatus(MetadataNode metadata) {
+  void registerMetrics(MonitorRegistry monitor) {
+    monitor.addGauge(
+        "convoy.failover.incomplete", () -> Completeness.mayLackWrites(getCluster()) ? 1 : 0);
+    monitor.addGauge(
+        "convoy.failover.incomplete.indices", () -> countIncompleteIndices(metadata.getState()));
+    monitor.addGauge(
+        "convoy.failover.unreconciled.shards",
+        () -> countUnreconciledShards(metadata.getState()).values().stream().reduce(0L, Long::sum));
+    monitor.addGauge(
+        "convoy.failover.excluded.members",
+        () -> getCluster().getLeadership().getExcludedMembersCount());
+  }
+
+  ObjectNode describeWritability() {
+    WriteObstacle obstacle = metadata.findWriteObstacle();
+    ObjectNode body = Json.MAPPER.createObjectNode().put("writable", obstacle == null);
+    return obstacle == null ? body : body.put("reason", obstacle.getDescription());
+  }
+
+  ObjectNode describeLeadership() {
+    ClusterState state = metadata.getState();
+    ClusterInfo cluster = state.cluster();
+    ObjectNode status =
+        Json.MAPPER
+            .createObjectNode()
+            .put("leader", cluster.getLeader())
+            .put("epoch", Epochs.getNumber(cluster.getEpoch()));
+    status.setAll(describeWritability());
+    status.put("cluster", cluster.getName());
+    String controllerAddress = metadata.getControllerLeaderAddress();
+    state.nodes().values().stream()
+        .filter(node -> node.getTransportAddress().equals(controllerAddress))
+        .forEach(node -> status.put("controller", node.getName()));
+    cluster.getFailover().getGroupList().forEach(status.putArray("group")::add);
+    status.put(
+        "automatic_failover",
+        Leadership.hasGroup(cluster)
+            && (Leadership.isLeader(cluster) || cluster.getFailover().getGroupConfirmed()));
+    if (Leadership.hasGroup(cluster) && Leadership.isLeader(cluster)) {
+      status.put(
+          "lease_remaining_ms",
+          TimeUnit.NANOSECONDS.toMillis(metadata.getWriteLeaseRemainingNanos()));
+    }
+    if (!cluster.getFailover().getSwitchoverTarget().isEmpty()) {
+      status.put("switchover_target", cluster.getFailover().getSwitchoverTarget());
+    }
+    long catalogStalenessNanos =
+        Freshness.computeStalenessNanos(metadata.getCatalogFreshAtNanos(), System.nanoTime());
+    status.put(
+        "catalog_staleness_ms",
+        new Freshness(catalogStalenessNanos, false, false).getStalenessMillis());
+    status.put("incomplete", Completeness.mayLackWrites(cluster));
+    status.put("incomplete_indices", countIncompleteIndices(state));
+    status.putPOJO("unreconciled_shards", countUnreconciledShards(state));
+    ArrayNode unprovenEpochs = status.putArray("unproven_epochs");
+    if (Leadership.isLeader(cluster)) {
+      for (EpochRecord record : EpochProofs.listUnproven(cluster)) {
+        unprovenEpochs
+            .addObject()
+            .put("epoch", Epochs.getNumber(record.getEpoch()))
+            .put("leader", record.getLeader())
+            .put("cluster_uuid", record.getLeaderUuid());
+      }
+    }
+    cluster
+        .getLeadership()
+        .getExcludedMembersList()
+        .forEach(status.putArray("excluded_members")::add);
+    return status;
+  }
+
+  private ClusterInfo getCluster() {
+    return metadata.getState().cluster();
+  }
+
+  private static long countIncompleteIndices(ClusterState state) {
+    if (Completeness.mayLackWrites(state.cluster())) {
+      return state.indices().size();
+    }
+    return IndexLookup.hasIncompleteIndex(state)
+        ? state.indices().values().stream().filter(IndexInfo::getIncomplete).count()
+        : 0;
+  }
+
+  /** Until a cluster's catalog has arrived, it may hold a tail of any shard. */
+  private static Map<String, Long> countUnreconciledShards(ClusterState state) {
+    ClusterInfo cluster = state.cluster();
+    Map<String, Long> counts = new TreeMap<>();
+    // Before the first failover or report there is nothing to count.
+    if (!Leadership.isLeader(cluster)
+        || (cluster.getEpoch() == Epochs.FIRST && cluster.getLeadership().getLastRound() == 0)) {
+      return counts;
+    }
+    for (ShardPlacement shard : state.shards().values()) {
+      shard
+          .getTailSourcesList()
+          .forEach(source -> counts.merge(source.getCluster(), 1L, Long::sum));
+    }
+    for (String member : cluster.getFailover().getUnadoptedClustersList()) {
+      counts.putIfAbsent(member, (long) state.shards().size());
+    }
+    return counts;
+  }
+}
