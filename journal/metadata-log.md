@@ -56,7 +56,8 @@ declared exactly the 12 injected failures and no other.
 A clean-shutdown marker was the first idea for letting a restarted controller vote at once. But an old image taken while
 the node was stopped has the marker too, and the lagging peer that would have to contradict it lacks the newer record: that
 is exactly the failure to guard against. So every boot polls enough peers to intersect every majority. The price is that,
-with three controllers, restarting one while another is down stops the control plane.
+with three controllers, restarting one while another is down stops the control plane. [Witnesses of a clean stop](controller-membership.md)
+later removed that price.
 
 For corrupt Raft files, a first version had the emptied member stay silent until it held entries again. A test showed a
 deadlock after a full restart: the healthy members could not finish their poll. It now answers, but supports no candidate

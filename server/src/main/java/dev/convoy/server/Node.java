@@ -5,6 +5,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.LinkTraffic;
 import dev.convoy.server.admin.AdminModule;
+import dev.convoy.server.admin.CertificateMonitor;
 import dev.convoy.server.admin.ControllerEndpoints;
 import dev.convoy.server.admin.DiskMonitor;
 import dev.convoy.server.admin.NodeMetrics;
@@ -43,6 +44,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -104,6 +106,7 @@ public final class Node implements Closeable {
 
   private void startComponents() throws IOException {
     SecurityModule security = SecurityModule.load(config);
+    CertificateMonitor.register(monitor, config.security(), InstantSource.system());
     SecurityModule.createDataDirectory(config.dataDir());
     NettyTransport transport =
         addComponent(NettyTransport.start(createTransportSettings(security)));
@@ -127,7 +130,8 @@ public final class Node implements Closeable {
         new NodeStatisticsService.Sources(
             () -> listTraffic(transport, store),
             () -> listRecoveries(store),
-            addComponent(new DiskMonitor(config, metadata, executors)));
+            addComponent(new DiskMonitor(config, metadata, executors)),
+            monitor::listProblems);
     AdminModule admin =
         new AdminModule(config, monitor, transport, metadata, shards, sources, executors);
     NodeMetrics metrics = admin.getMetrics();

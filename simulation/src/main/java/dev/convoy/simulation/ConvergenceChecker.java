@@ -6,7 +6,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.VoterCounts;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -115,7 +115,7 @@ record ConvergenceChecker(World world) {
       if (placement.getVotersCount()
           != Math.min(
               region.machines.size(),
-              IndexSettings.getReplicaCount(region.getState(), copy.getIndex()) + 1)) {
+              VoterCounts.getExpectedCount(region.getState(), copy.getIndex()))) {
         return Optional.of("the voter count differs from the setting: " + copy);
       }
     }

@@ -119,6 +119,16 @@ public final class LocalCluster {
     supervisor.startMembers(resolveTarget(target));
   }
 
+  /** Sends SIGTERM and returns when the processes have exited. */
+  public void stop(String target) {
+    supervisor.stopMembers(resolveTarget(target));
+  }
+
+  /** Makes this object start the node from other jars, such as those of an earlier release. */
+  public void setNodeClassPath(String nodeName, String classPath) {
+    supervisor.launcher().setNodeClassPath(nodeName, classPath);
+  }
+
   public void pause(String target) {
     signalTarget(target, "STOP");
   }

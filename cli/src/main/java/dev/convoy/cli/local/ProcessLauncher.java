@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +40,17 @@ final class ProcessLauncher {
   private final ClusterDirectory directory;
   private final ClusterLayout layout;
   private final List<String> nodeJvmOptions;
+  private final Map<String, String> classPathsByNode = new ConcurrentHashMap<>();
   private final JvmOptions jvmOptions = JvmOptions.detectMachine();
 
   ProcessLauncher(ClusterDirectory directory, ClusterLayout layout, List<String> nodeJvmOptions) {
     this.directory = directory;
     this.layout = layout;
     this.nodeJvmOptions = nodeJvmOptions;
+  }
+
+  void setNodeClassPath(String nodeName, String classPath) {
+    classPathsByNode.put(nodeName, classPath);
   }
 
   /** Starts a member and returns its process id. */
@@ -108,7 +115,10 @@ final class ProcessLauncher {
     }
     arguments.addAll(overrides);
     arguments.addAll(List.of(MAIN_CLASS, "node", "--config", configFile.toString()));
-    return createJavaBuilder(node, Installation.getConvoyClassPath(), arguments);
+    return createJavaBuilder(
+        node,
+        classPathsByNode.getOrDefault(node.name(), Installation.getConvoyClassPath()),
+        arguments);
   }
 
   private ProcessBuilder prepareStore(Store store) throws IOException {

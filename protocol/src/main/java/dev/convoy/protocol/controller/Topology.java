@@ -118,7 +118,11 @@ final class Topology {
   }
 
   int getDesiredVoterCount(IndexInfo index) {
-    return Math.max(1, Math.min(IndexSettings.getConfiguredVoterCount(index), dataNodes.size()));
+    return Math.max(
+        1,
+        Math.min(
+            VoterCounts.roundUp(IndexSettings.getConfiguredVoterCount(index), dataNodes.size()),
+            dataNodes.size()));
   }
 
   String getZone(String name) {

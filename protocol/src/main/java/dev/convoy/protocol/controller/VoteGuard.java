@@ -115,6 +115,11 @@ public final class VoteGuard {
         && (isPreVote || term > Math.max(highestTerm, localTerm));
   }
 
+  /** Returns whether the local log holds all that the poll has shown, as a clean stop requires. */
+  public synchronized boolean isLogCurrent(long term, LogEntryId lastEntry) {
+    return isTermCurrent(term) && lastEntry.compareTo(minLastEntry) >= 0;
+  }
+
   /** Returns why the poll is incomplete, or null if it is complete. */
   public synchronized @Nullable String describeAbstention() {
     if (isPollComplete()) {

@@ -55,7 +55,7 @@ public final class AdminModule {
   }
 
   public void registerRoutes(Router router) {
-    var health = new HealthMonitor(metadata, copies);
+    var health = new HealthMonitor(metadata, copies, nodeStatistics);
     new HealthEndpoint(health).registerRoutes(router);
     new IndexEndpoints(metadata, health).registerRoutes(router);
     new StreamEndpoints(metadata, copies, health).registerRoutes(router);

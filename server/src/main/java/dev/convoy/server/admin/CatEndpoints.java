@@ -65,7 +65,9 @@ final class CatEndpoints {
         router,
         "/_cat/health",
         (state, indices) ->
-            health.assessIndices(state, indices).thenApply(CatEndpoints::listHealth));
+            health
+                .addNodeProblems(health.assessIndices(state, indices))
+                .thenApply(CatEndpoints::listHealth));
   }
 
   private void addTable(

@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.controller.VoterCounts;
 import dev.convoy.server.admin.CopyReport.Role;
 import java.util.List;
 import java.util.Locale;
@@ -41,9 +42,7 @@ record Health(Status status, int activePrimaries, int active, int initializing, 
           reportsByIndex.getOrDefault(index.getName(), List.of()).stream()
               .collect(Collectors.groupingBy(copy -> copy.shardId().shard()));
       int expectedCopies =
-          1
-              + IndexSettings.getReplicaCount(state, index)
-              + IndexSettings.getSearchReplicaCount(index);
+          VoterCounts.getExpectedCount(state, index) + IndexSettings.getSearchReplicaCount(index);
       Health health = EMPTY;
       for (int shard = 0; shard < index.getShardCount(); shard++) {
         health =

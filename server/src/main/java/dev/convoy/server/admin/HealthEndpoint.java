@@ -3,6 +3,7 @@ package dev.convoy.server.admin;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
+import dev.convoy.model.proto.HealthProblem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.IndexSettings;
 import dev.convoy.server.admin.Health.Status;
@@ -49,12 +50,20 @@ final class HealthEndpoint {
   private CompletableFuture<RestResponse> getHealth(RestRequest request) {
     return monitor
         .waitUntil(
-            state -> TargetResolver.resolveIndices(state, request),
+            () -> assessTarget(request),
             assessment -> meetsConditions(request, assessment),
             request.getDuration("timeout", HealthMonitor.DEFAULT_TIMEOUT))
         .thenApply(
             assessment ->
                 formatResponse(request, assessment, !meetsConditions(request, assessment)));
+  }
+
+  private CompletableFuture<Assessment> assessTarget(RestRequest request) {
+    CompletableFuture<Assessment> indices =
+        monitor.assessSelection(state -> TargetResolver.resolveIndices(state, request));
+    return request.getParameter("target", "").isEmpty()
+        ? monitor.addNodeProblems(indices)
+        : indices;
   }
 
   private static boolean meetsConditions(RestRequest request, Assessment assessment) {
@@ -116,6 +125,15 @@ final class HealthEndpoint {
         .put("number_of_pending_tasks", 0)
         .put("number_of_in_flight_fetch", 0)
         .put("task_max_waiting_in_queue_millis", 0);
+    for (HealthProblem problem : assessment.problems()) {
+      // A reason can name any index.
+      response
+          .withArrayProperty("problems")
+          .addObject()
+          .put("node", problem.getNode())
+          .put("check", problem.getCheck())
+          .put("reason", request.permittedNames().test("*") ? problem.getReason() : null);
+    }
     String level = request.getParameter("level", "cluster");
     if (level.equals("indices")) {
       ObjectNode indices = response.putObject("indices");

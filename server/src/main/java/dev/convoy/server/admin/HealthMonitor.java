@@ -3,6 +3,7 @@ package dev.convoy.server.admin;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.CopyRequest.Operation;
+import dev.convoy.model.proto.HealthProblem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.admin.Health.Status;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Asks the copies of some indices for their state, once or until a condition holds. */
 final class HealthMonitor {
@@ -28,8 +30,10 @@ final class HealthMonitor {
 
   private final MetadataService metadata;
   private final CopyClient copies;
+  private final NodeStatisticsService nodes;
 
-  HealthMonitor(MetadataService metadata, CopyClient copies) {
+  HealthMonitor(MetadataService metadata, CopyClient copies, NodeStatisticsService nodes) {
+    this.nodes = nodes;
     this.metadata = metadata;
     this.copies = copies;
   }
@@ -42,19 +46,39 @@ final class HealthMonitor {
               Map<String, Health> byIndex = Health.assessIndices(state, indices, reports);
               Health initial = state.nodes().isEmpty() ? UNAVAILABLE : Health.EMPTY;
               return new Assessment(
-                  state, byIndex.values().stream().reduce(initial, Health::add), byIndex);
+                  state,
+                  byIndex.values().stream().reduce(initial, Health::add),
+                  byIndex,
+                  List.of());
             });
+  }
+
+  /** Adds the problems that the nodes report, which concern the cluster and not one index. */
+  CompletableFuture<Assessment> addNodeProblems(CompletableFuture<Assessment> indices) {
+    return indices.thenCombine(
+        nodes.collectProblems(),
+        (assessment, problems) ->
+            new Assessment(
+                assessment.state,
+                problems.stream()
+                    .map(
+                        problem ->
+                            new Health(
+                                problem.getCritical() ? Status.RED : Status.YELLOW, 0, 0, 0, 0))
+                    .reduce(assessment.total, Health::add),
+                assessment.byIndex,
+                problems));
   }
 
   /** Completes with the first assessment that meets the condition, or the last one at a timeout. */
   CompletableFuture<Assessment> waitUntil(
-      Function<ClusterState, List<IndexInfo>> selector,
+      Supplier<CompletableFuture<Assessment>> source,
       Predicate<Assessment> condition,
       Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     var result = new CompletableFuture<Assessment>();
     pollHealth(
-        selector,
+        source,
         condition.or(_ -> System.nanoTime() - deadlineNanos >= 0),
         INITIAL_POLL_DELAY_MILLIS,
         result);
@@ -71,19 +95,20 @@ final class HealthMonitor {
     Predicate<Assessment> condition =
         assessment -> assessment.total.status().compareTo(required) <= 0;
     return waitUntil(
-            state -> TargetResolver.resolveIndices(state, request, target),
+            () -> assessSelection(state -> TargetResolver.resolveIndices(state, request, target)),
             condition,
             request.getDuration("timeout", DEFAULT_TIMEOUT))
         .thenApply(condition::test);
   }
 
   private void pollHealth(
-      Function<ClusterState, List<IndexInfo>> selector,
+      Supplier<CompletableFuture<Assessment>> source,
       Predicate<Assessment> isFinal,
       long delayMillis,
       CompletableFuture<Assessment> result) {
     var _ =
-        assessSelection(selector)
+        source
+            .get()
             .thenApply(
                 assessment -> {
                   if (isFinal.test(assessment)) {
@@ -91,29 +116,30 @@ final class HealthMonitor {
                   }
                   long nextDelayMillis = Math.min(MAX_POLL_DELAY_MILLIS, 2 * delayMillis);
                   CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS)
-                      .execute(() -> pollHealth(selector, isFinal, nextDelayMillis, result));
+                      .execute(() -> pollHealth(source, isFinal, nextDelayMillis, result));
                   return false;
                 })
             .exceptionally(result::completeExceptionally);
   }
 
   /** A missing index is red rather than an error, so that a caller can wait for it. */
-  private CompletableFuture<Assessment> assessSelection(
-      Function<ClusterState, List<IndexInfo>> selector) {
+  CompletableFuture<Assessment> assessSelection(Function<ClusterState, List<IndexInfo>> selector) {
     ClusterState state = metadata.getState();
     try {
       return assessIndices(state, selector.apply(state));
     } catch (ConvoyException error) {
       return error.isIndexNotFound()
-          ? CompletableFuture.completedFuture(new Assessment(state, UNAVAILABLE, Map.of()))
+          ? CompletableFuture.completedFuture(
+              new Assessment(state, UNAVAILABLE, Map.of(), List.of()))
           : CompletableFuture.failedFuture(error);
     }
   }
 
   /** The health of the requested indices under one cluster state. */
-  record Assessment(ClusterState state, Health total, Map<String, Health> byIndex) {
+  record Assessment(
+      ClusterState state, Health total, Map<String, Health> byIndex, List<HealthProblem> problems) {
     boolean isTargetMissing() {
-      return byIndex.isEmpty() && total.equals(UNAVAILABLE);
+      return byIndex.isEmpty() && problems.isEmpty() && total.equals(UNAVAILABLE);
     }
 
     long countNodes(boolean dataNodesOnly) {

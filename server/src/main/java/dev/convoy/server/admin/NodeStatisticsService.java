@@ -1,5 +1,6 @@
 package dev.convoy.server.admin;
 
+import dev.convoy.model.proto.HealthProblem;
 import dev.convoy.model.proto.LinkTraffic;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeStatistics;
@@ -34,12 +35,22 @@ public final class NodeStatisticsService {
         metadata.getState().nodes().values().stream().map(this::requestReport).toList());
   }
 
+  CompletableFuture<List<HealthProblem>> collectProblems() {
+    return collectReports()
+        .thenApply(
+            reports ->
+                reports.stream()
+                    .flatMap(report -> report.statistics.getProblemsList().stream())
+                    .toList());
+  }
+
   NodeStatistics readLocalStatistics() {
     Runtime runtime = Runtime.getRuntime();
     return NodeStatistics.newBuilder()
         .addAllTraffic(sources.traffic.get())
         .addAllRecoveries(
             sources.recoveries.get().stream().map(NodeStatisticsService::describeRecovery).toList())
+        .addAllProblems(sources.problems.get())
         .setHeapUsedBytes(runtime.totalMemory() - runtime.freeMemory())
         .setHeapMaxBytes(runtime.maxMemory())
         .setDiskFreeBytes(sources.disk.getFreeBytes())
@@ -74,7 +85,8 @@ public final class NodeStatisticsService {
   public record Sources(
       Supplier<List<LinkTraffic>> traffic,
       Supplier<List<RecoveryProgress>> recoveries,
-      DiskMonitor disk) {}
+      DiskMonitor disk,
+      Supplier<List<HealthProblem>> problems) {}
 
   record NodeReport(NodeInfo node, NodeStatistics statistics) {
     boolean hasAnswered() {

@@ -9,6 +9,7 @@ import dev.convoy.server.metadata.RaftDirectory.RaftGroupInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -63,6 +64,7 @@ final class RaftMember implements Closeable {
   private static final int MAX_FOLLOWER_LAG_ENTRIES = 200;
 
   private final RaftRpc rpc;
+  private final Set<String> initialMembers;
 
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -90,10 +92,13 @@ final class RaftMember implements Closeable {
     history.reset(ClusterState.EMPTY, 0);
     var parameters = new Parameters();
     parameters.put(TransportRpcType.FACTORY_PARAMETER, rpc, ServerFactory.class);
+    initialMembers = group.members();
+    // Ratis requires an empty group of a server that waits to be added.
+    List<RaftPeer> peers = initialMembers.contains(nodeName) ? toPeers(initialMembers) : List.of();
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(nodeName))
-            .setGroup(RaftGroup.valueOf(groupId, toPeers(group.members())))
+            .setGroup(RaftGroup.valueOf(groupId, peers))
             .setStateMachineRegistry(
                 _ ->
                     new MetadataStateMachine(
@@ -127,9 +132,12 @@ final class RaftMember implements Closeable {
 
   /** Returns the voting members by name. During a change, these are the old and the new ones. */
   Set<String> getMembers() {
-    return division.getRaftConf().getAllPeers().stream()
-        .map(peer -> peer.getId().toString())
-        .collect(Collectors.toCollection(TreeSet::new));
+    Collection<RaftPeer> peers = division.getRaftConf().getAllPeers();
+    return peers.isEmpty()
+        ? initialMembers
+        : peers.stream()
+            .map(peer -> peer.getId().toString())
+            .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** On the leader, starts a change to {@code members}. The caller repeats it until it succeeds. */
@@ -173,15 +181,6 @@ final class RaftMember implements Closeable {
         .distinct()
         .sorted()
         .toList();
-  }
-
-  /**
-   * Returns whether the files hold all that this boot's poll has shown, so that the next boot can
-   * do without one. They may lack a vote that an older boot cast in their term.
-   */
-  boolean hasCaughtUp() {
-    return voteGuard.isTermCurrent(getTerm())
-        && voteGuard.maySupport(getLastEntry(), getTerm(), true);
   }
 
   void setLeaderReadyListener(Runnable listener) {

@@ -157,7 +157,9 @@ final class RaftSupervisor implements Closeable {
       RaftMember current = member;
       member = null;
       if (current != null) {
-        boolean isLogCurrent = current.isRunning() && current.hasCaughtUp();
+        boolean isLogCurrent =
+            current.isRunning()
+                && boot.voteGuard.isLogCurrent(current.getTerm(), current.getLastEntry());
         current.close();
         if (isLogCurrent) {
           recordCleanStop(current);
@@ -167,6 +169,7 @@ final class RaftSupervisor implements Closeable {
   }
 
   private void startIfWritable() throws IOException {
+    boolean hasNoFiles = boot.isDirectoryEmpty;
     try {
       startMember();
     } catch (IOException | RuntimeException failure) {
@@ -177,7 +180,7 @@ final class RaftSupervisor implements Closeable {
         recordStartFailure("cannot write to " + directory.getRoot() + ": " + writeFailure);
         return;
       }
-      if (controllers.getAddresses().size() == 1 || isIntact(failure)) {
+      if (hasNoFiles || controllers.getAddresses().size() == 1 || isIntact(failure)) {
         throw new IOException(
             "cannot use the Raft files in " + directory.getRoot() + ": " + failure, failure);
       }

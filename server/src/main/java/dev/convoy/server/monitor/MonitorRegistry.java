@@ -1,13 +1,13 @@
 package dev.convoy.server.monitor;
 
+import dev.convoy.model.proto.HealthProblem;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class MonitorRegistry {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final Map<String, HealthCheck> healthChecks = new ConcurrentHashMap<>();
+  private final List<RegisteredCheck> healthChecks = new CopyOnWriteArrayList<>();
+  private final String nodeName;
 
   public MonitorRegistry(String clusterName, String nodeName) {
+    this.nodeName = nodeName;
     meters.config().commonTags("cluster", clusterName, "node", nodeName);
   }
 
@@ -45,22 +47,41 @@ public final class MonitorRegistry {
    * gauge {@code convoy_health_problem} with the tag {@code check=name} is 1.
    */
   public void addHealthCheck(String name, HealthCheck check) {
-    healthChecks.put(name, check);
-    addGauge("convoy.health.problem", () -> check.findProblem() == null ? 0 : 1, "check", name);
+    addCheck(new RegisteredCheck(name, check, false));
   }
 
-  /** Returns the description of each current problem by the name of its check. */
-  public SortedMap<String, String> listProblems() {
-    SortedMap<String, String> problems = new TreeMap<>();
-    healthChecks.forEach(
-        (name, check) -> {
-          String problem = check.findProblem();
-          if (problem != null) {
-            problems.put(name, problem);
-          }
-        });
+  /** As {@link #addHealthCheck}, for a problem that stops writes and so makes the cluster red. */
+  public void addCriticalHealthCheck(String name, HealthCheck check) {
+    addCheck(new RegisteredCheck(name, check, true));
+  }
+
+  public List<HealthProblem> listProblems() {
+    List<HealthProblem> problems = new ArrayList<>();
+    for (RegisteredCheck registered : healthChecks) {
+      String reason = registered.check.findProblem();
+      if (reason != null) {
+        problems.add(
+            HealthProblem.newBuilder()
+                .setNode(nodeName)
+                .setCheck(registered.name)
+                .setReason(reason)
+                .setCritical(registered.isCritical)
+                .build());
+      }
+    }
     return problems;
   }
+
+  private void addCheck(RegisteredCheck registered) {
+    healthChecks.add(registered);
+    addGauge(
+        "convoy.health.problem",
+        () -> registered.check.findProblem() == null ? 0 : 1,
+        "check",
+        registered.name);
+  }
+
+  private record RegisteredCheck(String name, HealthCheck check, boolean isCritical) {}
 
   /** A condition that needs an operator's attention. */
   @FunctionalInterface

@@ -49,12 +49,8 @@ final class InProcessCluster implements Closeable {
     this.transportDecorator = transportDecorator;
     this.name = name;
     this.directory = directory;
-    while (ports.size() < nodeCount) {
-      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        if (!ports.contains(socket.getLocalPort())) {
-          ports.add(socket.getLocalPort());
-        }
-      }
+    for (int index = 0; index < nodeCount; index++) {
+      assignNewPort(index);
     }
     startAll();
     for (MetadataNode node : nodes.values()) {
@@ -65,6 +61,21 @@ final class InProcessCluster implements Closeable {
   static MetadataService.Registration register(MetadataNode node, long previousSessionId)
       throws Exception {
     return node.register(previousSessionId).get(1, TimeUnit.MINUTES);
+  }
+
+  /** Moves a controller, or adds one, in the configuration of the nodes that start afterwards. */
+  void assignNewPort(int index) throws IOException {
+    int port;
+    do {
+      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        port = socket.getLocalPort();
+      }
+    } while (ports.contains(port));
+    if (index == ports.size()) {
+      ports.add(port);
+    } else {
+      ports.set(index, port);
+    }
   }
 
   MetadataNode start(int index) throws IOException {
@@ -90,6 +101,12 @@ final class InProcessCluster implements Closeable {
     return getNode(index);
   }
 
+  void stopCleanly(int index) throws IOException {
+    nodes.remove(index).close();
+    transports.remove(index).close();
+  }
+
+  /** Closes the transport first, so the others see a crash. */
   void stop(int index) throws IOException {
     transports.remove(index).close();
     nodes.remove(index).close();

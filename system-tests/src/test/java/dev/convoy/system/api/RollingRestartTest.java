@@ -39,11 +39,7 @@ class RollingRestartTest {
   }
 
   private static void restartNode(String node) {
-    ProcessHandle process =
-        ProcessHandle.of(cluster.getControl().readManifest().getNode(node).pid()).orElseThrow();
-    process.destroy();
-    TestCluster.waitUntilAsserted(
-        () -> assertThat(cluster.listRunningNodes()).doesNotContain(node));
+    cluster.getControl().stop(node);
     cluster.getControl().start(node);
     cluster.waitUntilGreen(node);
   }

@@ -1,0 +1,186 @@
+package dev.convoy.protocol.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.model.proto.RaftBootMessage;
+import dev.convoy.model.proto.RaftMemberStatus;
+import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the guard in Raft elections among controllers that return with any earlier disk. */
+class VoteGuardTest {
+  private static final int SEED_COUNT = 1_000;
+
+  enum Defect {
+    NONE,
+    TRUST_EVERY_DISK,
+    CONFIRM_EVERY_STOP
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5})
+  void noLeaderLacksACommittedEntry(int memberCount) {
+    long commitCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var group = new Group(memberCount, seed, Defect.NONE);
+      assertThat(group.losesCommittedEntry()).as("seed %d", seed).isFalse();
+      commitCount += group.committed.index();
+    }
+    assertThat(commitCount).isGreaterThan(SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRUST_EVERY_DISK", "CONFIRM_EVERY_STOP"})
+  void defectLosesACommittedEntry(Defect defect) {
+    assertThat(
+            IntStream.range(0, SEED_COUNT)
+                .anyMatch(seed -> new Group(3, seed, defect).losesCommittedEntry()))
+        .isTrue();
+  }
+
+  @Test
+  void oldDiskPollsTheMembersOfTheBestLog() {
+    var guard = new VoteGuard("a");
+    guard.recordLocalLog(List.of("a", "b", "c"), 1, new LogEntryId(1, 5), List.of());
+    ControllerStatus status =
+        ControllerStatus.newBuilder()
+            .setLastLogTerm(1)
+            .setLastLogIndex(9)
+            .setMember(
+                RaftMemberStatus.newBuilder().addAllMembers(List.of("a", "b", "c", "d", "e")))
+            .build();
+    guard.recordPeer("b", status);
+    guard.recordPeer("c", status);
+    assertThat(guard.describeAbstention()).contains("1 of the controllers [d, e]");
+    guard.recordPeer("e", status);
+    assertThat(guard.isPollComplete()).isTrue();
+  }
+
+  private record Disk(long term, LogEntryId lastEntry, long stopId, List<String> witnesses) {}
+
+  private static final class Member {
+    final String name;
+    final List<Disk> backups = new ArrayList<>();
+    Disk disk = new Disk(0, LogEntryId.NONE, 0, List.of());
+    VoteGuard guard;
+    StopWitness witness;
+    RaftBootMessage boot;
+
+    Member(String name) {
+      this.name = name;
+      backups.add(disk);
+    }
+  }
+
+  private static final class Group {
+    final List<String> names;
+    final List<Member> members;
+    final Random random;
+    final Defect defect;
+    LogEntryId committed = LogEntryId.NONE;
+    boolean hasLostEntry;
+
+    Group(int memberCount, int seed, Defect defect) {
+      names = IntStream.range(0, memberCount).mapToObj(index -> "node-" + index).toList();
+      members = names.stream().map(Member::new).toList();
+      random = new Random(seed);
+      this.defect = defect;
+    }
+
+    boolean losesCommittedEntry() {
+      for (int step = 0; step < 500; step++) {
+        Member member = members.get(random.nextInt(members.size()));
+        List<Member> reachablePeers =
+            members.stream()
+                .filter(peer -> !peer.equals(member) && peer.guard != null && random.nextInt(4) > 0)
+                .toList();
+        if (member.guard == null) {
+          startMember(member);
+        } else if (random.nextInt(4) == 0) {
+          stopMember(member, reachablePeers);
+        } else if (member.guard.isPollComplete()) {
+          electAndCommit(member, reachablePeers);
+        } else {
+          reachablePeers.forEach(peer -> pollPeer(member, peer));
+        }
+      }
+      return hasLostEntry;
+    }
+
+    void startMember(Member member) {
+      Disk disk =
+          random.nextInt(3) == 0
+              ? member.backups.get(random.nextInt(member.backups.size()))
+              : member.disk;
+      // One disk is lost at a time: the next loss waits until a majority holds the last entry.
+      if (members.stream().filter(peer -> peer.disk.lastEntry.equals(committed)).count()
+          <= members.size() / 2) {
+        disk = member.disk;
+      }
+      member.disk = new Disk(disk.term, disk.lastEntry, 0, List.of());
+      member.witness = new StopWitness();
+      member.boot =
+          RaftBootMessage.newBuilder().setBootId(random.nextLong()).setStopId(disk.stopId).build();
+      member.guard = new VoteGuard(member.name);
+      member.guard.recordLocalLog(names, disk.term, disk.lastEntry, disk.witnesses);
+      if (defect == Defect.TRUST_EVERY_DISK) {
+        member.guard.trustDisk();
+      }
+    }
+
+    void stopMember(Member member, List<Member> peers) {
+      Disk disk = member.disk;
+      if (member.guard.isLogCurrent(disk.term, disk.lastEntry)) {
+        RaftBootMessage stop = RaftBootMessage.newBuilder().setStopId(random.nextLong()).build();
+        peers.forEach(peer -> peer.witness.recordMessage(member.name, stop));
+        member.disk =
+            new Disk(
+                disk.term,
+                disk.lastEntry,
+                stop.getStopId(),
+                VoteGuard.selectWitnesses(
+                    names.size(), peers.stream().map(peer -> peer.name).toList()));
+      }
+      member.backups.add(member.disk);
+      member.guard = null;
+    }
+
+    void pollPeer(Member member, Member peer) {
+      boolean isConfirmed = peer.witness.recordMessage(member.name, member.boot);
+      member.guard.recordPeer(
+          peer.name,
+          ControllerStatus.newBuilder()
+              .setRaftTerm(peer.disk.term)
+              .setLastLogTerm(peer.disk.lastEntry.term())
+              .setLastLogIndex(peer.disk.lastEntry.index())
+              .setMember(
+                  RaftMemberStatus.newBuilder()
+                      .setStopConfirmed(isConfirmed || defect == Defect.CONFIRM_EVERY_STOP))
+              .build());
+    }
+
+    void electAndCommit(Member candidate, List<Member> peers) {
+      List<Member> voters = new ArrayList<>(peers);
+      voters.add(candidate);
+      long term = 1 + voters.stream().mapToLong(voter -> voter.disk.term).max().orElseThrow();
+      LogEntryId lastEntry = candidate.disk.lastEntry;
+      voters.removeIf(
+          voter ->
+              lastEntry.compareTo(voter.disk.lastEntry) < 0
+                  || !voter.guard.maySupport(lastEntry, term, false));
+      if (voters.contains(candidate) && voters.size() > members.size() / 2) {
+        hasLostEntry |= !lastEntry.equals(committed);
+        committed = new LogEntryId(term, lastEntry.index() + 1);
+        voters.forEach(voter -> voter.disk = new Disk(term, committed, 0, List.of()));
+      }
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package dev.convoy.server.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.model.format.VersionRange;
+import dev.convoy.model.proto.ChangeControllers;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CreateIndex;
+import dev.convoy.storage.RecordFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ControllerRepairTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @TempDir Path directory;
+  private int indexCount;
+
+  @Test
+  void controllerAtANewAddressVotesWithoutARestartOfTheOthers() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      cluster.stop(2);
+      waitForLeaderProblem(cluster, "the controllers [home-2] do not replicate the metadata");
+      Files.move(cluster.getDataDirectory(2), directory.resolve("discarded"));
+      cluster.assignNewPort(2);
+      InProcessCluster.register(cluster.start(2), 0);
+      waitForLeaderProblem(cluster, null);
+      cluster.stop(0);
+      assertCommits(cluster, 2);
+    }
+  }
+
+  @Test
+  void controllersGrowFromOneToFiveAndReplaceDeadOnes() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 1)) {
+      assertCommits(cluster, 0);
+      for (int index = 1; index < 5; index++) {
+        cluster.assignNewPort(index);
+        InProcessCluster.register(cluster.start(index), 0);
+        changeControllers(cluster, index, false);
+      }
+      waitForLeaderProblem(cluster, null);
+      assertThatThrownBy(() -> changeControllers(cluster, 0, true))
+          .hasMessageContaining("is running");
+      cluster.stop(0);
+      cluster.stop(1);
+      assertCommits(cluster, 4);
+
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  cluster.getNode(2).getState().nodes().values().stream()
+                          .filter(node -> !node.getAlive())
+                          .count()
+                      == 2);
+      changeControllers(cluster, 0, true);
+      changeControllers(cluster, 1, true);
+      waitForLeaderProblem(cluster, null);
+      cluster.stopAll();
+      for (int index = 2; index < 5; index++) {
+        cluster.start(index);
+      }
+      InProcessCluster.register(cluster.getNode(2), 0);
+      cluster.stop(4);
+      assertCommits(cluster, 2);
+    }
+  }
+
+  @Test
+  void cleanRestartsWhileAnotherControllerIsDownNeedNoOperator() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      cluster.stop(2);
+      assertCommits(cluster, 0);
+      for (int index : List.of(0, 1, 1, 0)) {
+        cluster.stopCleanly(index);
+        InProcessCluster.register(cluster.start(index), 0);
+        assertCommits(cluster, index);
+      }
+    }
+  }
+
+  @Test
+  void unknownFormatVersionIsRefusedAndNothingIsMoved() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      cluster.stop(2);
+      Path dataDirectory = cluster.getDataDirectory(2);
+      new RecordFile(dataDirectory.resolve("raft/members"), new VersionRange("future", 9, 9))
+          .write(new byte[1]);
+      assertThatThrownBy(() -> cluster.start(2))
+          .hasRootCauseInstanceOf(UnsupportedFormatException.class);
+      assertThat(dataDirectory).isDirectoryNotContaining("glob:**/raft-corrupt-*");
+    }
+  }
+
+  private void assertCommits(InProcessCluster cluster, int index) {
+    MetadataNode node = cluster.getNode(index);
+    node.submit(
+            Command.newBuilder()
+                .setCreateIndex(CreateIndex.newBuilder().setName("index-" + indexCount++))
+                .build())
+        .join();
+    assertThat(node.getState().indices()).hasSize(indexCount);
+  }
+
+  private static void changeControllers(InProcessCluster cluster, int index, boolean remove) {
+    cluster.execute(
+        Command.newBuilder()
+            .setChangeControllers(
+                ChangeControllers.newBuilder()
+                    .setNode("home-" + index)
+                    .setRemove(remove)
+                    .addRaftMembers("home-0")));
+  }
+
+  private static void waitForLeaderProblem(InProcessCluster cluster, String expected) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              MetadataNode leader = cluster.getNode(cluster.findLeader());
+              assertThat(leader).isNotNull();
+              assertThat(leader.getControllerAdministration().findLocalProblem())
+                  .isEqualTo(expected);
+            });
+  }
+}
