@@ -1,0 +1,103 @@
+package dev.convoy.system.upgrade;
+
+import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cli.client.RestClient;
+import dev.convoy.model.Json;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Starts on the files that a release wrote, and expects that release's answers. The files hold
+ * every stored format: logs, boot records, segments, Raft files and the object store.
+ */
+class ReleasedDataTest {
+  static final String ANSWERS_FILE = "answers.json";
+
+  @RegisterExtension final TestCluster cluster = new TestCluster(1, 3);
+
+  static JsonNode fetchAnswer(RestClient client, String path, String body) {
+    RestClient.Response response = client.send(body == null ? "GET" : "POST", path, body);
+    JsonNode answer = response.parseJson();
+    assertThat(answer.has("error")).as("%s: %s", path, answer).isFalse();
+    return ((ObjectNode) answer).remove(List.of("took", "_freshness", "_shards"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "feature-level-1.zip")
+  void releasedFilesGiveTheSameAnswersAndTakeWrites(String archiveName) throws IOException {
+    cluster.getControl().kill("home");
+    for (String node : cluster.listNodes("home")) {
+      IOUtils.rm(cluster.getDataDirectory(node));
+    }
+    extractArchive(archiveName);
+    cluster.getControl().start("home");
+    assertAnswers();
+
+    // This node rebuilds its copies from the released manifests.
+    cluster.getControl().kill("home-2");
+    IOUtils.rm(cluster.getDataDirectory("home-2"));
+    cluster.getControl().start("home-2");
+    RestClient client = cluster.getClient("home");
+    waitUntilAsserted(
+        () ->
+            assertThat(client.get("/_cluster/upgrade").required("feature_level").asInt())
+                .isEqualTo(FeatureLevel.LATEST.getNumber()));
+    assertAnswers();
+    assertThat(cluster.sumBytesSent("home-store", "home-2")).isPositive();
+
+    client.post("/_forcemerge?max_num_segments=1", null);
+    assertAnswers();
+    JsonNode order = client.get("/orders/_doc/order-1");
+    client.put(
+        "/orders/_doc/order-1?if_seq_no=%s&if_primary_term=%s"
+            .formatted(order.required("_seq_no"), order.required("_primary_term")),
+        "{\"status\": \"upgraded\"}");
+    assertThat(
+            client
+                .send(
+                    "PUT", "/events/_create/event-3", "{\"@timestamp\": \"2027-01-08T09:03:00Z\"}")
+                .status())
+        .isEqualTo(409);
+  }
+
+  private void assertAnswers() {
+    cluster.waitUntilGreen("home");
+    cluster.waitUntilConverged("*");
+    JsonNode records =
+        Json.MAPPER.readTree(cluster.getControl().getDirectory().resolve(ANSWERS_FILE));
+    assertThat(records).isNotEmpty();
+    for (String node : cluster.listNodes("home")) {
+      for (JsonNode record : records) {
+        String path = record.required("path").asString() + "&preference=_only_nodes:" + node;
+        assertThat(
+                fetchAnswer(cluster.getClient(node), path, record.required("body").stringValue()))
+            .as(path)
+            .isEqualTo(record.required("answer"));
+      }
+    }
+  }
+
+  private void extractArchive(String name) throws IOException {
+    try (var archive = new ZipInputStream(ReleasedDataTest.class.getResourceAsStream(name))) {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        Path file = cluster.getControl().getDirectory().resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(archive, file);
+      }
+    }
+  }
+}
