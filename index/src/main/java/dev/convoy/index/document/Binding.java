@@ -1,5 +1,7 @@
 package dev.convoy.index.document;
 
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
@@ -15,11 +17,13 @@ import java.util.List;
  */
 record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) {
   private static final int PATH_BUCKET_COUNT = 509;
+private static final int COERCE_FLAG = 1;
+private static final int REVISED_RULES_FLAG = 2;
 
-  static Binding ofField(MappedField field, Role role, boolean quoted) {
+  static Binding ofField(MappedField field, Role role, boolean quoted, FeatureLevel level) {
     var targets = new ArrayList<Target>();
-    targets.add(new Target(field));
-    field.multiFields().forEach(multiField -> targets.add(new Target(multiField)));
+    targets.add(new Target(field, level));
+    field.multiFields().forEach(multiField -> targets.add(new Target(multiField, level)));
     return new Binding(role, quoted, 0, List.copyOf(targets));
   }
 
@@ -33,7 +37,7 @@ record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) 
     int pathBucket = input.readVarInt();
     var targets = new ArrayList<Target>();
     for (int count = input.readCount(); count > 0; count--) {
-      targets.add(new Target(input.readVarInt(), input.readVarInt(), input.readBoolean()));
+      targets.add(Target.readFrom(input));
     }
     return new Binding(role, quoted, pathBucket, List.copyOf(targets));
   }
@@ -47,7 +51,7 @@ record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) 
     for (Target target : targets) {
       output.writeVarLong(target.ordinal);
       output.writeVarLong(target.ignoreAbove);
-      output.writeBoolean(target.coerce);
+      output.writeByte((target.coerce ? COERCE_FLAG : 0) | (target.revisedRules ? REVISED_RULES_FLAG : 0));
     }
   }
 
@@ -59,10 +63,18 @@ record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) 
     ELEVATION
   }
 
-  /** A field or multi-field that receives the value. */
-  record Target(int ordinal, int ignoreAbove, boolean coerce) {
-    Target(MappedField field) {
-      this(field.ordinal(), field.ignoreAbove(), field.coerce());
-    }
+  /**
+ * A field or multi-field that receives the value.
+ *
+ * @param revisedRules false if the value was logged at the initial feature level, which reads some date patterns differently and gives an empty number no {@code null_value}
+ */
+record Target(int ordinal, int ignoreAbove, boolean coerce, boolean revisedRules) {
+ Target(MappedField field, FeatureLevel level) { this(field.ordinal(), field.ignoreAbove(), field.coerce(), level != FeatureLevel.INITIAL); }
+
+ static Target readFrom(ByteReader input) {
+  int ordinal = input.readVarInt(); int ignoreAbove = input.readVarInt(); int flags = input.readByte();
+  if ((flags & ~(COERCE_FLAG | REVISED_RULES_FLAG)) != 0) { throw new CorruptDataException("field " + ordinal + " is bound with unknown flags " + flags); }
+  return new Target(ordinal, ignoreAbove, (flags & COERCE_FLAG) != 0, (flags & REVISED_RULES_FLAG) != 0);
+ }
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.index.document;
 
+import dev.convoy.model.format.FeatureLevel;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
@@ -37,8 +38,7 @@ final class DocumentParser {
       int offset,
       int length,
       Mapping mapping,
-      IndexInfo index,
-      @Nullable LayoutMatcher matcher) {
+      IndexInfo index, FeatureLevel level, @Nullable LayoutMatcher matcher) {
     if (length > MAX_SOURCE_BYTES) {
       throw ConvoyException.illegalArgument(
           "the source has " + length + " bytes; the limit is " + MAX_SOURCE_BYTES);
@@ -48,9 +48,8 @@ final class DocumentParser {
     }
     var document = new ParsedDocument(buffer, offset, offset + length, mapping);
     if (matcher == null || !matcher.matchInto(document)) {
-      document = parseStructure(buffer, offset, offset + length, mapping, index);
-    }
-    converter.startDocument();
+      document = parseStructure(buffer, offset, offset + length, mapping, index, level); }
+    converter.startDocument(!index.getStream().isEmpty());
     for (int value = 0; value < document.getValueCount(); value++) {
       converter.convertValue(
           document.getMapping(),
@@ -65,11 +64,11 @@ final class DocumentParser {
 
   /** Each pass maps one more level of unmapped objects. */
   private static ParsedDocument parseStructure(
-      byte[] buffer, int start, int end, Mapping initialMapping, IndexInfo index) {
+      byte[] buffer, int start, int end, Mapping initialMapping, IndexInfo index, FeatureLevel level) {
     Mapping mapping = initialMapping;
     while (true) {
       var document = new ParsedDocument(buffer, start, end, mapping);
-      ObjectNode dynamicFields = StructureParser.parseInto(document, index);
+      ObjectNode dynamicFields = StructureParser.parseInto(document, index, level);
       if (dynamicFields.isEmpty()) {
         return document;
       }

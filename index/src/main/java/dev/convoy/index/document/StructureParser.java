@@ -1,5 +1,6 @@
 package dev.convoy.index.document;
 
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.index.document.Binding.Role;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -25,12 +26,12 @@ final class StructureParser {
   private final JsonParser parser;
   private final ParsedDocument document;
   private final Mapping mapping;
-  private final IndexInfo index;
+  private final IndexInfo index; private final FeatureLevel level;
   private final ObjectNode dynamicFields = Json.MAPPER.createObjectNode();
   private int timestampCount;
 
-  private StructureParser(JsonParser parser, ParsedDocument document, IndexInfo index) {
-    this.index = index;
+  private StructureParser(JsonParser parser, ParsedDocument document, IndexInfo index, FeatureLevel level) {
+    this.index = index; this.level = level;
     this.parser = parser;
     this.document = document;
     this.mapping = document.getMapping();
@@ -42,12 +43,12 @@ final class StructureParser {
    * @return the definitions of unmapped fields by path. If there are any, {@code document} is
    *     incomplete: the caller extends the mapping and parses again.
    */
-  static ObjectNode parseInto(ParsedDocument document, IndexInfo index) {
+  static ObjectNode parseInto(ParsedDocument document, IndexInfo index, FeatureLevel level) {
     int length = document.sourceEnd - document.sourceStart;
     try (var parser = Json.MAPPER.createParser(document.buffer, document.sourceStart, length)) {
-      return new StructureParser(parser, document, index).parseRoot();
+      return new StructureParser(parser, document, index, level).parseRoot();
     } catch (JacksonException e) {
-      throw Mapping.createParsingError("failed to parse: " + e.getOriginalMessage());
+      throw Mapping.createParsingError("failed to parse: " + Json.describeError(e));
     }
   }
 
@@ -117,7 +118,7 @@ final class StructureParser {
       JsonToken token = parser.currentToken();
       if (token == JsonToken.START_ARRAY) {
         parseFieldArray(field);
-      } else if (token == JsonToken.VALUE_NULL && field.nullValue() == null) {
+      } else if (token == JsonToken.VALUE_NULL && field.nullValue() == null && field.multiFields().stream().allMatch(multiField -> multiField.nullValue() == null)) {
         return;
       } else if (field.type() == FieldType.GEO_POINT) {
         GeoPoint.readObjectOrString(parser, role -> addFieldValue(field, role));
@@ -172,9 +173,7 @@ final class StructureParser {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         inferFromValue(path);
       }
-    } else if (token != JsonToken.VALUE_NULL && !dynamicFields.has(path)) {
-      dynamicFields.set(
-          path, mapping.getDynamicRules().inferDefinition(path, token, parser.getString()));
+    } else if (token != JsonToken.VALUE_NULL ) { dynamicFields.set(path, mapping.getDynamicRules().extendDefinition(path, dynamicFields.get(path), token, parser.getString()));
     }
     parser.skipChildren();
   }
@@ -198,10 +197,10 @@ final class StructureParser {
   }
 
   private void addFieldValue(MappedField field, Role role) {
-    if (field.type() == FieldType.DATE && field.name().equals(Mapping.TIMESTAMP_FIELD)) {
+    if (field.type() == FieldType.DATE && field.name().equals(Mapping.TIMESTAMP_FIELD) && (field.nullValue() != null || !parser.hasToken(JsonToken.VALUE_NULL))) {
       timestampCount++;
     }
-    addValue(Binding.ofField(field, role, parser.hasToken(JsonToken.VALUE_STRING)));
+    addValue(Binding.ofField(field, role, parser.hasToken(JsonToken.VALUE_STRING), level));
   }
 
   private void addValue(Binding binding) {

@@ -31,7 +31,7 @@ final class ValueConverter {
   private final Unescaper unescaper = new Unescaper();
   private double latitude;
   private double longitude;
-  private boolean hasFirstCoordinate;
+  private boolean hasFirstCoordinate; private boolean requiresTimestamp;
 
   /**
    * Only a {@code validating} converter throws on a malformed value. In a logged document such a
@@ -47,7 +47,10 @@ final class ValueConverter {
             .formatted(field.name(), field.type().getJsonName(), cause));
   }
 
-  void startDocument() {
+  void startDocument() { startDocument(false); }
+
+/** If {@code inStream}, {@code ignore_malformed} does not apply to {@code @timestamp}. */
+void startDocument(boolean inStream) { requiresTimestamp = inStream;
     unescaper.releaseLargeBuffer();
     hasFirstCoordinate = false;
   }
@@ -109,7 +112,8 @@ final class ValueConverter {
         convertForField(field, target, binding, substitute, 0, substitute.length, visitor);
       }
     } catch (MalformedValueException e) {
-      if (validating && !field.ignoreMalformed()) {
+      boolean isRequired = requiresTimestamp && field.name().equals(Mapping.TIMESTAMP_FIELD);
+ if (validating && (isRequired || !field.ignoreMalformed())) {
         String preview = new String(text, start, Math.min(end - start, MAX_PREVIEW_BYTES), UTF_8);
         throw createError(
             field, "%.400s. Preview of field's value: '%s'".formatted(e.getMessage(), preview));
@@ -160,18 +164,19 @@ final class ValueConverter {
         }
         // An empty string in a number field means null.
         if (start < end || !isNumber) {
-          visitor.visitLong(field, parseStoredLong(field, target.coerce(), text, start, end));
-        }
+          visitor.visitLong(field, parseStoredLong(field, target, text, start, end)); } else if (target.revisedRules() && field.nullValue() != null) {
+ byte[] substitute = field.nullValue().getBytes(UTF_8);
+ visitor.visitLong(field, parseStoredLong(field, target, substitute, 0, substitute.length)); }
       }
     }
   }
 
   private static long parseStoredLong(
-      MappedField field, boolean coerce, byte[] text, int start, int end) {
+      MappedField field, Target target, byte[] text, int start, int end) {
     FieldType type = field.type();
     try {
       if (type == FieldType.DATE) {
-        return parseDate(field, text, start, end);
+        return parseDate(field, text, start, end, target.revisedRules());
       }
       if (type == FieldType.BOOLEAN) {
         return parseBoolean(text, start, end);
@@ -179,7 +184,7 @@ final class ValueConverter {
       long value =
           type.isFloatingPoint()
               ? type.encodeDouble(NumberParser.parseDouble(text, start, end))
-              : NumberParser.parseLong(text, start, end, coerce);
+              : NumberParser.parseLong(text, start, end, target.coerce());
       boolean inRange =
           type.isFloatingPoint()
               ? Double.isFinite(type.decodeDouble(value))
@@ -187,13 +192,14 @@ final class ValueConverter {
       if (!inRange) {
         throw new MalformedValueException("value is out of range");
       }
-      return value;
-    } catch (IllegalArgumentException | ConvoyException e) {
+      return value; } catch (NumberFormatException notANumber) { throw new MalformedValueException("value is not a number"); } catch (IllegalArgumentException | ConvoyException e) {
       throw new MalformedValueException(e.getMessage());
     }
   }
 
-  static long parseDate(MappedField field, byte[] text, int start, int end) {
+  static long parseDate(MappedField field, byte[] text, int start, int end) { return parseDate(field, text, start, end, true); }
+
+private static long parseDate(MappedField field, byte[] text, int start, int end, boolean revisedRules) {
     // The default format reads four digits as a year.
     if (field.dateFormat().isEpochMillisAllowed()
         && end - start > 4
@@ -202,9 +208,9 @@ final class ValueConverter {
       return Digits.parseDecimal(text, start, end - start);
     }
     long millis = IsoTimestamps.parseMillis(text, start, end);
-    return millis != IsoTimestamps.INVALID && field.dateFormat().isIsoFirst()
-        ? millis
-        : field.dateFormat().parseMillis(new String(text, start, end - start, UTF_8));
+    if (millis != IsoTimestamps.INVALID && field.dateFormat().isIsoFirst()) { return millis; }
+String string = new String(text, start, end - start, UTF_8);
+return revisedRules ? field.dateFormat().parseMillis(string) : field.dateFormat().parseInitialMillis(string);
   }
 
   private static long parseBoolean(byte[] text, int start, int end) {

@@ -1,5 +1,6 @@
 package dev.convoy.index.mapping;
 
+import org.jspecify.annotations.Nullable;
 import static dev.convoy.index.mapping.Mapping.createParsingError;
 import static dev.convoy.index.mapping.MappingNormalizer.requireObject;
 
@@ -12,7 +13,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Chooses the definition of an unmapped field from its first value. */
+/** Chooses the definition of an unmapped field from its values in one document. */
 public final class DynamicRules {
   private static final Set<String> CONDITIONS =
       Set.of("match_mapping_type", "match", "unmatch", "path_match", "path_unmatch");
@@ -31,11 +32,26 @@ public final class DynamicRules {
   }
 
   /**
-   * Returns the definition for a field whose first value starts with {@code token}.
-   *
-   * @param text the value, if it is a string
-   */
-  public ObjectNode inferDefinition(String path, JsonToken token, String text) {
+ * Returns the definition for a field after a value that starts with {@code token}. Throws a 400 if no type holds both this value and the earlier ones.
+ *
+ * @param current the definition for the field's earlier values in the same document, if any
+ * @param text the value, if it is a string
+ */
+public JsonNode extendDefinition(String path, @Nullable JsonNode current, JsonToken token, String text) {
+  if (current == null) { return inferDefinition(path, token, text); }
+  String currentName = MappingNormalizer.getTypeName(current);
+  FieldType currentType = FieldType.findByJsonName(currentName);
+  if (currentType == null || !currentType.isStoredAsLong()) { return current; }
+  ObjectNode inferred = inferDefinition(path, token, text);
+  String inferredName = MappingNormalizer.getTypeName(inferred);
+  FieldType inferredType = FieldType.findByJsonName(inferredName);
+  if (inferredType != currentType && !(inferredType != null && inferredType.isNumber() && currentType.isNumber())) {
+    throw createParsingError("new field [%s] has values of both type [%s] and type [%s]".formatted(path, currentName, inferredName));
+  }
+  return currentType.isIntegral() && inferredType != null && inferredType.isFloatingPoint() ? inferred : current;
+}
+
+private ObjectNode inferDefinition(String path, JsonToken token, String text) {
     String detectedType =
         switch (token) {
           case START_OBJECT -> "object";
@@ -47,7 +63,10 @@ public final class DynamicRules {
     for (JsonNode namedTemplate : root.path("dynamic_templates")) {
       JsonNode template = namedTemplate.iterator().next();
       if (matchesTemplate(template, path, detectedType)) {
-        return applyTemplate(template, detectedType);
+        ObjectNode definition = applyTemplate(template, detectedType);
+if (definition.path("null_value").isString()) {
+ definition.put("null_value", definition.get("null_value").stringValue().replace("{name}", path.substring(path.lastIndexOf('.') + 1))); }
+return definition;
       }
     }
     ObjectNode definition = Json.MAPPER.createObjectNode().put("type", getFieldType(detectedType));

@@ -42,7 +42,9 @@ public enum FieldType {
     return this == DOUBLE || this == FLOAT;
   }
 
-  /** Returns whether values are indexed as sortable longs: numbers, dates and booleans. */
+  public boolean isNumber() { return isIntegral() || isFloatingPoint(); }
+
+/** Returns whether values are indexed as sortable longs: numbers, dates and booleans. */
   public boolean isStoredAsLong() {
     return this != KEYWORD && this != TEXT && this != GEO_POINT && this != IP;
   }
@@ -74,11 +76,11 @@ public enum FieldType {
         : NumericUtils.doubleToSortableLong(value);
   }
 
-  /** Returns the number that a sortable long of this type represents. */
+  /** Returns the number that a sortable long of this type represents. Negative zero becomes zero. */
   public double decodeDouble(long storedValue) {
     return switch (this) {
-      case FLOAT -> NumericUtils.sortableIntToFloat((int) storedValue);
-      case DOUBLE -> NumericUtils.sortableLongToDouble(storedValue);
+      case FLOAT -> NumericUtils.sortableIntToFloat((int) storedValue) + 0.0;
+      case DOUBLE -> NumericUtils.sortableLongToDouble(storedValue) + 0.0;
       default -> (double) storedValue;
     };
   }

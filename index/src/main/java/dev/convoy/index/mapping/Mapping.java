@@ -1,5 +1,7 @@
 package dev.convoy.index.mapping;
 
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.format.FeatureLevel;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.mapping.ObjectField.Dynamic;
@@ -71,7 +73,7 @@ public final class Mapping {
     try {
       return json.isBlank() ? EMPTY : CACHE.get(json, key -> fromTree(Json.MAPPER.readTree(key)));
     } catch (JacksonException e) {
-      throw createParsingError("Failed to parse mapping: " + e.getOriginalMessage());
+      throw createParsingError("Failed to parse mapping: " + Json.describeError(e));
     }
   }
 
@@ -149,7 +151,23 @@ public final class Mapping {
     }
   }
 
-  /** Returns the leaf field or multi-field with this full dotted name. */
+  /** Throws a 400 if the mapping has a date format that some node of {@code cluster} cannot read. */
+public void checkFeatureLevel(ClusterInfo cluster) {
+  if (FeatureLevel.BRANCHES.isActive(cluster)) { return; }
+  for (MappedField field : fields) { checkInitialFormat(field.dateFormat().getPattern()); }
+  root.path("dynamic_templates").findValues("format").stream().filter(JsonNode::isString).forEach(format -> checkInitialFormat(format.stringValue()));
+}
+
+/** Returns a parameter of a leaf field's definition, or a missing node. */
+public JsonNode getParameter(MappedField field, String name) {
+  JsonNode definition = root;
+  for (String component : splitPath(field.name())) {
+    definition = definition.path(definition.has("fields") ? "fields" : "properties").path(component);
+  }
+  return definition.path(name);
+}
+
+/** Returns the leaf field or multi-field with this full dotted name. */
   public @Nullable MappedField findField(String name) {
     return fieldsByName.get(name);
   }
@@ -184,7 +202,12 @@ public final class Mapping {
     return json;
   }
 
-  /** Returns this instance if nothing changes. Existing fields keep their ordinals. */
+  private static void checkInitialFormat(String pattern) {
+  if (!DateFormat.splitPattern(pattern).stream().allMatch(DateSyntaxCompiler::isInitial)) {
+    throw ConvoyException.illegalArgument("format [" + pattern + "] is not available until every node has been upgraded"); }
+}
+
+/** Returns this instance if nothing changes. Existing fields keep their ordinals. */
   private Mapping mergeWith(MappingMerger merger, Mapping update) {
     JsonNode merged = merger.mergeField("", root, update.root);
     return merged.equals(root) ? this : new Mapping(merged, listFieldNames());

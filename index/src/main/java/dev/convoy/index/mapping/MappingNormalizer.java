@@ -152,7 +152,7 @@ final class MappingNormalizer {
   }
 
   private static boolean isSupported(FieldType type, String parameter, JsonNode value) {
-    boolean isNumber = type.isIntegral() || type.isFloatingPoint();
+    boolean isNumber = type.isNumber();
     return switch (parameter) {
       case "type", "index", "store", "meta" -> true;
       case "fields" -> type != FieldType.GEO_POINT;
