@@ -1,10 +1,10 @@
 package dev.convoy.index.document;
 
-import dev.convoy.model.CorruptDataException;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,8 +17,8 @@ import java.util.List;
  */
 record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) {
   private static final int PATH_BUCKET_COUNT = 509;
-private static final int COERCE_FLAG = 1;
-private static final int REVISED_RULES_FLAG = 2;
+  private static final int COERCE_FLAG = 1;
+  private static final int REVISED_RULES_FLAG = 2;
 
   static Binding ofField(MappedField field, Role role, boolean quoted, FeatureLevel level) {
     var targets = new ArrayList<Target>();
@@ -51,7 +51,8 @@ private static final int REVISED_RULES_FLAG = 2;
     for (Target target : targets) {
       output.writeVarLong(target.ordinal);
       output.writeVarLong(target.ignoreAbove);
-      output.writeByte((target.coerce ? COERCE_FLAG : 0) | (target.revisedRules ? REVISED_RULES_FLAG : 0));
+      output.writeByte(
+          (target.coerce ? COERCE_FLAG : 0) | (target.revisedRules ? REVISED_RULES_FLAG : 0));
     }
   }
 
@@ -64,17 +65,26 @@ private static final int REVISED_RULES_FLAG = 2;
   }
 
   /**
- * A field or multi-field that receives the value.
- *
- * @param revisedRules false if the value was logged at the initial feature level, which reads some date patterns differently and gives an empty number no {@code null_value}
- */
-record Target(int ordinal, int ignoreAbove, boolean coerce, boolean revisedRules) {
- Target(MappedField field, FeatureLevel level) { this(field.ordinal(), field.ignoreAbove(), field.coerce(), level != FeatureLevel.INITIAL); }
+   * A field or multi-field that receives the value.
+   *
+   * @param revisedRules false if the value was logged at the initial feature level, which reads
+   *     some date patterns differently and gives an empty number no {@code null_value}
+   */
+  record Target(int ordinal, int ignoreAbove, boolean coerce, boolean revisedRules) {
+    Target(MappedField field, FeatureLevel level) {
+      this(field.ordinal(), field.ignoreAbove(), field.coerce(), level != FeatureLevel.INITIAL);
+    }
 
- static Target readFrom(ByteReader input) {
-  int ordinal = input.readVarInt(); int ignoreAbove = input.readVarInt(); int flags = input.readByte();
-  if ((flags & ~(COERCE_FLAG | REVISED_RULES_FLAG)) != 0) { throw new CorruptDataException("field " + ordinal + " is bound with unknown flags " + flags); }
-  return new Target(ordinal, ignoreAbove, (flags & COERCE_FLAG) != 0, (flags & REVISED_RULES_FLAG) != 0);
- }
+    static Target readFrom(ByteReader input) {
+      int ordinal = input.readVarInt();
+      int ignoreAbove = input.readVarInt();
+      int flags = input.readByte();
+      if ((flags & ~(COERCE_FLAG | REVISED_RULES_FLAG)) != 0) {
+        throw new CorruptDataException(
+            "field " + ordinal + " is bound with unknown flags " + flags);
+      }
+      return new Target(
+          ordinal, ignoreAbove, (flags & COERCE_FLAG) != 0, (flags & REVISED_RULES_FLAG) != 0);
+    }
   }
 }

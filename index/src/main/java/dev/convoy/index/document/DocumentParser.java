@@ -1,11 +1,11 @@
 package dev.convoy.index.document;
 
-import dev.convoy.model.format.FeatureLevel;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -38,7 +38,9 @@ final class DocumentParser {
       int offset,
       int length,
       Mapping mapping,
-      IndexInfo index, FeatureLevel level, @Nullable LayoutMatcher matcher) {
+      IndexInfo index,
+      FeatureLevel level,
+      @Nullable LayoutMatcher matcher) {
     if (length > MAX_SOURCE_BYTES) {
       throw ConvoyException.illegalArgument(
           "the source has " + length + " bytes; the limit is " + MAX_SOURCE_BYTES);
@@ -48,7 +50,8 @@ final class DocumentParser {
     }
     var document = new ParsedDocument(buffer, offset, offset + length, mapping);
     if (matcher == null || !matcher.matchInto(document)) {
-      document = parseStructure(buffer, offset, offset + length, mapping, index, level); }
+      document = parseStructure(buffer, offset, offset + length, mapping, index, level);
+    }
     converter.startDocument(!index.getStream().isEmpty());
     for (int value = 0; value < document.getValueCount(); value++) {
       converter.convertValue(
@@ -64,7 +67,12 @@ final class DocumentParser {
 
   /** Each pass maps one more level of unmapped objects. */
   private static ParsedDocument parseStructure(
-      byte[] buffer, int start, int end, Mapping initialMapping, IndexInfo index, FeatureLevel level) {
+      byte[] buffer,
+      int start,
+      int end,
+      Mapping initialMapping,
+      IndexInfo index,
+      FeatureLevel level) {
     Mapping mapping = initialMapping;
     while (true) {
       var document = new ParsedDocument(buffer, start, end, mapping);

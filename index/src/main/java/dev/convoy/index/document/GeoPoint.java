@@ -58,15 +58,20 @@ public record GeoPoint(double latitude, double longitude) {
   }
 
   /** Like {@link #parse}, but a geohash means the given corner of its cell. */
-public static GeoPoint parseCorner(JsonNode node, boolean north, boolean east) {
-  GeoPoint southWest = parse(node);
-  JsonNode value = node.has("geohash") ? node.get("geohash") : node;
-  if (!value.isString() || !value.stringValue().chars().allMatch(symbol -> GEOHASH_DIGITS.indexOf(symbol) >= 0)) { return southWest; }
-  int bitCount = 5 * Math.min(value.stringValue().length(), MAX_GEOHASH_LENGTH);
-  return new GeoPoint(southWest.latitude + (north ? Math.scalb(180.0, -(bitCount / 2)) : 0), southWest.longitude + (east ? Math.scalb(360.0, -Math.ceilDiv(bitCount, 2)) : 0));
-}
+  public static GeoPoint parseCorner(JsonNode node, boolean north, boolean east) {
+    GeoPoint southWest = parse(node);
+    JsonNode value = node.has("geohash") ? node.get("geohash") : node;
+    if (!value.isString()
+        || !value.stringValue().chars().allMatch(symbol -> GEOHASH_DIGITS.indexOf(symbol) >= 0)) {
+      return southWest;
+    }
+    int bitCount = 5 * Math.min(value.stringValue().length(), MAX_GEOHASH_LENGTH);
+    return new GeoPoint(
+        southWest.latitude + (north ? Math.scalb(180.0, -(bitCount / 2)) : 0),
+        southWest.longitude + (east ? Math.scalb(360.0, -Math.ceilDiv(bitCount, 2)) : 0));
+  }
 
-/** Parses the string spellings. Like the methods below, throws IllegalArgumentException. */
+  /** Parses the string spellings. Like the methods below, throws IllegalArgumentException. */
   static GeoPoint parseText(String text) {
     Matcher matcher = COMMA_SEPARATED.matcher(text.strip());
     if (matcher.matches()) {
@@ -127,7 +132,11 @@ public static GeoPoint parseCorner(JsonNode node, boolean north, boolean east) {
   }
 
   private static GeoPoint parseCoordinates(String latitude, String longitude) {
-    try { return new GeoPoint(Double.parseDouble(latitude), Double.parseDouble(longitude)); } catch (NumberFormatException notANumber) { throw new IllegalArgumentException("coordinates must be numbers", notANumber); }
+    try {
+      return new GeoPoint(Double.parseDouble(latitude), Double.parseDouble(longitude));
+    } catch (NumberFormatException notANumber) {
+      throw new IllegalArgumentException("coordinates must be numbers", notANumber);
+    }
   }
 
   private static GeoPoint parseGeohash(String geohash) {

@@ -6,6 +6,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.PackedId;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +88,8 @@ public final class RecordEncoder {
     return WORKSPACE
         .get()
         .parser
-        .parseSource(buffer, offset, length, baseMapping, index, usableMatcher);
+        .parseSource(
+            buffer, offset, length, baseMapping, index, FeatureLevel.INITIAL, usableMatcher);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.convoy.index.document;
 
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.index.document.Binding.Role;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -10,6 +9,7 @@ import dev.convoy.index.mapping.ObjectField.Dynamic;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.List;
 import tools.jackson.core.JacksonException;
@@ -26,12 +26,15 @@ final class StructureParser {
   private final JsonParser parser;
   private final ParsedDocument document;
   private final Mapping mapping;
-  private final IndexInfo index; private final FeatureLevel level;
+  private final IndexInfo index;
+  private final FeatureLevel level;
   private final ObjectNode dynamicFields = Json.MAPPER.createObjectNode();
   private int timestampCount;
 
-  private StructureParser(JsonParser parser, ParsedDocument document, IndexInfo index, FeatureLevel level) {
-    this.index = index; this.level = level;
+  private StructureParser(
+      JsonParser parser, ParsedDocument document, IndexInfo index, FeatureLevel level) {
+    this.index = index;
+    this.level = level;
     this.parser = parser;
     this.document = document;
     this.mapping = document.getMapping();
@@ -118,7 +121,9 @@ final class StructureParser {
       JsonToken token = parser.currentToken();
       if (token == JsonToken.START_ARRAY) {
         parseFieldArray(field);
-      } else if (token == JsonToken.VALUE_NULL && field.nullValue() == null && field.multiFields().stream().allMatch(multiField -> multiField.nullValue() == null)) {
+      } else if (token == JsonToken.VALUE_NULL
+          && field.nullValue() == null
+          && field.multiFields().stream().allMatch(multiField -> multiField.nullValue() == null)) {
         return;
       } else if (field.type() == FieldType.GEO_POINT) {
         GeoPoint.readObjectOrString(parser, role -> addFieldValue(field, role));
@@ -173,7 +178,12 @@ final class StructureParser {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         inferFromValue(path);
       }
-    } else if (token != JsonToken.VALUE_NULL ) { dynamicFields.set(path, mapping.getDynamicRules().extendDefinition(path, dynamicFields.get(path), token, parser.getString()));
+    } else if (token != JsonToken.VALUE_NULL) {
+      dynamicFields.set(
+          path,
+          mapping
+              .getDynamicRules()
+              .extendDefinition(path, dynamicFields.get(path), token, parser.getString()));
     }
     parser.skipChildren();
   }
@@ -197,7 +207,9 @@ final class StructureParser {
   }
 
   private void addFieldValue(MappedField field, Role role) {
-    if (field.type() == FieldType.DATE && field.name().equals(Mapping.TIMESTAMP_FIELD) && (field.nullValue() != null || !parser.hasToken(JsonToken.VALUE_NULL))) {
+    if (field.type() == FieldType.DATE
+        && field.name().equals(Mapping.TIMESTAMP_FIELD)
+        && (field.nullValue() != null || !parser.hasToken(JsonToken.VALUE_NULL))) {
       timestampCount++;
     }
     addValue(Binding.ofField(field, role, parser.hasToken(JsonToken.VALUE_STRING), level));

@@ -31,7 +31,8 @@ final class ValueConverter {
   private final Unescaper unescaper = new Unescaper();
   private double latitude;
   private double longitude;
-  private boolean hasFirstCoordinate; private boolean requiresTimestamp;
+  private boolean hasFirstCoordinate;
+  private boolean requiresTimestamp;
 
   /**
    * Only a {@code validating} converter throws on a malformed value. In a logged document such a
@@ -47,10 +48,13 @@ final class ValueConverter {
             .formatted(field.name(), field.type().getJsonName(), cause));
   }
 
-  void startDocument() { startDocument(false); }
+  void startDocument() {
+    startDocument(false);
+  }
 
-/** If {@code inStream}, {@code ignore_malformed} does not apply to {@code @timestamp}. */
-void startDocument(boolean inStream) { requiresTimestamp = inStream;
+  /** If {@code inStream}, {@code ignore_malformed} does not apply to {@code @timestamp}. */
+  void startDocument(boolean inStream) {
+    requiresTimestamp = inStream;
     unescaper.releaseLargeBuffer();
     hasFirstCoordinate = false;
   }
@@ -113,7 +117,7 @@ void startDocument(boolean inStream) { requiresTimestamp = inStream;
       }
     } catch (MalformedValueException e) {
       boolean isRequired = requiresTimestamp && field.name().equals(Mapping.TIMESTAMP_FIELD);
- if (validating && (isRequired || !field.ignoreMalformed())) {
+      if (validating && (isRequired || !field.ignoreMalformed())) {
         String preview = new String(text, start, Math.min(end - start, MAX_PREVIEW_BYTES), UTF_8);
         throw createError(
             field, "%.400s. Preview of field's value: '%s'".formatted(e.getMessage(), preview));
@@ -164,9 +168,12 @@ void startDocument(boolean inStream) { requiresTimestamp = inStream;
         }
         // An empty string in a number field means null.
         if (start < end || !isNumber) {
-          visitor.visitLong(field, parseStoredLong(field, target, text, start, end)); } else if (target.revisedRules() && field.nullValue() != null) {
- byte[] substitute = field.nullValue().getBytes(UTF_8);
- visitor.visitLong(field, parseStoredLong(field, target, substitute, 0, substitute.length)); }
+          visitor.visitLong(field, parseStoredLong(field, target, text, start, end));
+        } else if (target.revisedRules() && field.nullValue() != null) {
+          byte[] substitute = field.nullValue().getBytes(UTF_8);
+          visitor.visitLong(
+              field, parseStoredLong(field, target, substitute, 0, substitute.length));
+        }
       }
     }
   }
@@ -192,14 +199,20 @@ void startDocument(boolean inStream) { requiresTimestamp = inStream;
       if (!inRange) {
         throw new MalformedValueException("value is out of range");
       }
-      return value; } catch (NumberFormatException notANumber) { throw new MalformedValueException("value is not a number"); } catch (IllegalArgumentException | ConvoyException e) {
+      return value;
+    } catch (NumberFormatException notANumber) {
+      throw new MalformedValueException("value is not a number");
+    } catch (IllegalArgumentException | ConvoyException e) {
       throw new MalformedValueException(e.getMessage());
     }
   }
 
-  static long parseDate(MappedField field, byte[] text, int start, int end) { return parseDate(field, text, start, end, true); }
+  static long parseDate(MappedField field, byte[] text, int start, int end) {
+    return parseDate(field, text, start, end, true);
+  }
 
-private static long parseDate(MappedField field, byte[] text, int start, int end, boolean revisedRules) {
+  private static long parseDate(
+      MappedField field, byte[] text, int start, int end, boolean revisedRules) {
     // The default format reads four digits as a year.
     if (field.dateFormat().isEpochMillisAllowed()
         && end - start > 4
@@ -208,9 +221,13 @@ private static long parseDate(MappedField field, byte[] text, int start, int end
       return Digits.parseDecimal(text, start, end - start);
     }
     long millis = IsoTimestamps.parseMillis(text, start, end);
-    if (millis != IsoTimestamps.INVALID && field.dateFormat().isIsoFirst()) { return millis; }
-String string = new String(text, start, end - start, UTF_8);
-return revisedRules ? field.dateFormat().parseMillis(string) : field.dateFormat().parseInitialMillis(string);
+    if (millis != IsoTimestamps.INVALID && field.dateFormat().isIsoFirst()) {
+      return millis;
+    }
+    String string = new String(text, start, end - start, UTF_8);
+    return revisedRules
+        ? field.dateFormat().parseMillis(string)
+        : field.dateFormat().parseInitialMillis(string);
   }
 
   private static long parseBoolean(byte[] text, int start, int end) {

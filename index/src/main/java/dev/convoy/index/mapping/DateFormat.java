@@ -1,38 +1,12 @@
 package dev.convoy.index.mapping;
 
-import org.jspecify.annotations.Nullable;
-import static java.time.temporal.ChronoField.DAY_OF_MONTH;
-import static java.time.temporal.ChronoField.HOUR_OF_DAY;
-import static java.time.temporal.ChronoField.MINUTE_OF_HOUR;
-import static java.time.temporal.ChronoField.MONTH_OF_YEAR;
-import static java.time.temporal.ChronoField.NANO_OF_SECOND;
-import static java.time.temporal.ChronoField.SECOND_OF_MINUTE;
-import static java.time.temporal.ChronoField.YEAR;
-
 import dev.convoy.model.ConvoyException;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import java.text.ParsePosition;
 import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.format.SignStyle;
-import java.time.temporal.ChronoField;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A {@code format} parameter: named formats or Java patterns, separated by {@code ||}. */
 public final class DateFormat {
@@ -42,13 +16,15 @@ public final class DateFormat {
   private final List<DateSyntax> alternatives;
   private final boolean isoFirst;
   private final boolean epochMillisAllowed;
-private volatile @Nullable List<DateSyntax> initialAlternatives;
+  private volatile @Nullable List<DateSyntax> initialAlternatives;
 
   private DateFormat(String pattern) {
-    List<String> names = splitPattern(pattern); this.pattern = pattern;
+    List<String> names = splitPattern(pattern);
+    this.pattern = pattern;
     this.alternatives = names.stream().map(DateSyntaxCompiler::compile).toList();
     this.isoFirst = names.getFirst().contains("date_optional_time");
-    this.epochMillisAllowed = names.get(isoFirst && names.size() > 1 ? 1 : 0).equals("epoch_millis");
+    this.epochMillisAllowed =
+        names.get(isoFirst && names.size() > 1 ? 1 : 0).equals("epoch_millis");
   }
 
   /** Compiles a format, or throws a 400. */
@@ -86,18 +62,19 @@ private volatile @Nullable List<DateSyntax> initialAlternatives;
    * @param roundUp whether missing time-of-day fields take their maximum instead of zero
    */
   public long parseMillis(String text, ZoneId zone, boolean roundUp) {
-    return tryParseMillis(text, zone, roundUp)
-        .orElseThrow(() -> createParseError(text)); }
-
-/** Like {@link #parseMillis(String)}, for a value that is logged at the initial feature level. */
-public long parseInitialMillis(String text) {
-  List<DateSyntax> syntaxes = initialAlternatives;
-  if (syntaxes == null) {
-    syntaxes = splitPattern(pattern).stream().map(DateSyntaxCompiler::compileInitial).toList();
-    initialAlternatives = syntaxes;
+    return tryParseMillis(text, zone, roundUp).orElseThrow(() -> createParseError(text));
   }
-  return tryAlternatives(syntaxes, text, ZoneOffset.UTC, false).orElseThrow(() -> createParseError(text));
-}
+
+  /** Like {@link #parseMillis(String)}, for a value that is logged at the initial feature level. */
+  public long parseInitialMillis(String text) {
+    List<DateSyntax> syntaxes = initialAlternatives;
+    if (syntaxes == null) {
+      syntaxes = splitPattern(pattern).stream().map(DateSyntaxCompiler::compileInitial).toList();
+      initialAlternatives = syntaxes;
+    }
+    return tryAlternatives(syntaxes, text, ZoneOffset.UTC, false)
+        .orElseThrow(() -> createParseError(text));
+  }
 
   /** Returns whether {@link #parseMillis} accepts the text. */
   public boolean canParse(String text) {
@@ -111,18 +88,37 @@ public long parseInitialMillis(String text) {
   /** Formats with the first alternative. */
   public String formatMillis(long epochMillis, ZoneId zone) {
 
-try { return alternatives.getFirst().formatMillis(epochMillis, zone); } catch (DateTimeException tooWide) {
- throw ConvoyException.illegalArgument("format [%s] cannot show the date [%d]".formatted(pattern, epochMillis)); }
-}
+    try {
+      return alternatives.getFirst().formatMillis(epochMillis, zone);
+    } catch (DateTimeException tooWide) {
+      throw ConvoyException.illegalArgument(
+          "format [%s] cannot show the date [%d]".formatted(pattern, epochMillis));
+    }
+  }
 
-/** Like {@link #parseMillis(String, ZoneId, boolean)}, but returns nothing for invalid text. */
-public OptionalLong tryParseMillis(String text, ZoneId zone, boolean roundUp) { return tryAlternatives(alternatives, text, zone, roundUp); }
+  /** Like {@link #parseMillis(String, ZoneId, boolean)}, but returns nothing for invalid text. */
+  public OptionalLong tryParseMillis(String text, ZoneId zone, boolean roundUp) {
+    return tryAlternatives(alternatives, text, zone, roundUp);
+  }
 
-/** Returns the alternatives of {@code pattern}. */
-public static List<String> splitPattern(String pattern) { return List.of(pattern.split("\\|\\|", -1)); }
+  /** Returns the alternatives of {@code pattern}. */
+  public static List<String> splitPattern(String pattern) {
+    return List.of(pattern.split("\\|\\|", -1));
+  }
 
-private static OptionalLong tryAlternatives(List<DateSyntax> syntaxes, String text, ZoneId zone, boolean roundUp) {
- for (DateSyntax syntax : syntaxes) { OptionalLong millis = syntax.tryParseMillis(text, zone, roundUp); if (millis.isPresent()) { return millis; } } return OptionalLong.empty(); }
+  private static OptionalLong tryAlternatives(
+      List<DateSyntax> syntaxes, String text, ZoneId zone, boolean roundUp) {
+    for (DateSyntax syntax : syntaxes) {
+      OptionalLong millis = syntax.tryParseMillis(text, zone, roundUp);
+      if (millis.isPresent()) {
+        return millis;
+      }
+    }
+    return OptionalLong.empty();
+  }
 
-private ConvoyException createParseError(String text) { return ConvoyException.illegalArgument( "failed to parse date field [%.256s] with format [%s]" .formatted(text, pattern)); }
+  private ConvoyException createParseError(String text) {
+    return ConvoyException.illegalArgument(
+        "failed to parse date field [%.256s] with format [%s]".formatted(text, pattern));
+  }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.index.mapping;
 
-import org.jspecify.annotations.Nullable;
 import static dev.convoy.index.mapping.Mapping.createParsingError;
 import static dev.convoy.index.mapping.MappingNormalizer.requireObject;
 
@@ -9,6 +8,7 @@ import dev.convoy.model.Wildcards;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,26 +32,37 @@ public final class DynamicRules {
   }
 
   /**
- * Returns the definition for a field after a value that starts with {@code token}. Throws a 400 if no type holds both this value and the earlier ones.
- *
- * @param current the definition for the field's earlier values in the same document, if any
- * @param text the value, if it is a string
- */
-public JsonNode extendDefinition(String path, @Nullable JsonNode current, JsonToken token, String text) {
-  if (current == null) { return inferDefinition(path, token, text); }
-  String currentName = MappingNormalizer.getTypeName(current);
-  FieldType currentType = FieldType.findByJsonName(currentName);
-  if (currentType == null || !currentType.isStoredAsLong()) { return current; }
-  ObjectNode inferred = inferDefinition(path, token, text);
-  String inferredName = MappingNormalizer.getTypeName(inferred);
-  FieldType inferredType = FieldType.findByJsonName(inferredName);
-  if (inferredType != currentType && !(inferredType != null && inferredType.isNumber() && currentType.isNumber())) {
-    throw createParsingError("new field [%s] has values of both type [%s] and type [%s]".formatted(path, currentName, inferredName));
+   * Returns the definition for a field after a value that starts with {@code token}. Throws a 400
+   * if no type holds both this value and the earlier ones.
+   *
+   * @param current the definition for the field's earlier values in the same document, if any
+   * @param text the value, if it is a string
+   */
+  public JsonNode extendDefinition(
+      String path, @Nullable JsonNode current, JsonToken token, String text) {
+    if (current == null) {
+      return inferDefinition(path, token, text);
+    }
+    String currentName = MappingNormalizer.getTypeName(current);
+    FieldType currentType = FieldType.findByJsonName(currentName);
+    if (currentType == null || !currentType.isStoredAsLong()) {
+      return current;
+    }
+    ObjectNode inferred = inferDefinition(path, token, text);
+    String inferredName = MappingNormalizer.getTypeName(inferred);
+    FieldType inferredType = FieldType.findByJsonName(inferredName);
+    if (inferredType != currentType
+        && !(inferredType != null && inferredType.isNumber() && currentType.isNumber())) {
+      throw createParsingError(
+          "new field [%s] of type [%s] also has a value of type [%s]"
+              .formatted(path, currentName, inferredName));
+    }
+    return currentType.isIntegral() && inferredType != null && inferredType.isFloatingPoint()
+        ? inferred
+        : current;
   }
-  return currentType.isIntegral() && inferredType != null && inferredType.isFloatingPoint() ? inferred : current;
-}
 
-private ObjectNode inferDefinition(String path, JsonToken token, String text) {
+  private ObjectNode inferDefinition(String path, JsonToken token, String text) {
     String detectedType =
         switch (token) {
           case START_OBJECT -> "object";
@@ -64,9 +75,15 @@ private ObjectNode inferDefinition(String path, JsonToken token, String text) {
       JsonNode template = namedTemplate.iterator().next();
       if (matchesTemplate(template, path, detectedType)) {
         ObjectNode definition = applyTemplate(template, detectedType);
-if (definition.path("null_value").isString()) {
- definition.put("null_value", definition.get("null_value").stringValue().replace("{name}", path.substring(path.lastIndexOf('.') + 1))); }
-return definition;
+        if (definition.path("null_value").isString()) {
+          definition.put(
+              "null_value",
+              definition
+                  .get("null_value")
+                  .stringValue()
+                  .replace("{name}", path.substring(path.lastIndexOf('.') + 1)));
+        }
+        return definition;
       }
     }
     ObjectNode definition = Json.MAPPER.createObjectNode().put("type", getFieldType(detectedType));

@@ -42,9 +42,11 @@ public enum FieldType {
     return this == DOUBLE || this == FLOAT;
   }
 
-  public boolean isNumber() { return isIntegral() || isFloatingPoint(); }
+  public boolean isNumber() {
+    return isIntegral() || isFloatingPoint();
+  }
 
-/** Returns whether values are indexed as sortable longs: numbers, dates and booleans. */
+  /** Returns whether values are indexed as sortable longs: numbers, dates and booleans. */
   public boolean isStoredAsLong() {
     return this != KEYWORD && this != TEXT && this != GEO_POINT && this != IP;
   }
@@ -76,7 +78,9 @@ public enum FieldType {
         : NumericUtils.doubleToSortableLong(value);
   }
 
-  /** Returns the number that a sortable long of this type represents. Negative zero becomes zero. */
+  /**
+   * Returns the number that a sortable long of this type represents. Negative zero becomes zero.
+   */
   public double decodeDouble(long storedValue) {
     return switch (this) {
       case FLOAT -> NumericUtils.sortableIntToFloat((int) storedValue) + 0.0;

@@ -1,13 +1,13 @@
 package dev.convoy.index.mapping;
 
-import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.format.FeatureLevel;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.mapping.ObjectField.Dynamic;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -151,23 +151,32 @@ public final class Mapping {
     }
   }
 
-  /** Throws a 400 if the mapping has a date format that some node of {@code cluster} cannot read. */
-public void checkFeatureLevel(ClusterInfo cluster) {
-  if (FeatureLevel.BRANCHES.isActive(cluster)) { return; }
-  for (MappedField field : fields) { checkInitialFormat(field.dateFormat().getPattern()); }
-  root.path("dynamic_templates").findValues("format").stream().filter(JsonNode::isString).forEach(format -> checkInitialFormat(format.stringValue()));
-}
-
-/** Returns a parameter of a leaf field's definition, or a missing node. */
-public JsonNode getParameter(MappedField field, String name) {
-  JsonNode definition = root;
-  for (String component : splitPath(field.name())) {
-    definition = definition.path(definition.has("fields") ? "fields" : "properties").path(component);
+  /**
+   * Throws a 400 if the mapping has a date format that some node of {@code cluster} cannot read.
+   */
+  public void checkFeatureLevel(ClusterInfo cluster) {
+    if (FeatureLevel.BRANCHES.isActive(cluster)) {
+      return;
+    }
+    for (MappedField field : fields) {
+      checkInitialFormat(field.dateFormat().getPattern());
+    }
+    root.path("dynamic_templates").findValues("format").stream()
+        .filter(JsonNode::isString)
+        .forEach(format -> checkInitialFormat(format.stringValue()));
   }
-  return definition.path(name);
-}
 
-/** Returns the leaf field or multi-field with this full dotted name. */
+  /** Returns a parameter of a leaf field's definition, or a missing node. */
+  public JsonNode getParameter(MappedField field, String name) {
+    JsonNode definition = root;
+    for (String component : splitPath(field.name())) {
+      definition =
+          definition.path(definition.has("fields") ? "fields" : "properties").path(component);
+    }
+    return definition.path(name);
+  }
+
+  /** Returns the leaf field or multi-field with this full dotted name. */
   public @Nullable MappedField findField(String name) {
     return fieldsByName.get(name);
   }
@@ -203,11 +212,13 @@ public JsonNode getParameter(MappedField field, String name) {
   }
 
   private static void checkInitialFormat(String pattern) {
-  if (!DateFormat.splitPattern(pattern).stream().allMatch(DateSyntaxCompiler::isInitial)) {
-    throw ConvoyException.illegalArgument("format [" + pattern + "] is not available until every node has been upgraded"); }
-}
+    if (!DateFormat.splitPattern(pattern).stream().allMatch(DateSyntaxCompiler::isInitial)) {
+      throw ConvoyException.illegalArgument(
+          "format [" + pattern + "] is not available until every node has been upgraded");
+    }
+  }
 
-/** Returns this instance if nothing changes. Existing fields keep their ordinals. */
+  /** Returns this instance if nothing changes. Existing fields keep their ordinals. */
   private Mapping mergeWith(MappingMerger merger, Mapping update) {
     JsonNode merged = merger.mergeField("", root, update.root);
     return merged.equals(root) ? this : new Mapping(merged, listFieldNames());

@@ -41,10 +41,12 @@ enum MappingMerger {
       return current;
     }
     ObjectNode result = copyShallow(current);
-if (this != DYNAMIC && !MappingNormalizer.isObjectField(update)) {
-  // A parameter that the update omits returns to its default.
-  current.propertyNames().stream().filter(name -> !name.equals("fields") && !update.has(name)).forEach(result::remove);
-}
+    if (this != DYNAMIC && !MappingNormalizer.isObjectField(update)) {
+      // A parameter that the update omits returns to its default.
+      current.propertyNames().stream()
+          .filter(name -> !name.equals("fields") && !update.has(name))
+          .forEach(result::remove);
+    }
     for (var entry : update.properties()) {
       String name = entry.getKey();
       if (name.equals("properties") || (name.equals("fields") && this != DYNAMIC)) {

@@ -1,6 +1,7 @@
 package dev.convoy.index.search;
 
-import dev.convoy.index.search.aggregation.AggregatedFields;
+import dev.convoy.index.search.aggregation.RenderedFields;
+import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.WireLists;
@@ -10,6 +11,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -17,26 +19,41 @@ import tools.jackson.core.JsonGenerator;
  *
  * @param matchCount exact if it does not exceed the request's count limit
  * @param shardAggregations one serialized result per shard with a match
+ * @param fields the definitions under which those shards read the aggregated fields
+ * @param targetFields those of the request, in a merged result
  */
 public record PartialResult(
-    TopHits hits, long matchCount, List<byte[]> shardAggregations, AggregatedFields fields) {
+    TopHits hits,
+    long matchCount,
+    List<byte[]> shardAggregations,
+    FieldDefinitions fields,
+    @Nullable FieldDefinitions targetFields) {
+  PartialResult(
+      TopHits hits, long matchCount, List<byte[]> shardAggregations, FieldDefinitions fields) {
+    this(hits, matchCount, shardAggregations, fields, null);
+  }
 
-  /** Merges the results of disjoint sets of shards. */
+  /** Merges the results of disjoint sets of shards, which together are the whole target. */
   public static PartialResult merge(SearchRequest request, List<PartialResult> results) {
-    if (results.size() == 1) {
+    if (results.size() == 1 && request.targetFields() == null) {
       return results.getFirst();
     }
     var queue = new HitQueue(request.hits());
     long matchCount = 0;
     List<byte[]> shardAggregations = new ArrayList<>();
-    var fields = new AggregatedFields();
+    var fields = new FieldDefinitions();
     for (PartialResult result : results) {
       queue.addAll(result.hits);
       matchCount += result.matchCount;
       shardAggregations.addAll(result.shardAggregations);
       fields.addAll(result.fields);
     }
-    return new PartialResult(queue.toTopHits(), matchCount, shardAggregations, fields);
+    return new PartialResult(
+        queue.toTopHits(), matchCount, shardAggregations, fields, request.targetFields());
+  }
+
+  public PartialResult withMatchCount(long count) {
+    return new PartialResult(hits, count, shardAggregations, fields, targetFields);
   }
 
   public static PartialResult readFrom(ByteReader input) {
@@ -45,7 +62,7 @@ public record PartialResult(
         TopHits.readFrom(input),
         input.readVarLong(),
         shardAggregations,
-        AggregatedFields.readFrom(input));
+        FieldDefinitions.readFrom(input));
   }
 
   public void writeTo(ByteWriter output) {
@@ -74,7 +91,14 @@ public record PartialResult(
       JsonOutput output, SearchRequest request, SearchBudget budget, boolean typedKeys) {
     if (!request.aggregations().isEmpty()) {
       output.getGenerator().writeObjectPropertyStart("aggregations");
-      request.aggregations().render(shardAggregations, fields, budget, typedKeys, output);
+      request
+          .aggregations()
+          .render(
+              shardAggregations,
+              new RenderedFields(fields, targetFields),
+              budget,
+              typedKeys,
+              output);
       output.getGenerator().writeEndObject();
     }
   }

@@ -2,7 +2,7 @@ package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.Mapping;
-import dev.convoy.index.search.aggregation.AggregatedFields;
+import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.ShardReadException;
@@ -10,6 +10,7 @@ import dev.convoy.index.search.hit.Hit;
 import dev.convoy.index.search.hit.HitQueue;
 import dev.convoy.index.search.hit.TopHits;
 import dev.convoy.index.search.query.TimeBoundedQuery;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ public final class SearchExecution {
   private final Map<Mapping, SearchPlan> plans = new HashMap<>();
   private final Map<ShardName, SearchedShard> shards = new HashMap<>();
   private final List<byte[]> shardAggregations = new ArrayList<>();
-  private final AggregatedFields fields = new AggregatedFields();
+  private final FieldDefinitions fields = new FieldDefinitions();
   private long matchCount;
 
   private record ShardName(String indexName, int shard) {}
@@ -49,9 +50,14 @@ public final class SearchExecution {
     checkResultWindow(layout);
     SearchPlan plan =
         plans.computeIfAbsent(
-            layout.mapping(), mapping -> SearchPlan.compile(request, mapping, fields));
+            layout.mapping(), mapping -> SearchPlan.compileForShards(request, mapping));
+    if (request.targetFields() == null && !request.aggregations().isEmpty()) {
+      // The coordinator has no other source of the types by which it renders empty results.
+      fields.addAll(plan.lookup().getAggregatedFields());
+    }
     TimeBoundedQuery query = plan.query();
     if (query.isBounded()
+        && !plan.request().aggregations().readsUnmatchedDocuments()
         && (query.min() > layout.maxTimestamp() || query.max() < layout.minTimestamp())) {
       return;
     }
@@ -63,11 +69,18 @@ public final class SearchExecution {
     byte[] aggregations;
     // The shard's buckets are garbage once they are serialized.
     try (SearchBudget shardBudget = budget.createChild()) {
-      var search = new ShardSearch(request, plan, snapshot, layout, queue, shardBudget);
-      matchCount +=
+      var search = new ShardSearch(plan, snapshot, layout, queue, shardBudget);
+      ConvoyException rejection = plan.rejection();
+      long shardMatchCount =
           ShardReadException.attributeFailure(
               snapshot.getShardId(),
-              () -> search.searchSegments(request.countLimit() - matchCount));
+              () ->
+                  search.searchSegments(rejection == null ? request.countLimit() - matchCount : 0));
+      if (rejection != null && shardMatchCount > 0) {
+        throw rejection.withReason(
+            "in index [%s], %s".formatted(index.getName(), rejection.getReason()));
+      }
+      matchCount += shardMatchCount;
       aggregations = search.finishAggregations();
     }
     if (queue.getAddedCount() > countBefore) {
@@ -78,6 +91,7 @@ public final class SearchExecution {
     if (aggregations != null) {
       budget.reserveBytes(aggregations.length);
       shardAggregations.add(aggregations);
+      fields.addAll(plan.lookup().getAggregatedFields());
     }
   }
 

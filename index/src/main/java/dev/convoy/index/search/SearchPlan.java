@@ -1,29 +1,92 @@
 package dev.convoy.index.search;
 
+import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
-import dev.convoy.index.search.aggregation.AggregatedFields;
+import dev.convoy.index.search.common.FieldDefinitions;
+import dev.convoy.index.search.common.FieldLookup;
+import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.hit.Highlighter;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.match.MatchPlan;
 import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.TimeBoundedQuery;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.Wildcards;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
-/** A request compiled against one mapping. The indices that share the mapping share the plan. */
+/**
+ * A request compiled against one mapping. The indices that share the mapping share the plan.
+ *
+ * @param rejection why the mapping cannot run the request. The plan then only counts the documents
+ *     that might match, because a shard without any cannot change the result.
+ */
 record SearchPlan(
-    Mapping mapping,
+    SearchRequest request,
+    FieldLookup lookup,
     TimeBoundedQuery query,
     MatchPlan matches,
     HitPlan hits,
-    Highlighter highlighter) {
-  static SearchPlan compile(SearchRequest request, Mapping mapping, AggregatedFields fields) {
-    long nowMillis = request.nowMillis();
-    request.aggregations().resolveFields(mapping, fields);
-    var query = TimeBoundedQuery.split(QueryCompiler.compile(request.query(), mapping, nowMillis));
+    Highlighter highlighter,
+    @Nullable ConvoyException rejection) {
+  private static final SearchRequest COUNT_REQUEST =
+      SearchRequest.parse(Json.MAPPER.createObjectNode().put("size", 0), 0, null);
+
+  /** Throws a 400 if the mapping cannot run {@code request}. */
+  static SearchPlan compile(SearchRequest request, FieldLookup lookup) {
+    checkStoredFields(request, lookup.getMapping());
+    request.aggregations().resolveFields(lookup);
+    return create(
+        request, lookup, QueryCompiler.compile(request.query(), lookup, request.nowMillis()), null);
+  }
+
+  /** Defers a rejection if the coordinator has found another mapping that runs {@code request}. */
+  static SearchPlan compileForShards(SearchRequest request, Mapping mapping) {
+    FieldDefinitions targetFields = request.targetFields();
+    if (targetFields == null) {
+      return compile(request, new FieldLookup(mapping, null));
+    }
+    var lookup = new FieldLookup(mapping, targetFields::listDefinitions);
+    try {
+      return compile(request, lookup);
+    } catch (ConvoyException rejection) {
+      return create(
+          COUNT_REQUEST,
+          lookup,
+          QueryCompiler.compileSuperset(request.query(), lookup, request.nowMillis()),
+          rejection);
+    }
+  }
+
+  private static SearchPlan create(
+      SearchRequest request,
+      FieldLookup lookup,
+      Query compiled,
+      @Nullable ConvoyException rejection) {
+    var query = TimeBoundedQuery.split(compiled);
     return new SearchPlan(
-        mapping,
+        request,
+        lookup,
         query,
         new MatchPlan(query, request.hits().needsScores() || request.aggregations().needsScores()),
-        new HitPlan(request.hits(), mapping, nowMillis, request.searchAfter(), request.cursor()),
-        new Highlighter(request.body().path("highlight"), mapping, query.remainder()));
+        new HitPlan(
+            request.hits(), lookup, request.nowMillis(), request.searchAfter(), request.cursor()),
+        new Highlighter(request.body().path("highlight"), lookup.getMapping(), query.remainder()),
+        rejection);
+  }
+
+  /** Hits have no stored fields, which is the right result only if the request selects none. */
+  private static void checkStoredFields(SearchRequest request, Mapping mapping) {
+    for (JsonNode pattern : Options.toList(request.body().path("stored_fields"))) {
+      for (MappedField field : mapping.listFields()) {
+        if (Wildcards.matches(pattern.asString(), field.name())
+            && mapping.getParameter(field, "store").asBoolean(false)) {
+          throw Options.createError(
+              "[stored_fields] cannot return field [" + field.name() + "]: use [_source] instead");
+        }
+      }
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.search.aggregation.Aggregations;
+import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.hit.Hit;
@@ -20,6 +21,7 @@ import tools.jackson.databind.JsonNode;
  * @param nowMillis the value of {@code now} on every shard
  * @param cursor the last hit of a scroll's previous page
  * @param countLimit matches are counted exactly up to this number; negative if not at all
+ * @param targetFields the result of {@link FieldResolver} for a target with several mappings
  */
 public record SearchRequest(
     JsonNode body,
@@ -29,7 +31,10 @@ public record SearchRequest(
     HitRequest hits,
     List<JsonNode> searchAfter,
     long countLimit,
-    Aggregations aggregations) {
+    Aggregations aggregations,
+    @Nullable FieldDefinitions targetFields) {
+  private static final int CURSOR_FLAG = 1;
+  private static final int TARGET_FIELDS_FLAG = 2;
   private static final int DEFAULT_COUNT_LIMIT = 10_000;
   private static final List<String> EMPTY_ONLY_OPTIONS =
       List.of("fields", "docvalue_fields", "script_fields");
@@ -63,10 +68,10 @@ public record SearchRequest(
         throw Options.createError("[" + key + "] must be empty: use [_source] instead");
       }
     }
-    // No field is stored apart from the source, so "*" selects none.
-    if (!List.of("*").containsAll(options.getStrings("stored_fields"))) {
-      throw Options.createError("[stored_fields] is not supported: use [_source] instead");
-    }
+    SearchLimits.checkLimit(
+        "[stored_fields] length",
+        options.getStrings("stored_fields").size(),
+        SearchLimits.MAX_CLAUSE_COUNT);
     HitRequest hits = HitRequest.parse(options, 10, SearchLimits.MAX_RESULT_WINDOW);
     List<JsonNode> searchAfter = Options.toList(options.get("search_after"));
     if (options.has("search_after")
@@ -85,27 +90,51 @@ public record SearchRequest(
         hits,
         searchAfter,
         parseCountLimit(options),
-        Aggregations.parse(body, nowMillis));
+        Aggregations.parse(body, nowMillis),
+        null);
   }
 
   public static SearchRequest readFrom(ByteReader input) {
     JsonNode body = Json.MAPPER.readTree(input.readByteArray());
-    return parse(body, input.readZigZag(), input.readBoolean() ? Hit.readFrom(input) : null);
+    long nowMillis = input.readZigZag();
+    int flags = input.readByte();
+    SearchRequest request =
+        parse(body, nowMillis, (flags & CURSOR_FLAG) != 0 ? Hit.readFrom(input) : null);
+    return (flags & TARGET_FIELDS_FLAG) != 0
+        ? request.withTargetFields(FieldDefinitions.readFrom(input))
+        : request;
   }
 
   public void writeTo(ByteWriter output) {
     output.writeByteArray(Json.MAPPER.writeValueAsBytes(body));
     output.writeZigZag(nowMillis);
-    output.writeBoolean(cursor != null);
+    output.writeByte(
+        (cursor != null ? CURSOR_FLAG : 0) | (targetFields != null ? TARGET_FIELDS_FLAG : 0));
     if (cursor != null) {
       cursor.writeTo(output);
+    }
+    if (targetFields != null) {
+      targetFields.writeTo(output);
     }
   }
 
   /** Returns a request whose response reports the match count as exact. */
   public SearchRequest withExactCount() {
     return new SearchRequest(
-        body, nowMillis, cursor, query, hits, searchAfter, Long.MAX_VALUE, aggregations);
+        body,
+        nowMillis,
+        cursor,
+        query,
+        hits,
+        searchAfter,
+        Long.MAX_VALUE,
+        aggregations,
+        targetFields);
+  }
+
+  SearchRequest withTargetFields(FieldDefinitions fields) {
+    return new SearchRequest(
+        body, nowMillis, cursor, query, hits, searchAfter, countLimit, aggregations, fields);
   }
 
   private static long parseCountLimit(Options options) {

@@ -46,12 +46,22 @@ record ShardLayout(
     return layout;
   }
 
-  /** Either the catalog or the shard's history can be ahead. A newer mapping only adds fields. */
+  /**
+   * Either the catalog or the shard's history can be ahead. After a region failover they can also
+   * define a field differently, and its column then has the logged type.
+   */
   private static Mapping selectMapping(IndexInfo index, ShardSnapshot snapshot) {
     ShardSnapshot.LoggedMapping logged = snapshot.getMapping();
+    Mapping catalog = Mapping.parse(index.getMappingJson());
+    if (logged == null || logged.json().equals(catalog.toJson())) {
+      return catalog;
+    }
+    Mapping history = Mapping.parse(logged.json());
+    // Parsing the result lets shards with equal mappings share one instance, and so one plan.
     return Mapping.parse(
-        logged != null && logged.version() > index.getMappingVersion()
-            ? logged.json()
-            : index.getMappingJson());
+        (logged.version() > index.getMappingVersion()
+                ? history.mergeDynamic(catalog)
+                : history.mergeLenient(catalog))
+            .toJson());
   }
 }

@@ -55,13 +55,12 @@ final class ShardSearch {
       SnapshotSearcher searcher, Aggregations.@Nullable ShardCollector aggregator) {}
 
   ShardSearch(
-      SearchRequest request,
       SearchPlan plan,
       ShardSnapshot snapshot,
       ShardLayout layout,
       HitQueue queue,
       SearchBudget budget) {
-    this.request = request;
+    this.request = plan.request();
     this.plan = plan;
     this.query = plan.query();
     this.snapshot = snapshot;
@@ -73,6 +72,9 @@ final class ShardSearch {
   /** Returns the number of matches, which is exact unless it exceeds {@code limit}. */
   long searchSegments(long limit) throws IOException {
     countLimit = limit;
+    if (request.aggregations().readsUnmatchedDocuments()) {
+      var _ = prepare();
+    }
     List<SegmentTimestamps> newestFirst = layout.newestFirst();
     for (SegmentTimestamps timestamps :
         request.hits().favorsOldDocuments() ? newestFirst.reversed() : newestFirst) {
@@ -87,9 +89,11 @@ final class ShardSearch {
     return matchCount;
   }
 
-  /** Returns the serialized aggregations, or null if there are none or nothing matched. */
+  /** Returns the serialized aggregations, or null if the shard adds nothing to them. */
   byte @Nullable [] finishAggregations() {
-    return prepared == null || prepared.aggregator == null || matchCount == 0
+    return prepared == null
+            || prepared.aggregator == null
+            || (matchCount == 0 && !request.aggregations().readsUnmatchedDocuments())
         ? null
         : prepared.aggregator.finish();
   }
@@ -134,7 +138,7 @@ final class ShardSearch {
               searcher,
               aggregations.isEmpty()
                   ? null
-                  : aggregations.openShard(searcher, plan.mapping(), budget));
+                  : aggregations.openShard(searcher, plan.lookup(), budget));
     }
     return prepared;
   }

@@ -165,10 +165,7 @@ final class CommitLoop {
     try {
       var controller =
           new Controller(
-              context.clusterName(),
-              context.history().getState(),
-              CommitLoop::mergeMappings,
-              random);
+              context.clusterName(), context.history().getState(), this::mergeMappings, random);
       LOGGER.info("leading the controllers in Raft term {}", context.raftTerm());
       onStart.accept(controller);
       Consumer<Controller> task = null;
@@ -223,12 +220,13 @@ final class CommitLoop {
     commitCallbacks.clear();
   }
 
-  private static String mergeMappings(
+  private String mergeMappings(
       String currentJson, String updateJson, boolean dynamic, Map<String, String> settings) {
     Mapping current = Mapping.parse(currentJson);
     Mapping update = Mapping.parse(updateJson);
     Mapping merged = dynamic ? current.mergeDynamic(update) : current.merge(update);
     merged.checkLimits(settings);
+    merged.checkFeatureLevel(context.history().getState().cluster());
     return merged.toJson().intern();
   }
 }

@@ -22,6 +22,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code _field_caps}: the types of fields across indices, from the catalog. */
@@ -30,11 +32,15 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
   private static final Map<String, Capability> METADATA_FIELDS =
       Map.of(
           "_id", new Capability("_id", true, false),
-          "_index", new Capability("_index", true, false),
+          "_index", new Capability("_index", true, true),
           "_seq_no", new Capability("_seq_no", true, true),
           "_source", new Capability("_source", false, false));
 
-  private record Capability(String type, boolean searchable, boolean aggregatable) {}
+  private record Capability(String type, boolean searchable, boolean aggregatable, JsonNode meta) {
+    Capability(String type, boolean searchable, boolean aggregatable) {
+      this(type, searchable, aggregatable, MissingNode.getInstance());
+    }
+  }
 
   /** Indices with the same mapping, and the capabilities of their requested fields. */
   private record IndexGroup(List<String> indexNames, Map<String, Capability> capabilities) {
@@ -85,7 +91,10 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
       capabilities.put(
           field.name(),
           new Capability(
-              field.type().getJsonName(), Fields.isSearchable(field), Fields.hasDocValues(field)));
+              field.type().getJsonName(),
+              field.indexed(),
+              Fields.hasDocValues(field),
+              mapping.getParameter(field, "meta")));
     }
     capabilities
         .keySet()
@@ -115,10 +124,26 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
           addFlag(entry, "searchable", typeGroups, group -> group.getCapability(name).searchable);
           addFlag(
               entry, "aggregatable", typeGroups, group -> group.getCapability(name).aggregatable);
+          addMeta(entry, typeGroups.stream().map(group -> group.getCapability(name).meta).toList());
           if (groupsByType.size() > 1) {
             addIndexNames(entry, "indices", typeGroups);
           }
         });
+  }
+
+  /** Lists the distinct values of each key of the definitions' {@code meta} parameters. */
+  private static void addMeta(ObjectNode entry, List<JsonNode> parameters) {
+    Map<String, Set<String>> valuesByKey = new TreeMap<>();
+    for (JsonNode meta : parameters) {
+      meta.forEachEntry(
+          (key, value) ->
+              valuesByKey
+                  .computeIfAbsent(key, _ -> new TreeSet<>())
+                  .add(value.asString(value.toString())));
+    }
+    if (!valuesByKey.isEmpty()) {
+      entry.set("meta", Json.MAPPER.valueToTree(valuesByKey));
+    }
   }
 
   private static void addFlag(

@@ -117,7 +117,7 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
                     0,
                     output -> {
                       JsonGenerator json = output.getGenerator();
-                      String id = read.getResult().toString();
+                      String id = SearchParameters.formatPointInTimeId(request, read.getResult());
                       json.writeStringProperty("pit_id", id);
                       json.writeStringProperty("id", id);
                       json.writeNumberProperty("creation_time", System.currentTimeMillis());

@@ -135,12 +135,7 @@ final class ScrollService {
                   SearchService.renderResponse(
                       request,
                       search.withExactCount(),
-                      read.withResult(
-                          new PartialResult(
-                              page.hits(),
-                              next.matchCount(),
-                              page.shardAggregations(),
-                              page.fields())),
+                      read.withResult(page.withMatchCount(next.matchCount())),
                       Map.of("_scroll_id", id.toString()));
               return new Page(response, next);
             })

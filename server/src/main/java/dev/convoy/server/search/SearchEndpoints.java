@@ -76,6 +76,7 @@ record SearchEndpoints(SearchService searches, ScrollService scrolls, SearchWarm
       }
     }
     Options pit = Options.parse("pit", body.remove("pit"), "id", "keep_alive");
+    SearchParameters.addTieBreaker(body, pit.getString("id"));
     SearchRequest search = SearchRequest.parse(body, System.currentTimeMillis(), null);
     Map<String, Object> properties = new HashMap<>(extraProperties);
     properties.put("pit_id", pit.getString("id"));

@@ -60,6 +60,12 @@ final class SearchParameters {
           .flatMap(Set::stream)
           .collect(Collectors.toUnmodifiableSet());
 
+  private static final String TIE_BREAKER = "_shard_doc";
+  private static final String LAST_TIE_BREAKER_VALUE = "~";
+
+  /** Valid Base64, so it decodes to trailing bytes, which the parser of ids ignores. */
+  private static final String TIE_BREAKER_SUFFIX = "_pit";
+
   private SearchParameters() {}
 
   /** Returns the request's body with its query parameters, which take precedence. */
@@ -78,6 +84,31 @@ final class SearchParameters {
       }
     }
     return body;
+  }
+
+  /** Marks the id of a point in time that was opened through the Elasticsearch path. */
+  static String formatPointInTimeId(RestRequest request, PointInTime pointInTime) {
+    return pointInTime + (request.route().pattern().endsWith("/_pit") ? TIE_BREAKER_SUFFIX : "");
+  }
+
+  /**
+   * Makes the order of a sorted search of a marked point in time total, as Elasticsearch does, so
+   * that {@code search_after} skips no ties. Values that omit the added key continue after all
+   * ties.
+   */
+  static void addTieBreaker(ObjectNode body, String pointInTimeId) {
+    List<JsonNode> keys = Options.toList(body.path("sort"));
+    if (!pointInTimeId.endsWith(TIE_BREAKER_SUFFIX)
+        || keys.isEmpty()
+        || keys.stream()
+            .anyMatch(key -> key.has(TIE_BREAKER) || key.asString("").equals(TIE_BREAKER))) {
+      return;
+    }
+    body.putArray("sort").addAll(keys).add(TIE_BREAKER);
+    List<JsonNode> values = Options.toList(body.path("search_after"));
+    if (values.size() == keys.size()) {
+      body.putArray("search_after").addAll(values).add(LAST_TIE_BREAKER_VALUE);
+    }
   }
 
   /** Parses a body each of whose {@code keys} may instead be a query parameter. */

@@ -1,14 +1,21 @@
 package dev.convoy.server.search;
 
+import dev.convoy.index.search.FieldResolver;
 import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.rest.TargetResolver;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 
@@ -19,12 +26,14 @@ record SearchService(ReadCoordinator coordinator) {
       RestRequest request,
       SearchRequest search,
       Function<CompletedRead<PartialResult>, T> finisher) {
-    var read = new SearchRead(search);
+
     return runSearch(
         ReadOptions.parse(request, false),
         search,
-        state ->
-            ReadCoordinator.Plan.ofIndices(read, TargetResolver.resolveIndices(state, request)),
+        state -> {
+          List<IndexInfo> indices = TargetResolver.resolveIndices(state, request);
+          return ReadCoordinator.Plan.ofIndices(createRead(search, state, indices), indices);
+        },
         finisher);
   }
 
@@ -35,11 +44,15 @@ record SearchService(ReadCoordinator coordinator) {
       PointInTime pointInTime,
       Duration keepAlive,
       Function<CompletedRead<PartialResult>, T> finisher) {
-    var read = new SearchRead(search);
+
     return runSearch(
         ReadOptions.parse(request, false).withPointInTime(pointInTime, keepAlive),
         search,
-        state -> new ReadCoordinator.Plan<>(read, pointInTime.authorizeShards(state, request)),
+        state -> {
+          Collection<ShardId> shardIds = pointInTime.authorizeShards(state, request);
+          return new ReadCoordinator.Plan<>(
+              createRead(search, state, FieldResolver.listIndices(state, shardIds)), shardIds);
+        },
         finisher);
   }
 
@@ -65,17 +78,29 @@ record SearchService(ReadCoordinator coordinator) {
         });
   }
 
+  private static SearchRead createRead(
+      SearchRequest search, ClusterState state, List<IndexInfo> indices) {
+    return new SearchRead(FieldResolver.resolveFields(search, state.cluster(), indices));
+  }
+
   private <T> CompletableFuture<T> runSearch(
       ReadOptions options,
       SearchRequest search,
       Function<ClusterState, ReadCoordinator.Plan<PartialResult>> planner,
       Function<CompletedRead<PartialResult>, T> finisher) {
+    var resolved = new AtomicReference<>(search);
     return coordinator.read(
         options,
-        planner,
+        planner.andThen(
+            plan -> {
+              resolved.set(((SearchRead) plan.read()).request());
+              return plan;
+            }),
         read -> {
           read.checkFailures(options);
-          return finisher.apply(read.withResult(PartialResult.merge(search, read.results())));
+          return finisher.apply(
+              read.withResult(
+                  PartialResult.merge(Objects.requireNonNull(resolved.get()), read.results())));
         });
   }
 }

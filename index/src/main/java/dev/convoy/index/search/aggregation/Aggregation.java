@@ -1,8 +1,7 @@
 package dev.convoy.index.search.aggregation;
 
-import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Scores;
-import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
@@ -16,8 +15,8 @@ import org.apache.lucene.index.LeafReaderContext;
  * coordinator merges what the shards wrote into another fresh state, and renders that.
  */
 interface Aggregation {
-  /** Throws a 400 unless the aggregation fits {@code mapping}; adds the fields that it reads. */
-  void resolveFields(Mapping mapping, AggregatedFields fields);
+  /** Throws a 400 unless the aggregation fits the mapping, and registers its fields. */
+  void resolveFields(FieldLookup lookup);
 
   State createState();
 
@@ -27,6 +26,10 @@ interface Aggregation {
   /** Returns the metrics by which a parent can order its buckets. */
   default List<String> listMetricNames() {
     return List.of();
+  }
+
+  default boolean readsUnmatchedDocuments() {
+    return false;
   }
 
   default boolean needsScores() {
@@ -48,7 +51,7 @@ interface Aggregation {
   interface State {
     void writeTo(ByteWriter output, ShardContext shard);
 
-    void mergeFrom(ByteReader input, SearchBudget budget);
+    void mergeFrom(ByteReader input, RenderContext context);
 
     /** Writes the result as the property {@code name}. */
     void render(String name, RenderContext context);

@@ -1,8 +1,8 @@
 package dev.convoy.index.search.aggregation;
 
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.aggregation.Aggregation.SegmentCollector;
 import dev.convoy.index.search.aggregation.Aggregation.State;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
@@ -27,6 +27,7 @@ public final class Aggregations {
   private final List<String> names = new ArrayList<>();
   private final List<Aggregation> aggregations = new ArrayList<>();
   private int descendantCount;
+  private boolean readsUnmatchedDocuments;
 
   /** Receives a shard's matching documents, in ascending order per segment. */
   @FunctionalInterface
@@ -45,17 +46,23 @@ public final class Aggregations {
     return aggregations.isEmpty();
   }
 
+  /** Returns whether a shard or a parent bucket without matches still adds to the result. */
+  public boolean readsUnmatchedDocuments() {
+    return readsUnmatchedDocuments;
+  }
+
   public boolean needsScores() {
     return !isEmpty() && aggregations.stream().anyMatch(Aggregation::needsScores);
   }
 
-  /** Throws a 400 unless the aggregations fit {@code mapping}; adds the fields that they read. */
-  public void resolveFields(Mapping mapping, AggregatedFields fields) {
-    aggregations.forEach(aggregation -> aggregation.resolveFields(mapping, fields));
+  /** Throws a 400 unless the aggregations fit the mapping, and registers their fields. */
+  public void resolveFields(FieldLookup lookup) {
+    aggregations.forEach(aggregation -> aggregation.resolveFields(lookup));
   }
 
-  public ShardCollector openShard(SnapshotSearcher searcher, Mapping mapping, SearchBudget budget) {
-    return new ShardCollector(new ShardContext(searcher, mapping, budget));
+  public ShardCollector openShard(
+      SnapshotSearcher searcher, FieldLookup lookup, SearchBudget budget) {
+    return new ShardCollector(new ShardContext(searcher, lookup, budget));
   }
 
   /**
@@ -63,13 +70,14 @@ public final class Aggregations {
    */
   public void render(
       List<byte[]> shardResults,
-      AggregatedFields fields,
+      RenderedFields fields,
       SearchBudget budget,
       boolean typedKeys,
       JsonOutput output) {
     Bucket root = createBucket(budget);
-    shardResults.forEach(result -> root.mergeFrom(new ByteReader(result), budget));
-    root.renderChildren(new RenderContext(output, fields, budget, typedKeys));
+    var context = new RenderContext(output, fields, budget, typedKeys);
+    shardResults.forEach(result -> root.mergeFrom(new ByteReader(result), context));
+    root.renderChildren(context);
   }
 
   Bucket createBucket(SearchBudget budget) {
@@ -121,6 +129,7 @@ public final class Aggregations {
       level.aggregations.add(
           parseAggregation(
               definition.getKey(), definition.getValue(), children, nowMillis, depth == 1));
+      level.readsUnmatchedDocuments |= level.aggregations.getLast().readsUnmatchedDocuments();
       level.descendantCount += 1 + children.descendantCount;
       SearchLimits.checkLimit(
           "the number of aggregations", level.descendantCount, SearchLimits.MAX_AGGREGATION_COUNT);

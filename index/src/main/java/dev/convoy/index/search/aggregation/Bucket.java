@@ -1,6 +1,5 @@
 package dev.convoy.index.search.aggregation;
 
-import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.util.List;
@@ -44,10 +43,10 @@ final class Bucket {
     }
   }
 
-  void mergeFrom(ByteReader input, SearchBudget budget) {
+  void mergeFrom(ByteReader input, RenderContext context) {
     documentCount += input.readVarLong();
     for (Aggregation.State child : children) {
-      child.mergeFrom(input, budget);
+      child.mergeFrom(input, context);
     }
   }
 

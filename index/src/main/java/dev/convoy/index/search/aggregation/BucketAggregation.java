@@ -1,7 +1,7 @@
 package dev.convoy.index.search.aggregation;
 
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
@@ -31,7 +31,7 @@ abstract class BucketAggregation implements Aggregation {
     this.children = children;
   }
 
-  abstract void resolveOwnFields(Mapping mapping, AggregatedFields fields);
+  abstract void resolveOwnFields(FieldLookup lookup);
 
   /** Returns a collector that passes each distinct key of a document to {@code target}. */
   abstract SegmentCollector openKeys(
@@ -39,13 +39,23 @@ abstract class BucketAggregation implements Aggregation {
 
   abstract void renderBuckets(String name, Buckets buckets, RenderContext context);
 
-  /** Drops the buckets that a shard need not send. */
-  void trimShardBuckets(Buckets buckets, ShardContext shard) {}
+  /** Adds the empty buckets that a shard must send, and drops those that it need not. */
+  void finishShardBuckets(Buckets buckets, ShardContext shard) {}
+
+  /** Converts a shard's key to the type of the response. */
+  Object convertKey(Object key, RenderContext context) {
+    return key;
+  }
 
   @Override
-  public final void resolveFields(Mapping mapping, AggregatedFields fields) {
-    resolveOwnFields(mapping, fields);
-    children.resolveFields(mapping, fields);
+  public boolean readsUnmatchedDocuments() {
+    return children.readsUnmatchedDocuments();
+  }
+
+  @Override
+  public final void resolveFields(FieldLookup lookup) {
+    resolveOwnFields(lookup);
+    children.resolveFields(lookup);
   }
 
   @Override
@@ -184,7 +194,7 @@ abstract class BucketAggregation implements Aggregation {
 
     @Override
     public void writeTo(ByteWriter output, ShardContext shard) {
-      trimShardBuckets(this, shard);
+      finishShardBuckets(this, shard);
       output.writeVarLong(droppedDocumentCount);
       output.writeVarLong(countErrorBound);
       output.writeVarLong(bucketsByKey.size());
@@ -195,13 +205,14 @@ abstract class BucketAggregation implements Aggregation {
     }
 
     @Override
-    public void mergeFrom(ByteReader input, SearchBudget budget) {
+    public void mergeFrom(ByteReader input, RenderContext context) {
       droppedDocumentCount += input.readVarLong();
       countErrorBound += input.readVarLong();
       shardCount++;
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
-        getOrCreateBucket(Objects.requireNonNull(Values.read(input)), budget)
-            .mergeFrom(input, budget);
+        getOrCreateBucket(
+                convertKey(Objects.requireNonNull(Values.read(input)), context), context.budget)
+            .mergeFrom(input, context);
       }
     }
 

@@ -1,8 +1,8 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
@@ -44,8 +44,8 @@ final class CardinalityAggregation implements Aggregation {
   }
 
   @Override
-  public void resolveFields(Mapping mapping, AggregatedFields fields) {
-    source.resolve(mapping, fields);
+  public void resolveFields(FieldLookup lookup) {
+    source.resolve(lookup);
   }
 
   @Override
@@ -60,7 +60,10 @@ final class CardinalityAggregation implements Aggregation {
       return source.openTermCounts(shard, leaf);
     }
     ColumnValues column = source.openColumn(shard, leaf);
-    var hasher = new ValueHasher(source.openDecoder(shard, leaf));
+    LongFunction<Object> toKey = source.openDecoder(shard, leaf);
+    var hasher =
+        new ValueHasher(
+            source.mayConvertKeys(shard) ? value -> toKey.apply(value).toString() : toKey);
     return (docs, states, count) -> {
       int valueCount = column.readBatch(docs, count);
       for (int i = 0; i < valueCount; i++) {
@@ -141,13 +144,13 @@ final class CardinalityAggregation implements Aggregation {
     }
 
     @Override
-    public void mergeFrom(ByteReader input, SearchBudget budget) {
+    public void mergeFrom(ByteReader input, RenderContext context) {
       int otherZeroBitCount = input.readVarInt();
       if (otherZeroBitCount > zeroBitCount) {
         resample(otherZeroBitCount);
       }
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
-        addHash(input.readLong(), budget);
+        addHash(input.readLong(), context.budget);
       }
     }
 

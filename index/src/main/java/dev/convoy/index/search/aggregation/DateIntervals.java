@@ -31,13 +31,17 @@ final class DateIntervals implements HistogramAggregation.Intervals {
   private final long lengthMillis;
 
   private final long offsetMillis;
+  private final ZoneRules rules;
 
   /** The last interval found. Consecutive documents mostly fall into the same one. */
-  private volatile Span lastSpan = new Span(0, 0);
+  private volatile Span lastSpan = new Span(0, 0, 0);
 
-  private record Span(long start, long end) {}
+  /** The values from {@code start} up to {@code end} are all in {@code interval}. */
+  private record Span(long interval, long start, long end) {}
 
-  private DateIntervals(LongUnaryOperator roundDown, long lengthMillis, long offsetMillis) {
+  private DateIntervals(
+      LongUnaryOperator roundDown, long lengthMillis, long offsetMillis, ZoneRules rules) {
+    this.rules = rules;
     this.roundDown = roundDown;
     this.lengthMillis = lengthMillis;
     this.offsetMillis = offsetMillis;
@@ -68,7 +72,8 @@ final class DateIntervals implements HistogramAggregation.Intervals {
             ? millis -> roundToDate(millis, unit, zone)
             : millis -> roundToLength(millis, length, zone.getRules()),
         length,
-        offsetMillis);
+        offsetMillis,
+        zone.getRules());
   }
 
   @Override
@@ -76,11 +81,16 @@ final class DateIntervals implements HistogramAggregation.Intervals {
     long millis = (long) value;
     Span span = lastSpan;
     if (millis < span.start || millis >= span.end) {
-      long start = computeStart(millis);
-      span = new Span(start, findNextInterval(start));
+      span = findSpan(millis);
       lastSpan = span;
     }
-    return span.start;
+    return span.interval;
+  }
+
+  /** A bound is rounded before the offset is added. */
+  @Override
+  public long findBoundInterval(double bound) {
+    return findInterval(bound + offsetMillis);
   }
 
   @Override
@@ -99,6 +109,29 @@ final class DateIntervals implements HistogramAggregation.Intervals {
   @Override
   public Number getKey(long interval) {
     return interval;
+  }
+
+  /**
+   * Where clocks are set back across midnight, a day resumes after the next one has begun. Rounding
+   * is monotonic only between two transitions of the zone, so a span never crosses one.
+   */
+  private Span findSpan(long millis) {
+    long interval = computeStart(millis);
+    Instant instant = Instant.ofEpochMilli(millis - offsetMillis);
+    ZoneOffsetTransition previous = rules.previousTransition(instant.plusMillis(1));
+    ZoneOffsetTransition next = rules.nextTransition(instant);
+    long start =
+        previous == null
+            ? interval
+            : Math.max(interval, previous.getInstant().toEpochMilli() + offsetMillis);
+    long end =
+        Math.min(
+            findNextInterval(interval),
+            next == null ? Long.MAX_VALUE : next.getInstant().toEpochMilli() + offsetMillis);
+    return new Span(
+        interval,
+        computeStart(start) == interval ? start : millis,
+        end > millis && computeStart(end - 1) == interval ? end : millis + 1);
   }
 
   private long computeStart(long millis) {

@@ -1,22 +1,31 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.ValueParser;
 import dev.convoy.index.search.common.Values;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.internal.hppc.LongHashSet;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -24,11 +33,13 @@ import tools.jackson.databind.JsonNode;
 /** The {@code field}, {@code missing}, {@code format} and {@code time_zone} options. */
 final class FieldSource {
   private static final long MISSING_TERM_ID = -1;
+  private static final int LIVE_KEY_BYTES = 128;
   private static final MappedField INDEX_FIELD = Fields.createField("_index", FieldType.KEYWORD);
 
   private final String operation;
   private final String name;
   private final @Nullable String missing;
+  private final boolean isMissingNumber;
   private final ValueParser parser;
   private final MappedField unmappedField;
 
@@ -43,50 +54,119 @@ final class FieldSource {
     this.operation = operation;
     this.name = options.getString("field");
     this.missing = options.findString("missing");
+    this.isMissingNumber = options.get("missing").isNumber();
     this.parser = new ValueParser(nowMillis, options);
     this.unmappedField = Fields.createField(name, unmappedType);
   }
 
-  void resolve(Mapping mapping, AggregatedFields fields) {
-    MappedField field =
-        name.equals(INDEX_FIELD.name()) ? INDEX_FIELD : Fields.findDocValuesField(mapping, name);
-    if (field == null) {
+  void resolve(FieldLookup lookup) {
+    MappedField own =
+        name.equals(INDEX_FIELD.name())
+            ? INDEX_FIELD
+            : Fields.findDocValuesField(lookup.getMapping(), name);
+    if (own != null && !supportsType(own.type())) {
+      throw Fields.createTypeError(own, operation);
+    }
+    if (own != null && parser.format() != null && own.type() != FieldType.DATE) {
+      throw Fields.createTypeError(own, "format");
+    }
+    if (lookup.listTargetDefinitions(name).isEmpty() && own == null) {
       return;
     }
-    FieldType type = field.type();
-    if (!type.isStoredAsLong()
-        && !(type.isStoredAsTerm() && unmappedField.type().isStoredAsTerm())) {
-      throw Fields.createTypeError(field, operation);
+    MappedField field = selectField(lookup);
+    if (missing != null && field.type().isStoredAsLong()) {
+      var _ = parser.parseStoredValue(lookup.addTargetFormats(field), missing);
     }
-    if (parser.format() != null && type != FieldType.DATE) {
-      throw Fields.createTypeError(field, "format");
+    if (own != null || missing != null) {
+      lookup.getAggregatedFields().add(field);
     }
-    if (missing != null && type.isStoredAsLong()) {
-      var _ = parser.parseStoredValue(field, missing);
-    }
-    fields.add(field);
   }
 
   MappedField getField(ShardContext shard) {
-    return Objects.requireNonNullElse(Fields.findField(shard.mapping, name), unmappedField);
+    return shard.lookup.addTargetFormats(selectField(shard.lookup));
   }
 
   MappedField getField(RenderContext context) {
-    return Objects.requireNonNullElse(context.fields.find(name), unmappedField);
+    return context
+        .fields
+        .findField(name)
+        .filter(field -> supportsType(field.type()))
+        .orElse(unmappedField);
   }
 
-  /** Parses a bound of a range or histogram. */
+  /** Returns whether another mapping of the target can turn this shard's keys into keywords. */
+  boolean mayConvertKeys(ShardContext shard) {
+    List<MappedField> definitions = shard.lookup.listTargetDefinitions(name);
+    return definitions.size() > 1
+        && Fields.findCommonType(definitions) == FieldType.KEYWORD
+        && getField(shard).type() != FieldType.KEYWORD;
+  }
+
+  Object convertKey(RenderContext context, Object key) {
+    return key instanceof String || getField(context).type() != FieldType.KEYWORD
+        ? key
+        : context.fields.convertToKeyword(name, key);
+  }
+
+  /**
+   * Parses a bound of a range or histogram. A number for a date is in epoch milliseconds, unless a
+   * {@code date_range} has a format that reads it.
+   */
   double parseBound(MappedField field, JsonNode bound) {
     String text = Options.toText(operation, bound);
     if (field.type() == FieldType.DATE && !bound.isNumber()) {
       return (double) parser.parseDate(field.dateFormat(), text, false);
     }
-    return ValueParser.parseDouble(name, text);
+    double number = ValueParser.parseDouble(name, text);
+    if (field.type() == FieldType.DATE
+        && operation.equals("date_range")
+        && Double.isFinite(number)) {
+      DateFormat format = Objects.requireNonNullElse(parser.format(), field.dateFormat());
+      OptionalLong millis =
+          format.tryParseMillis(
+              BigDecimal.valueOf(number).stripTrailingZeros().toPlainString(),
+              parser.zone(),
+              false);
+      return millis.isPresent() ? (double) millis.getAsLong() : number;
+    }
+    return number;
+  }
+
+  /** Returns the keys of all live documents of the shard, whether or not they match. */
+  Set<Object> readLiveKeys(ShardContext shard) {
+    Set<Object> keys = new HashSet<>();
+    for (LeafReaderContext leaf : shard.searcher.getIndexReader().leaves()) {
+      ColumnValues column = openColumn(shard, leaf);
+      LongFunction<Object> toKey = openDecoder(shard, leaf);
+      Bits liveDocs = leaf.reader().getLiveDocs();
+      var seenValues = new LongHashSet();
+      for (int start = 0, end; start < leaf.reader().maxDoc(); start = end) {
+        shard.budget.checkDeadline();
+        end = start + Math.min(ColumnValues.BATCH_SIZE, leaf.reader().maxDoc() - start);
+        int[] docs =
+            IntStream.range(start, end)
+                .filter(doc -> liveDocs == null || liveDocs.get(doc))
+                .toArray();
+        for (int i = column.readBatch(docs, docs.length) - 1; i >= 0; i--) {
+          if (seenValues.add(column.getValues()[i])) {
+            Object key = toKey.apply(column.getValues()[i]);
+            shard.budget.reserveBytes(
+                LIVE_KEY_BYTES + (key instanceof String term ? 2L * term.length() : 0));
+            keys.add(key);
+          }
+        }
+      }
+    }
+    return keys;
   }
 
   ColumnValues openColumn(ShardContext shard, LeafReaderContext leaf) {
     var column = new ColumnValues(leaf.reader(), name, shard.budget);
     MappedField field = getField(shard);
+    MappedField own = Fields.findField(shard.lookup.getMapping(), name);
+    if (own != null && own.type() != field.type()) {
+      column.convertIntegersToDoubles();
+    }
     if (missing != null || name.equals(INDEX_FIELD.name())) {
       column.setMissingValue(
           field.type().isStoredAsTerm()
@@ -180,5 +260,28 @@ final class FieldSource {
     if (text != null) {
       context.json.writeStringProperty(property + "_as_string", text);
     }
+  }
+
+  private boolean supportsType(FieldType type) {
+    return type.isStoredAsLong()
+        || (type.isStoredAsTerm() && unmappedField.type().isStoredAsTerm());
+  }
+
+  /** Returns the definition under which the shards of a mapping read values and {@code missing}. */
+  private MappedField selectField(FieldLookup lookup) {
+    MappedField field = Fields.findField(lookup.getMapping(), name);
+    if (field == null) {
+      // A number can still become a keyword when results are merged, but not the reverse.
+      field =
+          lookup.listTargetDefinitions(name).stream()
+              .filter(other -> supportsType(other.type()))
+              .min(Comparator.comparing(other -> isMissingNumber && !other.type().isNumber()))
+              .orElse(unmappedField);
+    }
+    boolean needsFraction =
+        missing != null
+            && field.type().isIntegral()
+            && Options.parseDecimal(name, missing).stripTrailingZeros().scale() > 0;
+    return needsFraction ? Fields.createField(name, FieldType.DOUBLE) : field;
   }
 }

@@ -1,6 +1,6 @@
 package dev.convoy.index.search.aggregation;
 
-import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.match.ScorerCursor;
 import dev.convoy.index.search.match.SegmentRange;
 import dev.convoy.index.search.query.QueryCompiler;
@@ -29,8 +29,15 @@ final class FilterAggregation extends BucketAggregation {
   }
 
   @Override
-  void resolveOwnFields(Mapping mapping, AggregatedFields fields) {
-    QueryCompiler.compile(query, mapping, nowMillis);
+  void resolveOwnFields(FieldLookup lookup) {
+    QueryCompiler.compile(query, lookup, nowMillis);
+  }
+
+  @Override
+  void finishShardBuckets(Buckets buckets, ShardContext shard) {
+    if (readsUnmatchedDocuments()) {
+      buckets.getOrCreateBucket(KEY, shard.budget);
+    }
   }
 
   @Override

@@ -2,8 +2,8 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.Values;
@@ -36,6 +36,11 @@ final class HistogramAggregation extends BucketAggregation {
   interface Intervals {
     long findInterval(double value);
 
+    /** Returns the interval of one of the {@code extended_bounds}. */
+    default long findBoundInterval(double bound) {
+      return findInterval(bound);
+    }
+
     long findNextInterval(long interval);
 
     /** Returns the first value of {@code interval}. */
@@ -61,8 +66,8 @@ final class HistogramAggregation extends BucketAggregation {
   }
 
   @Override
-  void resolveOwnFields(Mapping mapping, AggregatedFields fields) {
-    source.resolve(mapping, fields);
+  void resolveOwnFields(FieldLookup lookup) {
+    source.resolve(lookup);
   }
 
   @Override
@@ -73,8 +78,15 @@ final class HistogramAggregation extends BucketAggregation {
     return (docs, states, count) -> {
       int valueCount = column.readBatch(docs, count);
       long[] values = column.getValues();
+      int[] rows = column.getRows();
       for (int i = 0; i < valueCount; i++) {
-        values[i] = intervals.findInterval(fieldType.decodeDouble(values[i]));
+        long interval = intervals.findInterval(fieldType.decodeDouble(values[i]));
+        // A later date can be in an earlier interval, but a document's equal keys must be adjacent.
+        int slot = i;
+        for (; slot > 0 && rows[slot - 1] == rows[i] && values[slot - 1] > interval; slot--) {
+          values[slot] = values[slot - 1];
+        }
+        values[slot] = interval;
       }
       target.addValues(docs, states, column, valueCount, Long::valueOf);
     };
@@ -107,10 +119,17 @@ final class HistogramAggregation extends BucketAggregation {
     if (!extendedBounds.isMissingNode()) {
       Options bounds = Options.parse("extended_bounds", extendedBounds, "min", "max");
       MappedField field = source.getField(context);
-      Stream.of("min", "max")
-          .filter(bounds::has)
-          .mapToDouble(key -> source.parseBound(field, bounds.get(key)))
-          .forEach(bound -> span.accept(intervals.findInterval(bound)));
+      double[] values =
+          Stream.of("min", "max")
+              .filter(bounds::has)
+              .mapToDouble(key -> source.parseBound(field, bounds.get(key)))
+              .toArray();
+      if (values.length == 2 && values[0] > values[1]) {
+        throw ConvoyException.illegalArgument("[extended_bounds] has a [min] above its [max]");
+      }
+      for (double bound : values) {
+        span.accept(intervals.findBoundInterval(bound));
+      }
     }
     // One bucket past the limit is enough for rendering to refuse the response.
     long interval = span.getMin();

@@ -1,7 +1,7 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
-import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
 import dev.convoy.index.search.common.SearchBudget;
@@ -46,8 +46,8 @@ final class PercentilesAggregation implements Aggregation {
   }
 
   @Override
-  public void resolveFields(Mapping mapping, AggregatedFields fields) {
-    source.resolve(mapping, fields);
+  public void resolveFields(FieldLookup lookup) {
+    source.resolve(lookup);
   }
 
   @Override
@@ -113,13 +113,13 @@ final class PercentilesAggregation implements Aggregation {
     }
 
     @Override
-    public void mergeFrom(ByteReader input, SearchBudget budget) {
+    public void mergeFrom(ByteReader input, RenderContext context) {
       int otherDroppedBitCount = input.readVarInt();
       if (otherDroppedBitCount > droppedBitCount) {
         reducePrecision(otherDroppedBitCount);
       }
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
-        addValue(input.readLong(), input.readVarLong(), budget);
+        addValue(input.readLong(), input.readVarLong(), context.budget);
       }
     }
 

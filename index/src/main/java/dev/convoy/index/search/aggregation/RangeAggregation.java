@@ -2,8 +2,8 @@ package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import java.io.IOException;
@@ -54,8 +54,8 @@ final class RangeAggregation extends BucketAggregation {
   }
 
   @Override
-  void resolveOwnFields(Mapping mapping, AggregatedFields fields) {
-    source.resolve(mapping, fields);
+  void resolveOwnFields(FieldLookup lookup) {
+    source.resolve(lookup);
   }
 
   @Override
@@ -79,6 +79,13 @@ final class RangeAggregation extends BucketAggregation {
         }
       }
     };
+  }
+
+  @Override
+  void finishShardBuckets(Buckets buckets, ShardContext shard) {
+    for (long index = 0; readsUnmatchedDocuments() && index < definitions.size(); index++) {
+      buckets.getOrCreateBucket(index, shard.budget);
+    }
   }
 
   @Override

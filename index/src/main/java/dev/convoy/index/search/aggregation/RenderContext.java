@@ -14,13 +14,12 @@ final class RenderContext {
 
   final JsonOutput output;
   final JsonGenerator json;
-  final AggregatedFields fields;
+  final RenderedFields fields;
   final SearchBudget budget;
   private final boolean typedKeys;
   private int bucketCount;
 
-  RenderContext(
-      JsonOutput output, AggregatedFields fields, SearchBudget budget, boolean typedKeys) {
+  RenderContext(JsonOutput output, RenderedFields fields, SearchBudget budget, boolean typedKeys) {
     this.output = output;
     this.json = output.getGenerator();
     this.fields = fields;

@@ -1,6 +1,6 @@
 package dev.convoy.index.search.aggregation;
 
-import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.query.QueryCompiler;
 import dev.convoy.index.search.query.SnapshotSearcher;
@@ -13,19 +13,20 @@ import tools.jackson.databind.JsonNode;
 /** What the aggregations of one request share on one shard. */
 final class ShardContext {
   final SnapshotSearcher searcher;
-  final Mapping mapping;
+  final FieldLookup lookup;
   final SearchBudget budget;
   final Map<FieldSource, List<TermCounts>> termCounts = new HashMap<>();
+  final Map<TermsAggregation, List<Object>> liveKeys = new HashMap<>();
   private final Map<JsonNode, Query> compiledQueries = new HashMap<>();
 
-  ShardContext(SnapshotSearcher searcher, Mapping mapping, SearchBudget budget) {
+  ShardContext(SnapshotSearcher searcher, FieldLookup lookup, SearchBudget budget) {
     this.searcher = searcher;
-    this.mapping = mapping;
+    this.lookup = lookup;
     this.budget = budget;
   }
 
   Query compileQuery(JsonNode query, long nowMillis) {
     return compiledQueries.computeIfAbsent(
-        query, _ -> QueryCompiler.compile(query, mapping, nowMillis));
+        query, _ -> QueryCompiler.compile(query, lookup, nowMillis));
   }
 }

@@ -1,11 +1,10 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
-import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
@@ -31,8 +30,8 @@ final class StatisticsAggregation implements Aggregation {
   }
 
   @Override
-  public void resolveFields(Mapping mapping, AggregatedFields fields) {
-    source.resolve(mapping, fields);
+  public void resolveFields(FieldLookup lookup) {
+    source.resolve(lookup);
   }
 
   @Override
@@ -81,7 +80,7 @@ final class StatisticsAggregation implements Aggregation {
     }
 
     @Override
-    public void mergeFrom(ByteReader input, SearchBudget budget) {
+    public void mergeFrom(ByteReader input, RenderContext context) {
       count += input.readVarLong();
       min = Math.min(min, Values.readDouble(input));
       max = Math.max(max, Values.readDouble(input));

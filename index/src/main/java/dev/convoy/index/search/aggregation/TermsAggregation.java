@@ -1,8 +1,8 @@
 package dev.convoy.index.search.aggregation;
 
 import dev.convoy.index.mapping.FieldType;
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.Json;
@@ -55,8 +55,8 @@ final class TermsAggregation extends BucketAggregation {
     int defaultShardSize = Math.max(MIN_DEFAULT_SHARD_SIZE, (int) (size * 1.5 + 10));
     shardSize = Math.max(size, options.getCount("shard_size", defaultShardSize));
     minDocumentCount = options.getCount("min_doc_count", 1);
-    if (size == 0 || minDocumentCount == 0) {
-      throw Options.createError("[terms] requires [size] and [min_doc_count] to be at least 1");
+    if (size == 0) {
+      throw Options.createError("[terms] requires [size] to be at least 1");
     }
     JsonNode criteria =
         Options.toList(options.get("order")).isEmpty() ? BY_COUNT : options.get("order");
@@ -65,8 +65,8 @@ final class TermsAggregation extends BucketAggregation {
   }
 
   @Override
-  void resolveOwnFields(Mapping mapping, AggregatedFields fields) {
-    source.resolve(mapping, fields);
+  void resolveOwnFields(FieldLookup lookup) {
+    source.resolve(lookup);
   }
 
   @Override
@@ -82,7 +82,20 @@ final class TermsAggregation extends BucketAggregation {
   }
 
   @Override
-  void trimShardBuckets(Buckets buckets, ShardContext shard) {
+  public boolean readsUnmatchedDocuments() {
+    return minDocumentCount == 0 || super.readsUnmatchedDocuments();
+  }
+
+  @Override
+  Object convertKey(Object key, RenderContext context) {
+    return source.convertKey(context, key);
+  }
+
+  @Override
+  void finishShardBuckets(Buckets buckets, ShardContext shard) {
+    if (minDocumentCount == 0) {
+      addEmptyBuckets(buckets, shard);
+    }
     if (!countsTerms(shard) && buckets.bucketsByKey.size() <= shardSize) {
       return;
     }
@@ -114,11 +127,32 @@ final class TermsAggregation extends BucketAggregation {
     kept.forEach(entry -> buckets.bucketsByKey.put(entry.getKey(), entry.getValue()));
     // A key among the first overall is also among the first of each shard that has it.
     buckets.countErrorBound =
-        firstCriterion.has("_key") && minDocumentCount == 1 ? 0 : Math.max(0, dropped.getMax());
+        firstCriterion.has("_key") && !source.mayConvertKeys(shard) && minDocumentCount <= 1
+            ? 0
+            : Math.max(0, dropped.getMax());
+  }
+
+  /** Adds the best {@code shard_size} values of the shard that no document of the parent has. */
+  private void addEmptyBuckets(Buckets buckets, ShardContext shard) {
+    List<Object> keys =
+        shard.liveKeys.computeIfAbsent(
+            this,
+            _ -> {
+              Bucket empty = children.createBucket(shard.budget);
+              return source.readLiveKeys(shard).stream()
+                  .map(key -> Map.entry(key, empty))
+                  .sorted(order)
+                  .map(Map.Entry::getKey)
+                  .toList();
+            });
+    long maxCount = (long) buckets.bucketsByKey.size() + shardSize;
+    for (int i = 0; i < keys.size() && buckets.bucketsByKey.size() < maxCount; i++) {
+      buckets.getOrCreateBucket(keys.get(i), shard.budget);
+    }
   }
 
   private boolean countsTerms(ShardContext shard) {
-    return isTopLevel && children.isEmpty() && source.isPlainKeyword(shard);
+    return isTopLevel && minDocumentCount > 0 && children.isEmpty() && source.isPlainKeyword(shard);
   }
 
   @Override

@@ -1,9 +1,8 @@
 package dev.convoy.index.search.aggregation;
 
-import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Scores;
-import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.hit.Highlighter;
 import dev.convoy.index.search.hit.HitPlan;
@@ -42,8 +41,8 @@ final class TopHitsAggregation implements Aggregation {
   }
 
   @Override
-  public void resolveFields(Mapping mapping, AggregatedFields fields) {
-    var _ = createPlan(mapping);
+  public void resolveFields(FieldLookup lookup) {
+    var _ = createPlan(lookup);
   }
 
   @Override
@@ -60,7 +59,7 @@ final class TopHitsAggregation implements Aggregation {
   public SegmentCollector openSegment(ShardContext shard, LeafReaderContext leaf, Scores scores)
       throws IOException {
     HitPlan.SegmentCollector hits =
-        createPlan(shard.mapping).openSegment(shard.searcher, leaf.reader(), scores);
+        createPlan(shard.lookup).openSegment(shard.searcher, leaf.reader(), scores);
     return (docs, states, count) -> {
       for (int i = 0; i < count; i++) {
         var bucket = (BucketHits) states[i];
@@ -72,8 +71,8 @@ final class TopHitsAggregation implements Aggregation {
     };
   }
 
-  private HitPlan createPlan(Mapping mapping) {
-    return new HitPlan(request, mapping, nowMillis, List.of(), null);
+  private HitPlan createPlan(FieldLookup lookup) {
+    return new HitPlan(request, lookup, nowMillis, List.of(), null);
   }
 
   private final class BucketHits implements State {
@@ -89,7 +88,7 @@ final class TopHitsAggregation implements Aggregation {
     }
 
     @Override
-    public void mergeFrom(ByteReader input, SearchBudget budget) {
+    public void mergeFrom(ByteReader input, RenderContext context) {
       matchCount += input.readVarLong();
       queue.addAll(TopHits.readFrom(input));
     }

@@ -5,6 +5,7 @@ import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.RankBitmap;
 import dev.convoy.index.engine.column.ValueCursor;
 import dev.convoy.index.engine.column.ValuePredicate;
+import dev.convoy.index.mapping.FieldType;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReader;
@@ -25,6 +26,7 @@ public final class ColumnValues {
   private final boolean hasOneValuePerDocument;
   private final SearchBudget budget;
   private @Nullable Long missingValue;
+  private boolean convertsToDoubles;
   private long[] values = new long[0];
   private int[] rows = new int[0];
   private int[] valueIndexes = new int[0];
@@ -49,6 +51,9 @@ public final class ColumnValues {
       valueCount = hasOneValuePerDocument ? docCount : locateValues(column, docs, docCount);
       values = ArrayUtil.growNoCopy(values, valueCount);
       column.values().gather(hasOneValuePerDocument ? docs : valueIndexes, valueCount, values);
+      for (int i = 0; convertsToDoubles && i < valueCount; i++) {
+        values[i] = FieldType.DOUBLE.encodeDouble((double) values[i]);
+      }
     }
     return missingValue == null || hasOneValuePerDocument
         ? valueCount
@@ -71,6 +76,11 @@ public final class ColumnValues {
       previousRow = row;
     }
     return matchCount;
+  }
+
+  /** Reads an integer column as if its type were double. */
+  public void convertIntegersToDoubles() {
+    convertsToDoubles = true;
   }
 
   /** Gives {@code value} to each document that has none. */

@@ -87,10 +87,14 @@ public final class DateMath {
       long amount = operation.group(2).isEmpty() ? 1 : Long.parseLong(operation.group(2));
       return time.plus(operation.group(1).equals("-") ? -amount : amount, unit);
     }
-    ZonedDateTime start =
+    int unitCount = roundUp ? 1 : 0;
+    // A day whose midnight is skipped starts later, but still ends at the next midnight.
+    ZonedDateTime boundary =
         unit.isDateBased()
-            ? truncateDate(time.toLocalDate(), unit).atStartOfDay(time.getZone())
-            : time.truncatedTo(unit);
-    return roundUp ? start.plus(1, unit).minus(1, ChronoUnit.MILLIS) : start;
+            ? truncateDate(time.toLocalDate(), unit)
+                .plus(unitCount, unit)
+                .atStartOfDay(time.getZone())
+            : time.truncatedTo(unit).plus(unitCount, unit);
+    return boundary.minus(unitCount, ChronoUnit.MILLIS);
   }
 }

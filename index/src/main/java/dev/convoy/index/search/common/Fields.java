@@ -7,7 +7,11 @@ import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Field lookups that include the {@code _seq_no} metadata field. */
@@ -60,6 +64,39 @@ public final class Fields {
         false,
         null,
         List.of());
+  }
+
+  /** Returns the format that tries those of the dates among {@code fields}, in order. */
+  public static DateFormat combineDateFormats(Stream<MappedField> fields) {
+    List<DateFormat> formats =
+        fields
+            .filter(field -> field.type() == FieldType.DATE)
+            .map(MappedField::dateFormat)
+            .distinct()
+            .toList();
+    if (formats.size() < 2) {
+      return formats.isEmpty() ? DateFormat.DEFAULT : formats.getFirst();
+    }
+    return DateFormat.of(
+        formats.stream().map(DateFormat::getPattern).distinct().collect(Collectors.joining("||")));
+  }
+
+  /**
+   * Returns the type that holds the values of all {@code fields}, of which there is at least one.
+   */
+  public static FieldType findCommonType(List<MappedField> fields) {
+    Set<FieldType> types = EnumSet.noneOf(FieldType.class);
+    fields.forEach(field -> types.add(field.type()));
+    if (types.size() == 1) {
+      return fields.getFirst().type();
+    }
+    if (!types.stream().allMatch(FieldType::isStoredAsLong)) {
+      return FieldType.KEYWORD;
+    }
+    if (types.stream().anyMatch(FieldType::isFloatingPoint)) {
+      return FieldType.DOUBLE;
+    }
+    return types.contains(FieldType.DATE) ? FieldType.DATE : FieldType.LONG;
   }
 
   /** Returns the 400 for a query, sort or aggregation that cannot use this type of field. */

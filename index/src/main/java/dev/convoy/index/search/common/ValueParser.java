@@ -32,7 +32,12 @@ public record ValueParser(long nowMillis, ZoneId zone, @Nullable DateFormat form
     return switch (type) {
       case DATE -> BigDecimal.valueOf(parseDate(field.dateFormat(), text, roundUp));
       case BOOLEAN -> Options.parseBoolean(field.name(), text) ? BigDecimal.ONE : BigDecimal.ZERO;
-      case FLOAT, DOUBLE -> BigDecimal.valueOf(type.encodeDouble(parseDouble(field.name(), text)));
+      case FLOAT, DOUBLE -> {
+        long stored = type.encodeDouble(parseDouble(field.name(), text));
+        // Zero has two adjacent doc values, one for each sign.
+        yield BigDecimal.valueOf(
+            type.decodeDouble(stored) == 0 ? type.encodeDouble(roundUp ? 0.0 : -0.0) : stored);
+      }
       default -> Options.parseDecimal(field.name(), text);
     };
   }
@@ -61,9 +66,13 @@ public record ValueParser(long nowMillis, ZoneId zone, @Nullable DateFormat form
 
   public static double parseDouble(String name, String text) {
     try {
-      return Double.parseDouble(text);
+      double value = Double.parseDouble(text);
+      if (!Double.isNaN(value)) {
+        return value;
+      }
     } catch (NumberFormatException malformed) {
-      throw Options.createNumberError(name, text);
+      // Reported below, like NaN.
     }
+    throw Options.createNumberError(name, text);
   }
 }

@@ -48,13 +48,38 @@ public final class Values {
     return value;
   }
 
+  /**
+   * Returns whether {@link #compare} can order the values. A null is a missing value of any type.
+   */
+  public static boolean areComparable(@Nullable Object left, @Nullable Object right) {
+    return left == null
+        || right == null
+        || left.getClass() == right.getClass()
+        || (left instanceof Number && right instanceof Number);
+  }
+
+  /** Returns text that is equal for equal values of different types. */
+  public static String formatKey(Object value) {
+    if (value instanceof Float || value instanceof Double) {
+      double number = ((Number) value).doubleValue();
+      return number == (double) (long) number
+          ? Long.toString((long) number)
+          : Double.toString(number);
+    }
+    return value.toString();
+  }
+
   /** Orders numbers by value and strings by code point. A mix of the two throws a 400. */
   public static int compare(Object left, Object right) {
     if (left instanceof Long first && right instanceof Long second) {
       return Long.compare(first, second);
     }
     if (left instanceof Number first && right instanceof Number second) {
-      return Double.compare(first.doubleValue(), second.doubleValue());
+      int order = Double.compare(first.doubleValue(), second.doubleValue());
+      // A long above 2^53 can round to a double that it does not equal.
+      return order == 0 && (first instanceof Long || second instanceof Long)
+          ? Long.compare(first.longValue(), second.longValue())
+          : order;
     }
     if (left instanceof String first && right instanceof String second) {
       return compareCodePoints(first, second);

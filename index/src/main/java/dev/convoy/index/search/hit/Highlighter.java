@@ -27,6 +27,8 @@ import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageFormatter;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
 import org.apache.lucene.search.uhighlight.WholeBreakIterator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -48,6 +50,8 @@ public final class Highlighter {
   /** Offsets and escaped text, if every second character is a match. */
   private static final int HEAP_BYTES_PER_CHARACTER = 64;
 
+  private static final int HEAP_BYTES_PER_VALUE = 48;
+
   public static final Highlighter NONE =
       new Highlighter(MissingNode.getInstance(), Mapping.EMPTY, MatchNoDocsQuery.INSTANCE);
 
@@ -58,6 +62,7 @@ public final class Highlighter {
   private record FieldHighlighter(
       String name,
       String sourcePath,
+      int ignoreAbove,
       int maxFragmentCount,
       int tagLength,
       UnifiedHighlighter highlighter) {}
@@ -98,11 +103,16 @@ public final class Highlighter {
     }
     budget.abortTrial();
     Map<String, List<String>> valuesByPath = new HashMap<>();
-    collectValues(Json.MAPPER.readTree(source), "", valuesByPath);
+    fields.forEach(field -> valuesByPath.put(field.sourcePath, new ArrayList<>()));
+    try (JsonParser parser = Json.MAPPER.createParser(source)) {
+      parser.nextToken();
+      collectValues(parser, "", valuesByPath, budget);
+    }
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
     for (FieldHighlighter field : fields) {
       List<String> fragments =
           valuesByPath.getOrDefault(field.sourcePath, List.of()).stream()
+              .filter(value -> value.length() <= field.ignoreAbove)
               .flatMap(value -> findFragments(field, value, budget))
               .limit(field.maxFragmentCount == 0 ? Long.MAX_VALUE : field.maxFragmentCount)
               .toList();
@@ -149,7 +159,12 @@ public final class Highlighter {
     String sourcePath = mapping.findField(parent) == null ? name : parent;
     fields.add(
         new FieldHighlighter(
-            name, sourcePath, fragmentCount, preTag.length() + postTag.length(), highlighter));
+            name,
+            sourcePath,
+            field.ignoreAbove(),
+            fragmentCount,
+            preTag.length() + postTag.length(),
+            highlighter));
   }
 
   private static String readTag(Options options, String key, String defaultTag) {
@@ -176,14 +191,29 @@ public final class Highlighter {
     }
   }
 
-  private static void collectValues(JsonNode node, String path, Map<String, List<String>> output) {
-    if (node.isObject()) {
-      node.forEachEntry(
-          (key, value) -> collectValues(value, path.isEmpty() ? key : path + "." + key, output));
-    } else if (node.isArray()) {
-      node.forEach(element -> collectValues(element, path, output));
-    } else if (!node.isNull()) {
-      output.computeIfAbsent(path, _ -> new ArrayList<>()).add(node.asString());
+  /** Adds the text of each value whose path is a key of {@code output}. */
+  private static void collectValues(
+      JsonParser parser, String path, Map<String, List<String>> output, SearchBudget budget) {
+    switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          parser.nextToken();
+          collectValues(parser, path.isEmpty() ? name : path + "." + name, output, budget);
+        }
+      }
+      case START_ARRAY -> {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          collectValues(parser, path, output, budget);
+        }
+      }
+      case VALUE_NULL -> {}
+      default -> {
+        List<String> values = output.get(path);
+        if (values != null) {
+          budget.reserveBytes(HEAP_BYTES_PER_VALUE);
+          values.add(parser.getString());
+        }
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.Scores;
@@ -43,25 +44,26 @@ public final class HitPlan {
    */
   public HitPlan(
       HitRequest request,
-      Mapping mapping,
+      FieldLookup lookup,
       long nowMillis,
       List<JsonNode> searchAfter,
       @Nullable Hit cursor) {
     this.request = request;
     this.cursor = cursor;
     for (SortKey key : request.sort()) {
-      sources.add(new SortSource(key, mapping, new ValueParser(nowMillis)));
+      sources.add(new SortSource(key, lookup, new ValueParser(nowMillis)));
     }
     afterValues = cursor != null ? cursor.sortValues() : new @Nullable Object[searchAfter.size()];
     for (int i = 0; i < searchAfter.size(); i++) {
       afterValues[i] = sources.get(i).parseValue(searchAfter.get(i));
     }
     String collapseName = request.collapseField();
-    collapseField = collapseName == null ? null : resolveCollapseField(mapping, collapseName);
+    collapseField = collapseName == null ? null : resolveCollapseField(lookup, collapseName);
     SortKey first = request.sort().getFirst();
-    MappedField firstField = mapping.findField(first.field());
+    MappedField firstField = lookup.getMapping().findField(first.field());
     isNewestFirst =
         first.descending()
+            && first.mode() != SortKey.Mode.SUM
             && first.field().equals(Mapping.TIMESTAMP_FIELD)
             && firstField != null
             && firstField.type() == FieldType.DATE;
@@ -101,7 +103,10 @@ public final class HitPlan {
   /** Returns false if no hit from {@code bound} on can enter {@code queue}. */
   public boolean mayEnterQueue(Hit bound, HitQueue queue) {
     Hit threshold = queue.getThreshold();
-    return threshold == null || compareBound(bound, threshold) <= 0;
+    // Incompatible types fail a search only if both have hits.
+    return threshold == null
+        || !Values.areComparable(bound.sortValues()[0], threshold.sortValues()[0])
+        || compareBound(bound, threshold) <= 0;
   }
 
   /** Returns false if earlier pages have returned every hit up to {@code bound}. */
@@ -127,11 +132,14 @@ public final class HitPlan {
     return seqNos.longValue();
   }
 
-  private static MappedField resolveCollapseField(Mapping mapping, String name) {
-    MappedField field = Fields.findDocValuesField(mapping, name);
+  private static @Nullable MappedField resolveCollapseField(FieldLookup lookup, String name) {
+    MappedField field = Fields.findDocValuesField(lookup.getMapping(), name);
     if (field == null) {
-      throw ConvoyException.illegalArgument(
-          "no mapping found for [" + name + "] in order to collapse on");
+      lookup.reportMismatch(
+          name,
+          ConvoyException.illegalArgument(
+              "no mapping found for [" + name + "] in order to collapse on"));
+      return null;
     }
     FieldType type = field.type();
     if (type != FieldType.KEYWORD && !type.isIntegral() && !type.isFloatingPoint()) {

@@ -4,6 +4,7 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.index.search.common.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,19 +46,19 @@ public final class HitQueue {
       return;
     }
     if (request.collapseField() != null) {
-      Hit previous = hitsByCollapseKey.get(hit.collapseKey());
+      Hit previous = hitsByCollapseKey.get(getGroupKey(hit));
       if (previous != null) {
         if (request.compare(hit, previous) >= 0) {
           return;
         }
         hits.remove(previous);
       }
-      hitsByCollapseKey.put(hit.collapseKey(), hit);
+      hitsByCollapseKey.put(getGroupKey(hit), hit);
     }
     hits.add(hit);
     addedCount++;
     if (hits.size() > request.getWindowSize()) {
-      hitsByCollapseKey.remove(hits.removeLast().collapseKey());
+      hitsByCollapseKey.remove(getGroupKey(hits.removeLast()));
     }
     if (hits.size() == request.getWindowSize()) {
       threshold = hits.last();
@@ -94,6 +95,10 @@ public final class HitQueue {
 
   public TopHits toTopHits() {
     return new TopHits(List.copyOf(hits), maxScore);
+  }
+
+  private static @Nullable Object getGroupKey(Hit hit) {
+    return hit.collapseKey() == null ? null : Values.formatKey(hit.collapseKey());
   }
 
   /** Covers the shard of the first hit, which usually has most of them. */

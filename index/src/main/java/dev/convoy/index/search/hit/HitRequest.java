@@ -2,11 +2,13 @@ package dev.convoy.index.search.hit;
 
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.model.ConvoyException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 
 /**
  * Which hits a search or a {@code top_hits} aggregation returns, and their total order: the sort
@@ -23,6 +25,7 @@ public record HitRequest(
     boolean needsScores,
     @Nullable String collapseField,
     SourceFilter source,
+    boolean showsId,
     boolean showsVersion,
     boolean showsSeqNo)
     implements Comparator<Hit> {
@@ -40,6 +43,18 @@ public record HitRequest(
       SearchLimits.checkLimit(
           "the number of sort keys", keys.size(), SearchLimits.MAX_SORT_KEY_COUNT);
     }
+    List<String> storedFields = options.getStrings("stored_fields");
+    boolean hidesSource =
+        options.has("stored_fields")
+            && !options.has("_source")
+            && !storedFields.contains("_source");
+    SourceFilter source =
+        SourceFilter.parse(hidesSource ? BooleanNode.FALSE : options.get("_source"));
+    boolean showsId = !storedFields.contains("_none_");
+    if (!showsId && (source.enabled() || storedFields.size() > 1)) {
+      throw ConvoyException.illegalArgument(
+          "[stored_fields] value [_none_] excludes other fields and [_source]");
+    }
     return new HitRequest(
         from,
         size,
@@ -49,7 +64,8 @@ public record HitRequest(
         options.has("collapse")
             ? Options.parse("collapse", options.get("collapse"), "field").getString("field")
             : null,
-        SourceFilter.parse(options.get("_source")),
+        source,
+        showsId,
         options.getBoolean("version", false),
         options.getBoolean("seq_no_primary_term", false));
   }

@@ -66,6 +66,10 @@ public record SortKey(
     return new SortKey(field, descending, parseMode(options), missing, unmappedType, null, 1);
   }
 
+  boolean isArithmetic() {
+    return mode == Mode.SUM || mode == Mode.AVG;
+  }
+
   boolean isDescendingScore() {
     return descending && field.equals(SCORE);
   }

@@ -10,8 +10,8 @@ import dev.convoy.index.engine.column.ValueCursor;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.KeywordReader;
 import dev.convoy.index.search.common.Options;
@@ -22,12 +22,16 @@ import dev.convoy.index.search.query.SnapshotSearcher;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
@@ -40,11 +44,17 @@ import tools.jackson.databind.JsonNode;
 /** A {@link SortKey} resolved against one mapping: reads the key's value of each document. */
 final class SortSource {
   static final int NO_RANK = Integer.MIN_VALUE;
+  private static final Pattern INTEGER = Pattern.compile("[-+]?[0-9]{1,19}");
 
   private final SortKey key;
   private final MappedField field;
   private final ValueParser parser;
   private final @Nullable Object missingValue;
+
+  /** Holds the values of the field in every mapping of the target. */
+  private final FieldType commonType;
+
+  private final boolean hasSeveralTypes;
 
   @FunctionalInterface
   interface ValueReader {
@@ -54,13 +64,14 @@ final class SortSource {
   /** The first and the last value that some documents can have, in sort order. */
   record Span(@Nullable Object first, @Nullable Object last) {}
 
-  SortSource(SortKey key, Mapping mapping, ValueParser parser) {
+  SortSource(SortKey key, FieldLookup lookup, ValueParser parser) {
+    List<MappedField> definitions = lookup.listTargetDefinitions(key.field());
     this.key = key;
-    this.field = resolveField(key, mapping);
+    this.field = lookup.addTargetFormats(resolveField(key, lookup));
+    this.hasSeveralTypes = definitions.size() > 1 && key.origin() == null;
+    this.commonType = hasSeveralTypes ? Fields.findCommonType(definitions) : field.type();
     this.parser = parser;
-    FieldType type = field.type();
-    if ((type == FieldType.GEO_POINT) != (key.origin() != null)
-        || (isArithmetic() && type.isStoredAsTerm())) {
+    if (!supportsType(key, field.type())) {
       throw Fields.createTypeError(field, "this sort");
     }
     this.missingValue = computeMissingValue();
@@ -128,7 +139,7 @@ final class SortSource {
     boolean followsSeqNo = key.field().equals("_doc") || key.field().equals("_shard_doc");
     Column column =
         ColumnValues.findColumn(reader, followsSeqNo ? ShardSnapshot.SEQ_NO_FIELD : field.name());
-    if (column == null || column.bounds() == null || isArithmetic()) {
+    if (column == null || column.bounds() == null || key.isArithmetic()) {
       return null;
     }
     ValueBounds bounds = column.bounds();
@@ -139,8 +150,7 @@ final class SortSource {
     }
     List<@Nullable Object> values = new ArrayList<>(3);
     for (long stored : new long[] {minimum, maximum}) {
-      values.add(
-          followsSeqNo ? deriveFromSeqNo(searcher, stored) : Values.decode(field.type(), stored));
+      values.add(followsSeqNo ? deriveFromSeqNo(searcher, stored) : decodeValue(stored));
     }
     if (column.documents().documentCount() < reader.maxDoc()) {
       values.add(missingValue);
@@ -149,8 +159,18 @@ final class SortSource {
     return new Span(values.getFirst(), values.getLast());
   }
 
-  private boolean isArithmetic() {
-    return key.mode() == SortKey.Mode.SUM || key.mode() == SortKey.Mode.AVG;
+  private static boolean supportsType(SortKey key, FieldType type) {
+    return (type == FieldType.GEO_POINT) == (key.origin() != null)
+        && !(key.isArithmetic() && type.isStoredAsTerm());
+  }
+
+  /**
+   * Beside other types a float is shown as a double, whose text every mapping reads back exactly.
+   */
+  private Object decodeValue(long storedValue) {
+    return field.type() == FieldType.FLOAT && commonType != FieldType.FLOAT
+        ? (Object) field.type().decodeDouble(storedValue)
+        : Values.decode(field.type(), storedValue);
   }
 
   private Object deriveFromSeqNo(SnapshotSearcher searcher, long seqNo) throws IOException {
@@ -182,7 +202,10 @@ final class SortSource {
     FieldType type = field.type();
     int count = values.docValueCount();
     if (key.origin() == null && (count == 1 || key.mode() == SortKey.Mode.MIN)) {
-      return Values.decode(type, values.nextValue());
+      return decodeValue(values.nextValue());
+    }
+    if (key.origin() == null && key.isArithmetic() && !type.isFloatingPoint()) {
+      return reduceIntegers(values);
     }
     var statistics = new DoubleSummaryStatistics();
     long lastValue = 0;
@@ -201,10 +224,28 @@ final class SortSource {
       return reduced;
     }
     if (key.mode() == SortKey.Mode.MAX) {
-      return Values.decode(type, lastValue);
+      return decodeValue(lastValue);
     }
-    return Values.decode(
-        type, type.isFloatingPoint() ? type.encodeDouble(reduced) : Math.round(reduced));
+    return decodeValue(type.encodeDouble(reduced));
+  }
+
+  /**
+   * Returns the exact sum, limited to the range of a long, or the average, with halves rounded up.
+   */
+  private long reduceIntegers(SortedNumericDocValues values) throws IOException {
+    BigDecimal sum = BigDecimal.ZERO;
+    for (int i = 0; i < values.docValueCount(); i++) {
+      sum = sum.add(BigDecimal.valueOf(values.nextValue()));
+    }
+    if (key.mode() == SortKey.Mode.AVG) {
+      return sum.divide(
+              BigDecimal.valueOf(values.docValueCount()),
+              sum.signum() < 0 ? RoundingMode.HALF_DOWN : RoundingMode.HALF_UP)
+          .longValue();
+    }
+    return sum.min(BigDecimal.valueOf(Long.MAX_VALUE))
+        .max(BigDecimal.valueOf(Long.MIN_VALUE))
+        .longValue();
   }
 
   private double decodeDouble(long storedValue) {
@@ -224,7 +265,10 @@ final class SortSource {
       return parseText(key.missing());
     }
     boolean isLargest = key.missing().equals(SortKey.LAST) != key.descending();
-    return switch (field.type()) {
+    // A sum of 32-bit integers can exceed their range.
+    return switch (commonType.isIntegral() && key.mode() == SortKey.Mode.SUM
+        ? FieldType.LONG
+        : commonType) {
       case KEYWORD, TEXT, IP -> null;
       case GEO_POINT -> Double.POSITIVE_INFINITY;
       case FLOAT, DOUBLE -> isLargest ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
@@ -238,26 +282,54 @@ final class SortSource {
       case KEYWORD, TEXT -> text;
       case IP -> IpAddress.parse(text);
       case GEO_POINT -> ValueParser.parseDouble(field.name(), text);
-      default -> Values.decode(field.type(), parser.parseStoredValue(field, text));
+      case DATE, BOOLEAN -> parser.parseStoredValue(field, text);
+      default ->
+          commonType == FieldType.FLOAT
+              ? decodeValue(parser.parseStoredValue(field, text))
+              : parseNumber(text);
     };
   }
 
-  private static MappedField resolveField(SortKey key, Mapping mapping) {
+  /** Does not round to the type of this mapping, because the value may come from another one. */
+  private Object parseNumber(String text) {
+    double value = ValueParser.parseDouble(field.name(), text) + 0.0;
+    if (value == Math.rint(value) && Math.abs(value) <= 0x1p63) {
+      long integer =
+          INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE
+              ? Long.parseLong(text)
+              : (long) value;
+      if (field.type().isIntegral() || (hasSeveralTypes && integer != (long) value)) {
+        return integer;
+      }
+    }
+    return value;
+  }
+
+  private static MappedField resolveField(SortKey key, FieldLookup lookup) {
     String name = key.field();
     MappedField field =
         switch (name) {
           case SortKey.SCORE -> Fields.createField(name, FieldType.FLOAT);
           case "_doc" -> Fields.createField(name, FieldType.LONG);
           case "_id", "_index", "_shard_doc" -> Fields.createField(name, FieldType.KEYWORD);
-          default -> Fields.findDocValuesField(mapping, name);
+          default -> Fields.findDocValuesField(lookup.getMapping(), name);
         };
     if (field != null) {
       return field;
     }
     if (key.unmappedType() == null) {
-      throw new ConvoyException(
-          ErrorCode.QUERY_SHARD, "No mapping found for [" + name + "] in order to sort on");
+      lookup.reportMismatch(
+          name,
+          new ConvoyException(
+              ErrorCode.QUERY_SHARD, "No mapping found for [" + name + "] in order to sort on"));
     }
-    return Fields.createField(name, key.unmappedType());
+    FieldType fallbackType =
+        key.origin() != null
+            ? FieldType.GEO_POINT
+            : Objects.requireNonNullElse(key.unmappedType(), FieldType.LONG);
+    return lookup.listTargetDefinitions(name).stream()
+        .filter(other -> supportsType(key, other.type()))
+        .findFirst()
+        .orElseGet(() -> Fields.createField(name, fallbackType));
   }
 }

@@ -7,22 +7,15 @@ import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.cfg.JsonNodeFeature;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The {@code _source} option: which parts of a stored source a response shows. */
 public record SourceFilter(boolean enabled, List<String> includes, List<String> excludes) {
   private static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
   private static final SourceFilter NONE = new SourceFilter(false, List.of(), List.of());
 
-  /** Keeps every digit of a decimal number. */
-  private static final ObjectReader SOURCE_READER =
-      Json.MAPPER.reader().with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+  private static final int INITIAL_OUTPUT_BYTES = 1_024;
 
   public SourceFilter {
     SearchLimits.checkLimit(
@@ -40,8 +33,16 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     Options options = Options.parse("_source", body, "includes", "excludes", "include", "exclude");
     return new SourceFilter(
         true,
-        options.getStrings(options.has("include") ? "include" : "includes"),
-        options.getStrings(options.has("exclude") ? "exclude" : "excludes"));
+        readPatterns(options, "includes", "include"),
+        readPatterns(options, "excludes", "exclude"));
+  }
+
+  private static List<String> readPatterns(Options options, String key, String alias) {
+    if (options.has(key) && options.has(alias)) {
+      throw Options.createError(
+          "[_source] does not support [%s] together with [%s]".formatted(key, alias));
+    }
+    return options.getStrings(options.has(alias) ? alias : key);
   }
 
   /** Returns {@code document} with the filtered source, which is empty if it is disabled. */
@@ -51,8 +52,12 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     }
     byte[] source = new byte[0];
     if (enabled) {
-      JsonNode tree = SOURCE_READER.readTree(document.source());
-      source = Json.MAPPER.writeValueAsBytes(filterObject(tree, "", includes.isEmpty()));
+      var output = new JsonOutput(Math.min(document.source().length, INITIAL_OUTPUT_BYTES));
+      try (JsonParser parser = Json.MAPPER.createParser(document.source())) {
+        parser.nextToken();
+        new SourceCopier(this, parser, output.getGenerator()).copyRoot();
+      }
+      source = output.finish().toByteArray();
     }
     return new StoredDocument(
         document.id(), document.seqNo(), document.primaryTerm(), document.version(), source);
@@ -66,42 +71,12 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     }
   }
 
-  private ObjectNode filterObject(JsonNode object, String prefix, boolean parentIncluded) {
-    ObjectNode filtered = Json.MAPPER.createObjectNode();
-    for (Map.Entry<String, JsonNode> property : object.properties()) {
-      String path = prefix + property.getKey();
-      if (!matchesPathOrParent(excludes, path)) {
-        boolean included = parentIncluded || matchesPathOrParent(includes, path);
-        JsonNode value = filterValue(property.getValue(), path, included);
-        if (value != null) {
-          filtered.set(property.getKey(), value);
-        }
-      }
-    }
-    return filtered;
+  boolean includesPath(String path) {
+    return includes.isEmpty() || matchesPathOrParent(includes, path);
   }
 
-  /** Returns null if nothing of {@code value} is selected. */
-  private @Nullable JsonNode filterValue(JsonNode value, String path, boolean included) {
-    if (!value.isContainer()) {
-      return included ? value : null;
-    }
-    JsonNode filtered =
-        value.isObject()
-            ? filterObject(value, path + ".", included)
-            : filterArray(value, path, included);
-    return included || !filtered.isEmpty() ? filtered : null;
-  }
-
-  private ArrayNode filterArray(JsonNode array, String path, boolean included) {
-    ArrayNode filtered = Json.MAPPER.createArrayNode();
-    for (JsonNode element : array) {
-      JsonNode value = filterValue(element, path, included);
-      if (value != null) {
-        filtered.add(value);
-      }
-    }
-    return filtered;
+  boolean excludesPath(String path) {
+    return matchesPathOrParent(excludes, path);
   }
 
   /** Parents are checked too because a property name may itself contain dots. */

@@ -61,7 +61,9 @@ public record TopHits(List<Hit> hits, float maxScore) {
     StoredDocument document = hit.getFetchedDocument();
     json.writeStartObject();
     json.writeStringProperty("_index", hit.indexName());
-    json.writeStringProperty("_id", document.id());
+    if (request.showsId()) {
+      json.writeStringProperty("_id", document.id());
+    }
     if (request.showsVersion()) {
       json.writeNumberProperty("_version", document.version());
     }

@@ -4,7 +4,7 @@ import dev.convoy.index.document.GeoPoint;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
-import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ConvoyException;
@@ -45,7 +45,7 @@ public final class GeoQueries {
     };
   }
 
-  static Query compileBoundingBox(JsonNode body, Mapping mapping) {
+  static Query compileBoundingBox(JsonNode body, FieldLookup lookup) {
     String type = "geo_bounding_box";
     FieldClause clause = parseClause(type, body);
     String name = clause.field();
@@ -57,10 +57,10 @@ public final class GeoQueries {
     var query =
         new ValueQuery(
             name, createBoxPredicate(box), chooseByLayout(name, pointQuery, docValuesQuery));
-    return applyClauseOptions(type, clause, mapping, query);
+    return applyClauseOptions(type, clause, lookup, query);
   }
 
-  static Query compileDistance(JsonNode body, Mapping mapping) {
+  static Query compileDistance(JsonNode body, FieldLookup lookup) {
     String type = "geo_distance";
     FieldClause clause = parseClause(type, body, "distance", "distance_type");
     String name = clause.field();
@@ -73,7 +73,7 @@ public final class GeoQueries {
     Query pointQuery =
         LatLonPoint.newDistanceQuery(name, center.latitude(), center.longitude(), meters);
     var query = new DeferredQuery(name, _ -> chooseByLayout(name, pointQuery, docValuesQuery));
-    return applyClauseOptions(type, clause, mapping, query);
+    return applyClauseOptions(type, clause, lookup, query);
   }
 
   /** The memory tail has doc values but no points. */
@@ -137,8 +137,8 @@ public final class GeoQueries {
     String topKey = startsLeft ? "top_left" : "top_right";
     String bottomKey = startsLeft ? "bottom_right" : "bottom_left";
     Options corners = Options.parse(type, node, topKey, bottomKey);
-    GeoPoint top = GeoPoint.parse(corners.require(topKey));
-    GeoPoint bottom = GeoPoint.parse(corners.require(bottomKey));
+    GeoPoint top = GeoPoint.parseCorner(corners.require(topKey), true, !startsLeft);
+    GeoPoint bottom = GeoPoint.parseCorner(corners.require(bottomKey), false, startsLeft);
     return createBox(
         bottom.latitude(),
         top.latitude(),
@@ -155,14 +155,19 @@ public final class GeoQueries {
   }
 
   private static Query applyClauseOptions(
-      String type, FieldClause clause, Mapping mapping, Query query) {
+      String type, FieldClause clause, FieldLookup lookup, Query query) {
     String name = clause.field();
-    MappedField field = mapping.findField(name);
+    MappedField field = lookup.getMapping().findField(name);
     if (field == null) {
-      if (clause.options().getBoolean("ignore_unmapped", false)) {
-        return MatchNoDocsQuery.INSTANCE;
+      if (!clause.options().getBoolean("ignore_unmapped", false)) {
+        lookup.reportMismatch(
+            name,
+            new ConvoyException(ErrorCode.QUERY_SHARD, "failed to find geo field [" + name + "]"));
       }
-      throw new ConvoyException(ErrorCode.QUERY_SHARD, "failed to find geo field [" + name + "]");
+      return MatchNoDocsQuery.INSTANCE;
+    }
+    if (!Fields.isSearchable(field)) {
+      throw TermQueries.createNotIndexedError(name);
     }
     if (field.type() != FieldType.GEO_POINT) {
       throw Fields.createTypeError(field, type);

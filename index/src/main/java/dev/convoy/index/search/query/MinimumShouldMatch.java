@@ -5,6 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.Query;
 
 /** The {@code minimum_should_match} syntax: {@code 2}, {@code -25%} or {@code 2<-1 5<80%}. */
@@ -17,6 +18,9 @@ final class MinimumShouldMatch {
 
   /** Applies the option, if present, to the optional clauses of a boolean query. */
   static Query apply(Query query, Options options) {
+    if (options.has(OPTION) && query instanceof BoostQuery boosted) {
+      return new BoostQuery(apply(boosted.getQuery(), options), boosted.getBoost());
+    }
     if (!options.has(OPTION) || !(query instanceof BooleanQuery bool)) {
       return query;
     }

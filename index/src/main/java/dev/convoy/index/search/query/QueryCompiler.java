@@ -1,6 +1,6 @@
 package dev.convoy.index.search.query;
 
-import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.search.common.ValueParser;
@@ -33,34 +33,37 @@ public final class QueryCompiler {
               "must_not",
               Occur.MUST_NOT));
 
-  private final Mapping mapping;
+  private final FieldLookup lookup;
+  private final boolean compilesSuperset;
   private final TermQueries termQueries;
   private final TextQueries textQueries;
   private int clauseCount;
+  private boolean isNegated;
 
-  private QueryCompiler(Mapping mapping, long nowMillis) {
-    this.mapping = mapping;
-    this.termQueries = new TermQueries(mapping, new ValueParser(nowMillis));
+  private QueryCompiler(FieldLookup lookup, long nowMillis, boolean compilesSuperset) {
+    this.lookup = lookup;
+    this.compilesSuperset = compilesSuperset;
+    this.termQueries = new TermQueries(lookup, new ValueParser(nowMillis));
     this.textQueries = new TextQueries(termQueries);
   }
 
   /** Compiles {@code query}. A missing node matches every document. */
-  public static Query compile(JsonNode query, Mapping mapping, long nowMillis) {
-    try {
-      return query.isMissingNode()
-          ? MatchAllDocsQuery.INSTANCE
-          : new QueryCompiler(mapping, nowMillis).compileClause(query, 1);
-    } catch (IndexSearcher.TooManyClauses tooMany) {
-      throw createClauseLimitError();
-    } catch (IllegalArgumentException | TooComplexToDeterminizeException rejected) {
-      throw new ConvoyException(
-          ErrorCode.QUERY_SHARD, "failed to create query: " + rejected.getMessage());
-    }
+  public static Query compile(JsonNode query, FieldLookup lookup, long nowMillis) {
+    return new QueryCompiler(lookup, nowMillis, false).compileRoot(query);
+  }
+
+  /**
+   * Returns a query that matches whatever {@code query} could match if its rejected clauses were
+   * valid.
+   */
+  public static Query compileSuperset(JsonNode query, FieldLookup lookup, long nowMillis) {
+    return new QueryCompiler(lookup, nowMillis, true).compileRoot(query);
   }
 
   static ConvoyException createClauseLimitError() {
     return new ConvoyException(
-        ErrorCode.TOO_MANY_CLAUSES,
+        400,
+        "too_many_clauses",
         "the query has more than [" + SearchLimits.MAX_CLAUSE_COUNT + "] clauses");
   }
 
@@ -72,7 +75,32 @@ public final class QueryCompiler {
     return boost == 1 ? query : new BoostQuery(query, boost);
   }
 
+  private Query compileRoot(JsonNode query) {
+    return query.isMissingNode() ? MatchAllDocsQuery.INSTANCE : compileClause(query, 1);
+  }
+
   private Query compileClause(JsonNode clause, int depth) {
+    ConvoyException rejection;
+    try {
+      return dispatchClause(clause, depth);
+    } catch (ConvoyException invalid) {
+      rejection = invalid;
+    } catch (IndexSearcher.TooManyClauses tooMany) {
+      rejection = createClauseLimitError();
+    } catch (TooComplexToDeterminizeException tooComplex) {
+      rejection = new ConvoyException(ErrorCode.QUERY_SHARD, "a pattern has too many wildcards");
+    } catch (IllegalArgumentException invalid) {
+      rejection =
+          new ConvoyException(
+              ErrorCode.QUERY_SHARD, "failed to create query: " + invalid.getMessage());
+    }
+    if (!compilesSuperset) {
+      throw rejection;
+    }
+    return isNegated ? MatchNoDocsQuery.INSTANCE : MatchAllDocsQuery.INSTANCE;
+  }
+
+  private Query dispatchClause(JsonNode clause, int depth) {
     SearchLimits.checkLimit("query nesting depth", depth, SearchLimits.MAX_NESTING_DEPTH);
     if (clauseCount++ > SearchLimits.MAX_CLAUSE_COUNT) {
       throw createClauseLimitError();
@@ -101,8 +129,8 @@ public final class QueryCompiler {
       case "match_phrase" -> textQueries.compileMatchPhrase(body);
       case "multi_match" -> textQueries.compileMultiMatch(body);
       case "query_string" -> QueryStringCompiler.compile(body, termQueries);
-      case "geo_bounding_box" -> GeoQueries.compileBoundingBox(body, mapping);
-      case "geo_distance" -> GeoQueries.compileDistance(body, mapping);
+      case "geo_bounding_box" -> GeoQueries.compileBoundingBox(body, lookup);
+      case "geo_distance" -> GeoQueries.compileDistance(body, lookup);
       default -> throw Options.createError("unknown or unsupported query [" + type + "]");
     };
   }
@@ -124,7 +152,10 @@ public final class QueryCompiler {
     boolean isPureNegative = true;
     for (Map.Entry<String, Occur> occurrence : OCCURRENCES.entrySet()) {
       for (JsonNode clause : Options.toList(options.get(occurrence.getKey()))) {
-        builder.add(compileClause(clause, depth + 1), occurrence.getValue());
+        isNegated ^= occurrence.getValue() == Occur.MUST_NOT;
+        Query compiled = compileClause(clause, depth + 1);
+        isNegated ^= occurrence.getValue() == Occur.MUST_NOT;
+        builder.add(compiled, occurrence.getValue());
         isEmpty = false;
         isPureNegative &= occurrence.getValue() == Occur.MUST_NOT;
       }

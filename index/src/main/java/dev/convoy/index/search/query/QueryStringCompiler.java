@@ -9,14 +9,18 @@ import dev.convoy.index.search.query.TermQueries.Bound;
 import dev.convoy.index.search.query.TextQueries.MatchMode;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.queryparser.classic.QueryParser;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
@@ -28,12 +32,15 @@ final class QueryStringCompiler extends QueryParser {
   /** The field that the parser reports for a term without one. No mapped field is blank. */
   private static final String DEFAULT_FIELD = "";
 
+  private static final Pattern ERROR_POSITION = Pattern.compile(" at line \\d+, column \\d+");
+
   private final TermQueries terms;
   private final TextQueries texts;
   private final Map<String, Float> defaultFields;
   private final boolean searchesAllFields;
   private final MatchMode mode;
   private final float tieBreaker;
+  private final boolean analyzesPrefixes;
   private int leafCount;
 
   private QueryStringCompiler(Options options, TermQueries terms) {
@@ -47,12 +54,13 @@ final class QueryStringCompiler extends QueryParser {
     this.searchesAllFields = patterns.contains("*");
     this.mode = MatchMode.parse(options, "default_operator", searchesAllFields);
     this.tieBreaker = (float) options.getDouble("tie_breaker", 0);
+    this.analyzesPrefixes = options.getBoolean("analyze_wildcard", false);
     setDefaultOperator(mode.operator() == Occur.MUST ? Operator.AND : Operator.OR);
     setSplitOnWhitespace(false);
   }
 
   static Query compile(JsonNode body, TermQueries terms) {
-    // The built-in analyzers only normalize a wildcard term, with or without analyze_wildcard.
+
     Options options =
         Options.parse(
             "query_string",
@@ -68,6 +76,10 @@ final class QueryStringCompiler extends QueryParser {
             "tie_breaker",
             "time_zone",
             "boost");
+    if (options.has("default_field") && !options.getStrings("fields").isEmpty()) {
+      throw Options.createError(
+          "[query_string] does not support [fields] together with [default_field]");
+    }
     String text = TextQueries.getQueryText(options);
     // The parser recurses once per open parenthesis.
     SearchLimits.checkLimit(
@@ -80,8 +92,9 @@ final class QueryStringCompiler extends QueryParser {
       return QueryCompiler.applyBoost(
           LongRangeQuery.addSetFilter(MinimumShouldMatch.apply(query, options)), options);
     } catch (ParseException malformed) {
-      String reason = String.valueOf(malformed.getMessage()).lines().findFirst().orElseThrow();
-      throw new ConvoyException(ErrorCode.QUERY_SHARD, reason);
+      throw malformed.getCause() instanceof IndexSearcher.TooManyClauses
+          ? QueryCompiler.createClauseLimitError()
+          : createSyntaxError(text, malformed);
     }
   }
 
@@ -121,7 +134,9 @@ final class QueryStringCompiler extends QueryParser {
 
   @Override
   protected @Nullable Query getPrefixQuery(String field, String prefix) {
-    return getWildcardQuery(field, TermQueries.escapeWildcards(prefix) + "*");
+    return analyzesPrefixes
+        ? combineLenientFields(field, name -> createAnalyzedPrefix(name, prefix))
+        : getWildcardQuery(field, TermQueries.escapeWildcards(prefix) + "*");
   }
 
   @Override
@@ -157,6 +172,35 @@ final class QueryStringCompiler extends QueryParser {
     return builder.build();
   }
 
+  private static ConvoyException createSyntaxError(String text, ParseException error) {
+    Matcher position = ERROR_POSITION.matcher(String.valueOf(error.getCause()));
+    return new ConvoyException(
+        ErrorCode.QUERY_SHARD,
+        ("failed to parse query [%.256s]%s: close each quote, parenthesis and bracket, give each operator its terms,"
+                + " and escape reserved characters such as : and / with a backslash")
+            .formatted(text, position.find() ? position.group() : ""));
+  }
+
+  /** The last token of {@code prefix} is a prefix, and the others are whole terms. */
+  private @Nullable Query createAnalyzedPrefix(String name, String prefix) {
+    MappedField mapped = terms.lookup().getMapping().findField(name);
+    List<String> tokens =
+        mapped != null && mapped.type() == FieldType.TEXT
+            ? TextQueries.analyzeText(mode.selectAnalyzer(mapped), name, prefix)
+            : List.of(prefix);
+    if (tokens.isEmpty()) {
+      return null;
+    }
+    List<Query> clauses = new ArrayList<>();
+    for (int i = 0; i < tokens.size() - 1; i++) {
+      clauses.add(terms.createTerm(name, tokens.get(i), mode.lenient()));
+    }
+
+    clauses.add(
+        terms.createWildcard(name, TermQueries.escapeWildcards(tokens.getLast()) + "*", false));
+    return TextQueries.combineClauses(clauses, mode.operator());
+  }
+
   /** Compiles a term such as {@code >=10}. */
   private @Nullable Query getComparisonQuery(String field, String text) {
     boolean inclusive = text.length() > 2 && text.charAt(1) == '=';
@@ -166,7 +210,8 @@ final class QueryStringCompiler extends QueryParser {
         : getRangeQuery(field, null, value, true, inclusive);
   }
 
-  private @Nullable Query combineLenientFields(String field, Function<String, Query> factory) {
+  private @Nullable Query combineLenientFields(
+      String field, Function<String, @Nullable Query> factory) {
     return combineFields(field, name -> mode.applyLeniency(() -> factory.apply(name)));
   }
 
@@ -181,7 +226,7 @@ final class QueryStringCompiler extends QueryParser {
   }
 
   private String normalizeTerm(String name, String text) {
-    MappedField mapped = terms.mapping().findField(name);
+    MappedField mapped = terms.lookup().getMapping().findField(name);
     return mapped == null || mapped.type() != FieldType.TEXT
         ? text
         : mode.selectAnalyzer(mapped).normalize(name, text).utf8ToString();

@@ -5,6 +5,7 @@ import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
@@ -15,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Queries on values that are not analyzed. An unmapped field matches nothing. */
-record TermQueries(Mapping mapping, ValueParser parser) {
+record TermQueries(FieldLookup lookup, ValueParser parser) {
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
 
@@ -48,7 +50,7 @@ record TermQueries(Mapping mapping, ValueParser parser) {
 
   /** Returns an instance that applies the {@code time_zone} and {@code format} options. */
   TermQueries withDateOptions(Options options) {
-    return new TermQueries(mapping, new ValueParser(parser.nowMillis(), options));
+    return new TermQueries(lookup, new ValueParser(parser.nowMillis(), options));
   }
 
   Query compileTerm(JsonNode body) {
@@ -57,7 +59,7 @@ record TermQueries(Mapping mapping, ValueParser parser) {
     Query query =
         clause.options().getBoolean("case_insensitive", false)
             ? createWildcard(clause.field(), escapeWildcards(value), true)
-            : createTerm(clause.field(), value);
+            : createTerm(clause.field(), value, false);
     return QueryCompiler.applyBoost(query, clause.options());
   }
 
@@ -92,8 +94,8 @@ record TermQueries(Mapping mapping, ValueParser parser) {
             "format",
             "time_zone",
             "boost");
-    Bound lower = readBound(options, "gt", "gte", "from", "include_lower");
-    Bound upper = readBound(options, "lt", "lte", "to", "include_upper");
+    Bound lower = readBound(entry.getValue(), "gt", "gte", "from", "include_lower");
+    Bound upper = readBound(entry.getValue(), "lt", "lte", "to", "include_upper");
     Query query = withDateOptions(options).createRange(entry.getKey(), lower, upper);
     return QueryCompiler.applyBoost(query, options);
   }
@@ -114,15 +116,19 @@ record TermQueries(Mapping mapping, ValueParser parser) {
   }
 
   @Nullable MappedField findSearchableField(String name) {
-    MappedField field = Fields.findField(mapping, name);
+    MappedField field = Fields.findField(lookup.getMapping(), name);
     if (field == null ? Mapping.isMetadataField(name) : !Fields.isSearchable(field)) {
-      throw ConvoyException.illegalArgument(
-          "this query cannot search field [" + name + "] because it is not indexed");
+      throw createNotIndexedError(name);
     }
     return field;
   }
 
-  Query createTerm(String name, String text) {
+  static ConvoyException createNotIndexedError(String name) {
+    return ConvoyException.illegalArgument(
+        "this query cannot search field [" + name + "] because it is not indexed");
+  }
+
+  Query createTerm(String name, String text, boolean lenient) {
     if (name.equals("_id") || name.equals("_index")) {
       return createTerms(name, List.of(text));
     }
@@ -133,13 +139,16 @@ record TermQueries(Mapping mapping, ValueParser parser) {
     return switch (field.type()) {
       case TEXT -> new TermQuery(new Term(name, text));
       case KEYWORD -> new ConstantScoreQuery(new TermQuery(new Term(name, text)));
-      case IP -> createAddressSet(name, List.of(text));
+      case IP -> createAddressSet(name, List.of(text), lenient);
       case GEO_POINT -> throw Fields.createTypeError(field, "term");
-      default -> createNumericRange(field, new Bound(text, true), new Bound(text, true));
+      default -> createNumericTerm(lookup.addTargetFormats(field), text, lenient);
     };
   }
 
   Query createRange(String name, Bound lower, Bound upper) {
+    if (lower.text == null && upper.text == null) {
+      return createExists(name);
+    }
     MappedField field = findSearchableField(name);
     if (field == null) {
       return MatchNoDocsQuery.INSTANCE;
@@ -152,20 +161,21 @@ record TermQueries(Mapping mapping, ValueParser parser) {
           TermRangeQuery.newStringRange(
               name, encodeAddress(lower), encodeAddress(upper), lower.inclusive, upper.inclusive);
       case GEO_POINT -> throw Fields.createTypeError(field, "range");
-      default -> createNumericRange(field, lower, upper);
+      default -> createNumericRange(lookup.addTargetFormats(field), lower, upper);
     };
   }
 
   /** {@code pattern} names fields or objects and may contain wildcards. */
   Query createExists(String pattern) {
     var builder = new BooleanQuery.Builder();
+    Mapping mapping = lookup.getMapping();
     boolean isLeaf = mapping.findField(pattern) != null;
     for (String name : isLeaf ? List.of(pattern) : mapping.listFieldNames()) {
       if (Wildcards.matches(pattern, name) || Wildcards.matches(pattern + ".*", name)) {
         builder.add(new DeferredQuery(name, _ -> _ -> new FieldExistsQuery(name)), Occur.SHOULD);
       }
     }
-    return Set.of("_id", "_index", ShardSnapshot.SEQ_NO_FIELD).contains(pattern)
+    return Set.of("_id", "_index", "_version", ShardSnapshot.SEQ_NO_FIELD).contains(pattern)
         ? MatchAllDocsQuery.INSTANCE
         : new ConstantScoreQuery(builder.build());
   }
@@ -173,7 +183,7 @@ record TermQueries(Mapping mapping, ValueParser parser) {
   Query createWildcard(String name, String pattern, boolean ignoreCase) {
     SearchLimits.checkLimit("pattern length", pattern.length(), SearchLimits.MAX_PATTERN_LENGTH);
     if (name.equals("_index")) {
-      return createIndexFilter(List.of(pattern));
+      return createIndexFilter(List.of(ignoreCase ? pattern.toLowerCase(Locale.ROOT) : pattern));
     }
     MappedField field = findSearchableField(name);
     if (field == null) {
@@ -222,9 +232,9 @@ record TermQueries(Mapping mapping, ValueParser parser) {
     }
     return switch (field.type()) {
       case TEXT, KEYWORD -> createTermSet(name, values);
-      case IP -> createAddressSet(name, values);
+      case IP -> createAddressSet(name, values, false);
       case GEO_POINT -> throw Fields.createTypeError(field, "terms");
-      default -> createNumericSet(name, values);
+      default -> createNumericSet(lookup.addTargetFormats(field), values);
     };
   }
 
@@ -240,18 +250,22 @@ record TermQueries(Mapping mapping, ValueParser parser) {
   }
 
   /** Each value is an address or a CIDR block. */
-  private static Query createAddressSet(String name, List<String> values) {
+  private Query createAddressSet(String name, List<String> values, boolean lenient) {
     var builder = new BooleanQuery.Builder();
     List<String> terms = new ArrayList<>();
     for (String value : values) {
-      if (value.contains("/")) {
-        List<IpAddress> block = IpAddress.parseBlock(value);
-        builder.add(
-            TermRangeQuery.newStringRange(
-                name, block.getFirst().term(), block.getLast().term(), true, true),
-            Occur.SHOULD);
-      } else {
-        terms.add(IpAddress.parse(value).term());
+      try {
+        if (value.contains("/")) {
+          List<IpAddress> block = IpAddress.parseBlock(value);
+          builder.add(
+              TermRangeQuery.newStringRange(
+                  name, block.getFirst().term(), block.getLast().term(), true, true),
+              Occur.SHOULD);
+        } else {
+          terms.add(IpAddress.parse(value).term());
+        }
+      } catch (ConvoyException invalid) {
+        reportInvalidTerm(name, value, invalid, lenient);
       }
     }
     return new ConstantScoreQuery(builder.add(createTermSet(name, terms), Occur.SHOULD).build());
@@ -262,11 +276,11 @@ record TermQueries(Mapping mapping, ValueParser parser) {
   }
 
   /** A date without a time of day is a range; every other value is one doc value. */
-  private Query createNumericSet(String name, List<String> values) {
+  private Query createNumericSet(MappedField field, List<String> values) {
     var builder = new BooleanQuery.Builder();
     LongStream.Builder exactValues = LongStream.builder();
     for (String value : values) {
-      if (createTerm(name, value) instanceof LongRangeQuery range) {
+      if (createNumericTerm(field, value, false) instanceof LongRangeQuery range) {
         if (range.min == range.max) {
           exactValues.add(range.min);
         } else {
@@ -274,7 +288,7 @@ record TermQueries(Mapping mapping, ValueParser parser) {
         }
       }
     }
-    builder.add(LongRangeQuery.createSet(name, exactValues.build()), Occur.SHOULD);
+    builder.add(LongRangeQuery.createSet(field.name(), exactValues.build()), Occur.SHOULD);
     return new ConstantScoreQuery(builder.build());
   }
 
@@ -304,6 +318,22 @@ record TermQueries(Mapping mapping, ValueParser parser) {
         });
   }
 
+  private Query createNumericTerm(MappedField field, String text, boolean lenient) {
+    try {
+      return createNumericRange(field, new Bound(text, true), new Bound(text, true));
+    } catch (ConvoyException invalid) {
+      reportInvalidTerm(field.name(), text, invalid, lenient);
+      return MatchNoDocsQuery.INSTANCE;
+    }
+  }
+
+  /** No document has a term that the type of its field cannot hold. */
+  private void reportInvalidTerm(String name, String text, ConvoyException error, boolean lenient) {
+    if (!lenient) {
+      lookup.reportMismatch(name + ":" + text, error);
+    }
+  }
+
   private Query createNumericRange(MappedField field, Bound lower, Bound upper) {
     BigDecimal min = MIN_LONG;
     BigDecimal max = MAX_LONG;
@@ -326,17 +356,25 @@ record TermQueries(Mapping mapping, ValueParser parser) {
         : lowerBound.setScale(0, RoundingMode.FLOOR).add(BigDecimal.ONE);
   }
 
+  /** The legacy keys and the newer ones set the same two properties, so the last one wins. */
   private static Bound readBound(
-      Options options, String exclusiveKey, String inclusiveKey, String legacyKey, String flagKey) {
+      JsonNode body, String exclusiveKey, String inclusiveKey, String legacyKey, String flagKey) {
+    Options options = Options.wrap("range", body);
     if (options.has(exclusiveKey) && options.has(inclusiveKey)) {
       throw Options.createError(
           "[range] does not support [%s] together with [%s]".formatted(exclusiveKey, inclusiveKey));
     }
-    if (options.has(exclusiveKey)) {
-      return new Bound(options.getString(exclusiveKey), false);
+    String text = null;
+    boolean inclusive = true;
+    for (String key : body.propertyNames()) {
+      if (key.equals(flagKey)) {
+        inclusive = options.getBoolean(key, inclusive);
+      } else if ((key.equals(inclusiveKey) || key.equals(exclusiveKey) || key.equals(legacyKey))
+          && options.has(key)) {
+        text = options.getString(key);
+        inclusive = key.equals(legacyKey) ? inclusive : key.equals(inclusiveKey);
+      }
     }
-    return options.has(inclusiveKey)
-        ? new Bound(options.getString(inclusiveKey), true)
-        : new Bound(options.findString(legacyKey), options.getBoolean(flagKey, true));
+    return new Bound(text, inclusive);
   }
 }

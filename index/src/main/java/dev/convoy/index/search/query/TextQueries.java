@@ -3,10 +3,14 @@ package dev.convoy.index.search.query;
 import dev.convoy.index.mapping.Analyzers;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Wildcards;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +18,10 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
@@ -51,7 +58,7 @@ record TextQueries(TermQueries terms) {
       return analyzer == null ? field.getSearchAnalyzer() : analyzer;
     }
 
-    Query applyLeniency(Supplier<Query> factory) {
+    @Nullable Query applyLeniency(Supplier<@Nullable Query> factory) {
       try {
         return factory.get();
       } catch (ConvoyException invalidValue) {
@@ -124,13 +131,21 @@ record TextQueries(TermQueries terms) {
       float boost = parts.length == 1 ? 1 : Options.parseDecimal("boost", parts[1]).floatValue();
       String pattern = parts[0];
       for (String name :
-          pattern.contains("*") ? terms.mapping().listFieldNames() : List.of(pattern)) {
-        if (Wildcards.matches(pattern, name)) {
+          pattern.contains("*") ? terms.lookup().getMapping().listFieldNames() : List.of(pattern)) {
+        if (Wildcards.matches(pattern, name) && isSelectable(name, pattern.contains("*"))) {
           boosts.merge(name, boost, (first, second) -> first * second);
         }
       }
     }
     return boosts;
+  }
+
+  /** An unmapped field is omitted, and a wildcard also omits fields that take no term query. */
+  private boolean isSelectable(String name, boolean byWildcard) {
+    MappedField field = terms.lookup().getMapping().findField(name);
+    return field == null
+        ? Mapping.isMetadataField(name)
+        : !byWildcard || (Fields.isSearchable(field) && field.type() != FieldType.GEO_POINT);
   }
 
   /** Scores by the best field. Returns null if {@code factory} does so for every field. */
@@ -151,9 +166,9 @@ record TextQueries(TermQueries terms) {
 
   /** Returns null if {@code text} has no tokens. */
   @Nullable Query createMatch(String name, String text, MatchMode mode) {
-    MappedField field = terms.mapping().findField(name);
+    MappedField field = terms.lookup().getMapping().findField(name);
     if (field == null || field.type() != FieldType.TEXT || !field.indexed()) {
-      return mode.applyLeniency(() -> terms.createTerm(name, text));
+      return mode.applyLeniency(() -> createExactMatch(name, text, mode));
     }
     var builder = new QueryBuilder(mode.selectAnalyzer(field));
     return mode.isPhrase
@@ -166,6 +181,47 @@ record TextQueries(TermQueries terms) {
     String text = options.getString("query");
     SearchLimits.checkLimit("[query] length", text.length(), SearchLimits.MAX_QUERY_TEXT_LENGTH);
     return text;
+  }
+
+  /** Returns the tokens of {@code text}, in order. */
+  static List<String> analyzeText(Analyzer analyzer, String field, String text) {
+    List<String> tokens = new ArrayList<>();
+    try (TokenStream stream = analyzer.tokenStream(field, text)) {
+      CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
+      stream.reset();
+      while (stream.incrementToken()) {
+        tokens.add(term.toString());
+      }
+      stream.end();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return tokens;
+  }
+
+  /** Returns null if there is no clause. */
+  static @Nullable Query combineClauses(List<Query> clauses, Occur operator) {
+    if (clauses.size() < 2) {
+      return clauses.isEmpty() ? null : clauses.getFirst();
+    }
+    var builder = new BooleanQuery.Builder();
+    clauses.forEach(clause -> builder.add(clause, operator));
+    return builder.build();
+  }
+
+  /** A field without an analyzer of its own still applies the one that the query names. */
+  private @Nullable Query createExactMatch(String name, String text, MatchMode mode) {
+    MappedField field = terms.lookup().getMapping().findField(name);
+    if (mode.analyzer == null || field == null) {
+      return terms.createTerm(name, text, mode.lenient);
+    }
+    List<String> tokens = analyzeText(mode.analyzer, name, text);
+    if (mode.isPhrase && tokens.size() > 1) {
+      throw Fields.createTypeError(field, "a phrase of several terms");
+    }
+    return combineClauses(
+        tokens.stream().map(token -> terms.createTerm(name, token, mode.lenient)).toList(),
+        mode.operator);
   }
 
   private Query compileFields(

@@ -1,0 +1,107 @@
+package dev.convoy.index.search;
+
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.common.FieldDefinitions;
+import dev.convoy.index.search.common.FieldLookup;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Resolves the fields of a search once, on its coordinator, over all mappings of the target. Nodes
+ * need the result because each sees only the mappings of its own shards.
+ */
+public final class FieldResolver {
+  private final List<Mapping> newestFirst;
+  private final FieldDefinitions definitions = new FieldDefinitions();
+  private final Set<String> resolvedNames = new HashSet<>();
+
+  private FieldResolver(List<Mapping> newestFirst) {
+    this.newestFirst = newestFirst;
+  }
+
+  /**
+   * Returns {@code request} with the definitions of its fields, or itself if the indices have one
+   * mapping. Throws a 400 for a part of the request that no mapping accepts.
+   *
+   * @param indices the target, with each stream's generations from the oldest to the newest
+   */
+  public static SearchRequest resolveFields(
+      SearchRequest request, ClusterInfo cluster, List<IndexInfo> indices) {
+    if (!FeatureLevel.BRANCHES.isActive(cluster)) {
+      return request;
+    }
+    for (IndexInfo index : indices) {
+      if (!index.getMappingJson().equals(indices.getFirst().getMappingJson())) {
+        var resolver =
+            new FieldResolver(
+                indices.reversed().stream()
+                    .map(IndexInfo::getMappingJson)
+                    .distinct()
+                    .map(Mapping::parse)
+                    .toList());
+        resolver.validateRequest(request);
+        return request.withTargetFields(resolver.definitions);
+      }
+    }
+    return request;
+  }
+
+  /** Returns the indices of {@code shardIds} in an order that {@link #resolveFields} accepts. */
+  public static List<IndexInfo> listIndices(ClusterState state, Collection<ShardId> shardIds) {
+    return shardIds.stream()
+        .map(ShardId::indexUuid)
+        .distinct()
+        .flatMap(uuid -> Stream.ofNullable(state.indices().get(uuid)))
+        .sorted(Comparator.comparing(IndexInfo::getName))
+        .toList();
+  }
+
+  /** Compiles until no mismatch is common to all mappings, which the newest usually settles. */
+  private void validateRequest(SearchRequest request) {
+    Map<String, ConvoyException> commonMismatches = null;
+    ConvoyException firstRejection = null;
+    for (Mapping mapping : newestFirst) {
+      var lookup = new FieldLookup(mapping, this::listDefinitions);
+      try {
+        var _ = SearchPlan.compile(request, lookup);
+      } catch (ConvoyException rejection) {
+        firstRejection = Objects.requireNonNullElse(firstRejection, rejection);
+        continue;
+      }
+      commonMismatches = Objects.requireNonNullElse(commonMismatches, lookup.getMismatches());
+      commonMismatches.keySet().retainAll(lookup.getMismatches().keySet());
+      if (commonMismatches.isEmpty()) {
+        return;
+      }
+    }
+    throw firstRejection != null
+        ? firstRejection
+        : Objects.requireNonNull(commonMismatches).values().iterator().next();
+  }
+
+  private List<MappedField> listDefinitions(String name) {
+    if (resolvedNames.add(name)) {
+      for (Mapping mapping : newestFirst) {
+        MappedField field = mapping.findField(name);
+        if (field != null && field.type() != FieldType.TEXT) {
+          definitions.add(field);
+        }
+      }
+    }
+    return definitions.listDefinitions(name);
+  }
+}
