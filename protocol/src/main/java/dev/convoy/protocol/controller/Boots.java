@@ -1,6 +1,5 @@
 package dev.convoy.protocol.controller;
 
-import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
@@ -53,14 +52,17 @@ public final class Boots {
   }
 
   /**
-   * Runs the command of an operator or of the object store's check. Repeating it changes nothing.
+   * Returns a stamp that cluster {@code clusterUuid} cannot remember, to tell it of its restore.
    */
-  static void markRestored(Transaction transaction, String uuid) {
-    if (!FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
-      throw ConvoyException.illegalArgument(
-          "[mark_restored] requires that every cluster has been upgraded");
-    }
-    if (uuid.equals(transaction.getCluster().getUuid())) {
+  public static BootStamp createRestoreEvidence(String clusterUuid) {
+    return BootStamp.newBuilder().setClusterUuid(clusterUuid).setCount(Long.MAX_VALUE).build();
+  }
+
+  /** Takes a boot that a member, the object store or an operator knows as evidence of a restore. */
+  public static void checkBoot(Transaction transaction, BootStamp stamp) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (FeatureLevel.BRANCHES.isActive(cluster)
+        && isForgotten(cluster.getUuid(), cluster.getBoot(), stamp)) {
       markRestored(transaction);
     }
   }
@@ -69,7 +71,7 @@ public final class Boots {
    * Gives a cluster that has lost part of its past a new UUID, so that it neither proves nor
    * resumes its earlier epochs. A leader resigns, and can lead again only through a promotion.
    */
-  public static void markRestored(Transaction transaction) {
+  static void markRestored(Transaction transaction) {
     ClusterInfo before = transaction.getCluster();
     String uuid = ShardId.formatUuid(transaction.getRandom().nextLong());
     transaction.updateCluster(

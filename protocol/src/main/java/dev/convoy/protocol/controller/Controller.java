@@ -178,7 +178,7 @@ public final class Controller {
       case REMOVE_NODE -> Nodes.remove(transaction, command.getRemoveNode());
       case SET_FAILOVER_GROUP ->
           Leadership.setGroup(transaction, command.getSetFailoverGroup().getClustersList());
-      case MARK_RESTORED -> Boots.markRestored(transaction, command.getMarkRestored());
+      case CHECK_BOOT -> Boots.checkBoot(transaction, command.getCheckBoot());
       case ACCEPT_LOSS -> TailSources.acceptLoss(transaction);
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");
     }

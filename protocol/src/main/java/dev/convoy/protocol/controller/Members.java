@@ -71,7 +71,7 @@ public final class Members {
     updateMember(
         transaction,
         name,
-        member -> member.setBoot(member.getBoot().toBuilder().setCount(Long.MAX_VALUE)));
+        member -> member.setBoot(Boots.createRestoreEvidence(member.getBoot().getClusterUuid())));
   }
 
   /** Forgets the members outside the failover group whose seeds an operator has removed. */

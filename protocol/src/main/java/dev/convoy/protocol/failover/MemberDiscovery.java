@@ -47,9 +47,7 @@ final class MemberDiscovery {
    */
   static boolean compareBoots(Transaction transaction, FailoverMessage message) {
     ClusterInfo cluster = transaction.getCluster();
-    if (Boots.isForgotten(cluster.getUuid(), cluster.getBoot(), message.getReceiverBoot())) {
-      Boots.markRestored(transaction);
-    }
+    Boots.checkBoot(transaction, message.getReceiverBoot());
     return !Boots.isForgotten(
         message.getClusterUuid(),
         message.getBoot(),

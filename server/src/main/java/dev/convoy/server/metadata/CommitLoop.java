@@ -104,7 +104,7 @@ final class CommitLoop {
   <T> CompletableFuture<T> createResult() {
     var result = new CompletableFuture<T>();
     Runnable onStop =
-        () -> result.completeExceptionally(LeaderClient.createNotLeaderError(List.of()));
+        () -> result.completeExceptionally(new NotLeaderResponse(List.of()).toError());
     stopCallbacks.add(onStop);
     var _ = result.whenComplete((_, _) -> stopCallbacks.remove(onStop));
     if (stopped) {

@@ -30,13 +30,6 @@ final class LeaderClient {
     this.seeds = seeds;
   }
 
-  /**
-   * Returns the answer of a node that does not lead. {@code addresses} starts with its best guess.
-   */
-  static ConvoyException createNotLeaderError(List<String> addresses) {
-    return new ConvoyException(ErrorCode.NOT_CONTROLLER_LEADER, String.join(",", addresses));
-  }
-
   /** Returns whether {@code failure} means that the request did not get a leader's answer. */
   static boolean isRetryable(Throwable failure) {
     return failure instanceof TransportException
@@ -118,8 +111,9 @@ final class LeaderClient {
       return;
     }
     currentAddress = null;
-    if (failure.hasCode(ErrorCode.NOT_CONTROLLER_LEADER) && !failure.getReason().isEmpty()) {
-      controllerAddresses = List.of(failure.getReason().split(",", -1));
+    NotLeaderResponse response = NotLeaderResponse.fromError(failure);
+    if (response != null && !response.controllerAddresses().isEmpty()) {
+      controllerAddresses = response.controllerAddresses();
       currentAddress =
           controllerAddresses.getFirst().equals(address) ? null : controllerAddresses.getFirst();
     }

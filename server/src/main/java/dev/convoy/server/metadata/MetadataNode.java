@@ -271,7 +271,7 @@ public final class MetadataNode implements MetadataService, Closeable {
       Function<LeaderSession, CompletableFuture<byte[]>> handler) {
     LeaderSession session = findSession();
     return session == null
-        ? CompletableFuture.failedFuture(LeaderClient.createNotLeaderError(client.listAddresses()))
+        ? CompletableFuture.failedFuture(new NotLeaderResponse(client.listAddresses()).toError())
         : handler.apply(session);
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.server.rest;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
+import dev.convoy.protocol.controller.Boots;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -72,7 +73,9 @@ public final class FailoverEndpoints {
                 metadata,
                 List.of(
                     Command.newBuilder()
-                        .setMarkRestored(metadata.getState().cluster().getUuid()))));
+                        .setCheckBoot(
+                            Boots.createRestoreEvidence(
+                                metadata.getState().cluster().getUuid())))));
   }
 
   private static List<String> parseGroup(RestRequest request) {

@@ -9,6 +9,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.Completeness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -187,7 +188,9 @@ class MetadataNodeTest {
           .atMost(Duration.ofMinutes(1))
           .until(() -> follower.getCatalogFreshAtNanos() < majorityLostNanos);
 
-      follower.promote(false).join();
+      assertThatThrownBy(() -> follower.promote(false).join())
+          .hasMessageContaining("[home] has no seeds for it");
+      follower.promote(true).join();
       assertThat(follower.getState().indices().values())
           .allMatch(index -> !index.hasFollow() && index.getIncomplete());
       assertThat(follower.getWriteLeaseRemainingNanos()).isPositive();
@@ -195,7 +198,7 @@ class MetadataNodeTest {
   }
 
   @Test
-  void restartedLeaderWithoutAGroupAsksItsRemotesBeforeItVouches() throws Exception {
+  void restartedLeaderWithoutAGroupIsIncompleteUntilItsFollowerAnswers() throws Exception {
     try (var home = new InProcessCluster("home", directory, 1);
         var east = new InProcessCluster("east", directory, 1)) {
       home.addRemote(east);
@@ -204,12 +207,11 @@ class MetadataNodeTest {
       home.stop(0);
       east.getNode(0).promote(false).join();
       east.stop(0);
-      long restartNanos = System.nanoTime();
       MetadataNode formerLeader = home.start(0);
       InProcessCluster.register(formerLeader, 0);
       await()
           .during(Duration.ofSeconds(1))
-          .until(() -> formerLeader.getCatalogFreshAtNanos() < restartNanos);
+          .until(() -> Completeness.mayLackWrites(formerLeader.getState().cluster()));
 
       InProcessCluster.register(east.start(0), 0);
       waitUntilAsserted(

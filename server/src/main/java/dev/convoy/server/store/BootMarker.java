@@ -1,0 +1,59 @@
+package dev.convoy.server.store;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.convoy.model.proto.BootStamp;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.protocol.controller.Boots;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.storage.object.ObjectStore;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the cluster's latest boot in the object store, as a {@link BootStamp} in protobuf encoding.
+ * A cluster that finds a boot there which it does not remember was restored. Not thread-safe.
+ */
+final class BootMarker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BootMarker.class);
+  private static final int MAX_BYTES = 1_024;
+
+  private final MetadataService metadata;
+  private final ObjectStore store;
+  private BootStamp storedBoot = BootStamp.getDefaultInstance();
+
+  BootMarker(MetadataService metadata, ObjectStore store) {
+    this.metadata = metadata;
+    this.store = store;
+  }
+
+  /** Checks and replaces the stored boot, once for each boot of the cluster. Blocks. */
+  void recordBoot() throws IOException {
+    ClusterInfo cluster = metadata.getState().cluster();
+    BootStamp boot = Boots.createStamp(cluster.getUuid(), cluster.getBoot());
+    // No backup predates the first boot.
+    if (boot.getCount() == 0 || cluster.getBoot().getFirst() || boot.equals(storedBoot)) {
+      return;
+    }
+    String key = ObjectKey.formatClusterDirectory(cluster) + "boot-" + cluster.getUuid();
+    BootStamp previous = readBoot(key);
+    if (Boots.isForgotten(cluster.getUuid(), cluster.getBoot(), previous)) {
+      // This node's state may be outdated, so the controller compares again.
+      metadata.submit(Command.newBuilder().setCheckBoot(previous).build()).join();
+    } else {
+      store.putObject(key, boot.toByteArray());
+      storedBoot = boot;
+    }
+  }
+
+  private BootStamp readBoot(String key) throws IOException {
+    byte[] content = store.getObject(key, MAX_BYTES);
+    try {
+      return content == null ? BootStamp.getDefaultInstance() : BootStamp.parseFrom(content);
+    } catch (InvalidProtocolBufferException corruption) {
+      LOGGER.warn("replacing the unreadable object [{}]", key, corruption);
+      return BootStamp.getDefaultInstance();
+    }
+  }
+}
