@@ -2,6 +2,7 @@ package dev.convoy.server.store;
 
 import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.StoredFile;
+import dev.convoy.protocol.store.ObjectKey;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;

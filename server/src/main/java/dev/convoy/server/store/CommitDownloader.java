@@ -2,14 +2,17 @@ package dev.convoy.server.store;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.Sha256;
 import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
+import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.storage.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 
 /** Writes a stored commit into a directory, fetching only the chunks that differ on disk. */
@@ -49,8 +53,12 @@ record CommitDownloader(CommitRepository repository, TransferPool pool, Download
       space.release(unwrittenBytes.get());
     }
     for (StoredFile file : manifest.getFilesList()) {
-      IOUtils.fsync(directory.resolve(file.getName()), false);
+      Path path = directory.resolve(file.getName());
+      deleteOnFailure(path, () -> IOUtils.fsync(path, false));
     }
+    pool.runForEach(
+        Chunk.splitFiles(manifest).stream().filter(chunk -> chunk.index() == 0).toList(),
+        chunk -> verifyFile(directory, chunk, manifestKey));
     DurableFiles.syncDirectory(directory);
   }
 
@@ -97,11 +105,37 @@ record CommitDownloader(CommitRepository repository, TransferPool pool, Download
     return missingSizes.keySet();
   }
 
+  /** A file that was corrupt before its upload is reported through its first chunk. */
+  private static void verifyFile(Path directory, Chunk firstChunk, ObjectKey manifestKey)
+      throws IOException {
+    try {
+      SegmentFiles.verifyIfSegment(directory.resolve(firstChunk.file().getName()));
+    } catch (CorruptDataException corruption) {
+      throw new DamagedObjectException(
+          firstChunk.getKey(manifestKey), "belongs to a corrupt file: " + corruption.getMessage());
+    }
+  }
+
   private static void writeChunk(Path directory, Chunk chunk, byte[] content) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory.resolve(chunk.file().getName()), WRITE)) {
+    Path path = directory.resolve(chunk.file().getName());
+    try (FileChannel channel = FileChannel.open(path, WRITE)) {
       DurableFiles.writeFully(channel, ByteBuffer.wrap(content), chunk.offset());
       // Bounds the dirty pages, whose write-back would otherwise delay the write-ahead log's syncs.
-      channel.force(false);
+      deleteOnFailure(path, () -> channel.force(false));
+    }
+  }
+
+  /**
+   * After a failed sync the page cache holds data that the disk lacks, and a retry would keep it.
+   */
+  private static void deleteOnFailure(Path path, IORunnable sync) throws IOException {
+    try {
+      sync.run();
+    } catch (ClosedByInterruptException cancellation) {
+      throw cancellation;
+    } catch (IOException failure) {
+      IOUtils.deleteFilesIgnoringExceptions(path);
+      throw failure;
     }
   }
 }

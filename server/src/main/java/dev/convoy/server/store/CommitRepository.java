@@ -6,12 +6,16 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.Sha256;
 import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.StoredFile;
+import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Verified access to the chunks and manifests in one object store. Every method blocks. */
 final class CommitRepository {
@@ -38,7 +42,12 @@ final class CommitRepository {
 
   /** Throws {@link DamagedObjectException} unless the content matches the hash in {@code key}. */
   byte[] readObject(ObjectKey key) throws IOException {
-    byte[] content = store.getObject(key.toString(), MAX_OBJECT_BYTES);
+    byte[] content;
+    try {
+      content = store.getObject(key.toString(), MAX_OBJECT_BYTES);
+    } catch (AccessDeniedException refusal) {
+      throw new DamagedObjectException(key, "is missing, or access to it is denied");
+    }
     if (content == null) {
       throw new DamagedObjectException(key, "is missing");
     }
@@ -58,10 +67,10 @@ final class CommitRepository {
     return manifest;
   }
 
-  ObjectKey writeManifest(String directory, long generation, CommitManifest manifest)
+  ObjectKey writeManifest(Function<String, ObjectKey> keyByHash, CommitManifest manifest)
       throws IOException {
     byte[] content = manifest.toByteArray();
-    ObjectKey key = new ObjectKey(directory, generation, Sha256.computeHex(content));
+    ObjectKey key = keyByHash.apply(Sha256.computeHex(content));
     validateManifest(key, manifest);
     store.putObject(key.toString(), content);
     manifests.put(key, manifest);
@@ -73,6 +82,15 @@ final class CommitRepository {
         .flatMap(file -> file.getChunksList().stream())
         .map(manifestKey::resolveSibling)
         .toList();
+  }
+
+  /** Returns null if the manifest is missing or corrupt. */
+  @Nullable List<ObjectKey> findChunkKeys(ObjectKey manifestKey) throws IOException {
+    try {
+      return listChunkKeys(manifestKey);
+    } catch (DamagedObjectException damage) {
+      return null;
+    }
   }
 
   /** Returns the size of each chunk and manifest in a shard's directory. */

@@ -1,6 +1,8 @@
 package dev.convoy.server.store;
 
 import dev.convoy.index.CommitFiles;
+import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
@@ -11,16 +13,20 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** Stores a local commit, reading only the files that the previous upload did not contain. */
+/**
+ * Stores a local commit. It reads only the files that the store lacks, and verifies each before its
+ * first chunk. A damaged file raises {@link ShardReadException}.
+ */
 record CommitUploader(String nodeName, TransferPool pool) {
   static final int CHUNK_BYTES = 8 << 20;
 
-  StoredCommit upload(CommitFiles commit, CommitWriter writer)
+  StoredCommit upload(ShardId shardId, CommitFiles commit, CommitWriter writer)
       throws IOException, InterruptedException {
     Map<StoredFile, StoredFile> uploadedFiles = new HashMap<>();
-    for (StoredFile file : writer.listBaseFiles()) {
+    for (StoredFile file : writer.listIntactBaseFiles()) {
       uploadedFiles.put(file.toBuilder().clearChunks().build(), file);
     }
     CommitManifest.Builder manifest =
@@ -32,11 +38,25 @@ record CommitUploader(String nodeName, TransferPool pool) {
       StoredFile file = describeFile(path);
       manifest.addFiles(uploadedFiles.getOrDefault(file, file));
     }
+    Map<Path, Path> verifiedPaths = new ConcurrentHashMap<>();
     return writer.writeCommit(
         StoredCommit.newBuilder().setEnd(commit.getEnd()).setDigest(commit.getDigest()).build(),
         manifest.build(),
         pool,
-        chunk -> chunk.readFromFile(paths.getFirst().resolveSibling(chunk.file().getName())));
+        chunk ->
+            chunk.readFromFile(
+                verifiedPaths.computeIfAbsent(
+                    paths.getFirst().resolveSibling(chunk.file().getName()),
+                    path -> verifyFile(shardId, path))));
+  }
+
+  private static Path verifyFile(ShardId shardId, Path path) {
+    return ShardReadException.attributeFailure(
+        shardId,
+        () -> {
+          SegmentFiles.verifyIfSegment(path);
+          return path;
+        });
   }
 
   /** Other copies, and this one after a rebuild, use the same file names for other content. */

@@ -9,7 +9,9 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CommitManifest;
+import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.storage.object.ObjectStore;
@@ -194,7 +196,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       if (files == null) {
         throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no commit to upload");
       }
-      StoredCommit commit = uploader.upload(files, writer);
+      StoredCommit commit = uploader.upload(shardId, files, writer);
       firstImportVersions.invalidate(new ShardTerm(shardId, term));
       unfinishedUploads.invalidate(shardId);
       collectReplacedObjects(shardId, writer);
@@ -207,6 +209,17 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       throws IOException, InterruptedException {
     ObjectKey manifestKey = ObjectKey.parse(remoteCommit.getManifestKey());
     CommitManifest manifest = source.readManifest(manifestKey);
+    // Content that is damaged here may have been imported in that state, so its source checks it
+    // too.
+    for (ObjectKey key : source.listChunkKeys(manifestKey)) {
+      if (writer.getPlan().isContentDamaged(key)) {
+        var _ =
+            control.submit(
+                recovery.getSourceCluster(),
+                recovery.getShardId(),
+                StoreCommand.newBuilder().setReportDamage(key.getName()));
+      }
+    }
     recovery.startAttempt(manifest);
     StoredCommit commit =
         writer.writeCommit(

@@ -3,20 +3,20 @@ package dev.convoy.server.store;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
-import dev.convoy.protocol.controller.StoreCommands;
+import dev.convoy.protocol.store.ReaderPin;
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pin in the cluster whose store it reads. Confined to the reader's thread. */
 final class PinHolder {
-  private static final int RENEWALS_PER_DURATION = 5;
 
   private final StoreControl control;
   private final String cluster;
   private final ShardId shardId;
-  private String holder = UUID.randomUUID().toString();
+  private final ReaderPin pin = new ReaderPin(UUID.randomUUID().toString());
   private @Nullable Thread renewalThread;
 
   PinHolder(StoreControl control, String cluster, ShardId shardId) {
@@ -27,7 +27,7 @@ final class PinHolder {
 
   /** Returns the pinned commit: the current one at first, then the same until {@link #release}. */
   StoredCommit acquire() throws IOException, InterruptedException {
-    StoreCommand request = StoreCommand.newBuilder().setAcquirePin(holder).build();
+    StoreCommand request = pin.acquirePin().build();
     StoredCommit commit = TransferPool.waitForResult(submit(request.toBuilder()));
     if (renewalThread == null) {
       renewalThread = Thread.startVirtualThread(() -> renewUntilInterrupted(request));
@@ -37,25 +37,28 @@ final class PinHolder {
 
   /** Does not wait: a pin that cannot be released expires. */
   void release() {
-    if (renewalThread != null) {
-      renewalThread.interrupt();
-      renewalThread = null;
-      var _ = submit(StoreCommand.newBuilder().setReleasePin(holder));
-      // The release may be applied after the next acquisition, so that needs another holder.
-      holder = UUID.randomUUID().toString();
-    }
+    sendFinalCommands(pin.releasePin());
   }
 
   /** Asks the shard's primary for a repaired commit, which the next acquisition may return. */
   void reportDamage(DamagedObjectException damage) {
-    var _ = submit(StoreCommand.newBuilder().setReportDamage(damage.getObjectName()));
-    release();
+    sendFinalCommands(pin.reportDamage(damage.getObjectName()));
+  }
+
+  private void sendFinalCommands(List<StoreCommand.Builder> commands) {
+    if (renewalThread != null) {
+      renewalThread.interrupt();
+      renewalThread = null;
+    }
+    for (StoreCommand.Builder command : commands) {
+      var _ = submit(command);
+    }
   }
 
   private void renewUntilInterrupted(StoreCommand request) {
     try {
       while (true) {
-        Thread.sleep(StoreCommands.PIN_DURATION.dividedBy(RENEWALS_PER_DURATION));
+        Thread.sleep(ReaderPin.RENEWAL_INTERVAL);
         var _ = submit(request.toBuilder());
       }
     } catch (InterruptedException e) {

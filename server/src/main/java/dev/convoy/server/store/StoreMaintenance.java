@@ -2,78 +2,77 @@ package dev.convoy.server.store;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.CommitPin;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.store.MaintenancePlanner;
+import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.server.copy.ShardService;
-import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.metadata.MetadataService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reconciles the store with the cluster state. A shard's primary repairs damaged objects and
- * deletes those that only a released pin kept. One node per cluster deletes the objects of deleted
- * shards.
+ * Carries out the work of a {@link MaintenancePlanner}, and probes a store that has not answered.
  */
 final class StoreMaintenance implements MetadataService.Listener {
-  private static final Logger LOG = LoggerFactory.getLogger(StoreMaintenance.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreMaintenance.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
 
   /** Finds objects that an upload wrote after its shard had been deleted and swept. */
   private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(10);
 
-  private final String nodeName;
   private final StoreControl control;
   private final ObjectCommitStore store;
+  private final MonitoredStore localStore;
   private final ShardService shards;
-  private final Set<ShardId> damagedShards = ConcurrentHashMap.newKeySet();
-  private final Set<ShardId> shardsWithOldPins = ConcurrentHashMap.newKeySet();
+  private final MaintenancePlanner planner;
+  private final Set<ShardId> unpinnedShards = new LinkedHashSet<>();
   private final Map<ShardId, Future<?>> repairImports = new HashMap<>();
   private final Map<ShardId, Future<?>> repairFlushes = new HashMap<>();
-  private final AtomicBoolean shardsRemoved = new AtomicBoolean();
   private long nextSweepNanos = System.nanoTime();
 
   StoreMaintenance(
-      String nodeName, StoreControl control, ObjectCommitStore store, ShardService shards) {
-    this.nodeName = nodeName;
+      String nodeName,
+      StoreControl control,
+      ObjectCommitStore store,
+      MonitoredStore localStore,
+      ShardService shards) {
     this.control = control;
     this.store = store;
+    this.localStore = localStore;
     this.shards = shards;
+    planner = new MaintenancePlanner(nodeName);
   }
 
   @Override
-  public void onStateChanged(ClusterState state, MetadataDelta delta) {
-    delta.getShardsList().forEach(this::trackPlacement);
-    if (delta.getRemovedShardsCount() > 0) {
-      shardsRemoved.set(true);
-    }
+  public synchronized void onStateChanged(ClusterState state, MetadataDelta delta) {
+    planner.trackChanges(state, delta);
   }
 
   void runUntilInterrupted() {
-    control.getState().shards().values().forEach(this::trackPlacement);
+    trackInitialState();
+    List<RetriedTask> tasks =
+        List.of(
+            new RetriedTask(this::probeStore, Duration.ofSeconds(4)),
+            new RetriedTask(this::repairDamagedShards, Duration.ofSeconds(10)),
+            new RetriedTask(this::sweepDeletedShards, SWEEP_INTERVAL),
+            new RetriedTask(this::collectUnpinnedCommits, SWEEP_INTERVAL));
     try {
       while (true) {
         Thread.sleep(INTERVAL);
-        try {
-          repairDamagedShards();
-          sweepDeletedShards();
-          collectUnpinnedCommits();
-        } catch (IOException | RuntimeException e) {
-          LOG.warn("Object store maintenance failed and will be retried: {}", e.toString());
-          Thread.sleep(FAILURE_BACKOFF);
+        for (RetriedTask task : tasks) {
+          task.runIfDue();
         }
       }
     } catch (InterruptedException e) {
@@ -81,46 +80,21 @@ final class StoreMaintenance implements MetadataService.Listener {
     }
   }
 
-  private void trackPlacement(ShardPlacement placement) {
-    if (isLocalPrimary(placement) && placement.getDamagedObjectsCount() > 0) {
-      damagedShards.add(ShardId.fromKey(placement.getKey()));
-    }
-    if (isLocalPrimary(placement) && !listOldPins(placement).isEmpty()) {
-      shardsWithOldPins.add(ShardId.fromKey(placement.getKey()));
+  private void probeStore() throws IOException {
+    ClusterInfo cluster = control.getState().cluster();
+    if (!cluster.getUuid().isEmpty()) {
+      localStore.probeIfNeeded(ObjectKey.formatClusterDirectory(cluster) + "probe/");
     }
   }
 
-  private void repairDamagedShards() {
-    removeFinishedRepairs();
-    for (ShardId shardId : List.copyOf(damagedShards)) {
-      damagedShards.remove(shardId);
-      ShardPlacement placement = StoreControl.getPlacement(control.getState(), shardId);
-      trackPlacement(placement);
-      if (damagedShards.contains(shardId)
-          && !repairImports.containsKey(shardId)
-          && !repairFlushes.containsKey(shardId)) {
-        startRepair(shardId, placement);
-      }
-    }
+  private synchronized void trackInitialState() {
+    ClusterState state = control.getState();
+    planner.trackChanges(
+        state, MetadataDelta.newBuilder().addAllShards(state.shards().values()).build());
   }
 
   /** After a failed repair the damage stays reported, so another one starts. */
-  private void startRepair(ShardId shardId, ShardPlacement placement) {
-    LocalCopy copy = shards.findCopy(shardId);
-    if (store.isDownloading(shardId) && placement.hasUpstream()) {
-      // This primary is itself waiting for the imported commit, so only the leader has the files.
-      String leader = placement.getUpstream().getCluster();
-      repairImports.put(
-          shardId,
-          store.importCommit(
-              shardId, placement.getTerm(), leader, StoredCommit.getDefaultInstance()));
-    } else if (copy != null && copy.isActivePrimary()) {
-      // A flush also uploads, and keeps a new primary from storing an older commit.
-      repairFlushes.put(shardId, copy.flush());
-    }
-  }
-
-  private void removeFinishedRepairs() {
+  private void repairDamagedShards() {
     repairImports.forEach(
         (shardId, repair) -> {
           if (!store.isDownloading(shardId)) {
@@ -129,47 +103,93 @@ final class StoreMaintenance implements MetadataService.Listener {
         });
     repairImports.values().removeIf(Future::isDone);
     repairFlushes.values().removeIf(Future::isDone);
+    for (ShardId shardId : planner.listDamagedShards()) {
+      if (!repairImports.containsKey(shardId) && !repairFlushes.containsKey(shardId)) {
+        startRepair(shardId);
+      }
+    }
   }
 
-  private void collectUnpinnedCommits() throws IOException, InterruptedException {
-    for (ShardId shardId : List.copyOf(shardsWithOldPins)) {
-      List<CommitPin> pins = listOldPins(StoreControl.getPlacement(control.getState(), shardId));
-      if (pins.isEmpty()) {
+  private void startRepair(ShardId shardId) {
+    ShardPlacement placement = StoreControl.getPlacement(control.getState(), shardId);
+    ShardService.LocalCopy copy = shards.findCopy(shardId);
+    switch (MaintenancePlanner.selectRepair(
+        placement, store.isDownloading(shardId), copy != null && copy.isActivePrimary())) {
+      case IMPORT ->
+          repairImports.put(
+              shardId,
+              store.importCommit(
+                  shardId,
+                  placement.getTerm(),
+                  placement.getUpstream().getCluster(),
+                  StoredCommit.getDefaultInstance()));
+      case UPLOAD -> repairFlushes.put(shardId, Objects.requireNonNull(copy).flush());
+      case NONE -> {}
+    }
+  }
+
+  private void collectUnpinnedCommits() throws IOException {
+    unpinnedShards.addAll(planner.takeUnpinnedShards());
+    for (ShardId shardId : List.copyOf(unpinnedShards)) {
+      unpinnedShards.remove(shardId);
+      try {
         store.getCollector().collectShard(shardId);
-        shardsWithOldPins.remove(shardId);
-        trackPlacement(StoreControl.getPlacement(control.getState(), shardId));
-      } else if (pins.stream()
-          .anyMatch(pin -> pin.getExpiresMillis() < System.currentTimeMillis())) {
-        store.getCollector().removeExpiredPins(shardId);
+      } catch (IOException failure) {
+        // It goes to the end of the set, so that it does not block the other shards.
+        unpinnedShards.add(shardId);
+        throw failure;
       }
     }
   }
 
   private void sweepDeletedShards() throws IOException, InterruptedException {
-    if (shardsRemoved.getAndSet(false)) {
-      nextSweepNanos = System.nanoTime();
+    List<ShardId> removedShards = planner.takeRemovedShards();
+    long scheduledNanos = nextSweepNanos;
+    // After a failure, or once this node is the sweeper again, a full listing finds what it missed.
+    nextSweepNanos = System.nanoTime();
+    if (!planner.isSweeper(control.getState())) {
+      return;
     }
-    if (System.nanoTime() - nextSweepNanos >= 0 && isFirstLiveDataNode()) {
+    if (nextSweepNanos - scheduledNanos >= 0) {
       store.getCollector().collectDeletedShards();
       nextSweepNanos = System.nanoTime() + SWEEP_INTERVAL.toNanos();
+    } else {
+      store.getCollector().collectDeletedShards(removedShards);
+      nextSweepNanos = scheduledNanos;
     }
   }
 
-  private boolean isFirstLiveDataNode() {
-    return control.getState().nodes().values().stream()
-        .filter(node -> node.getAlive() && node.getHoldsData())
-        .map(NodeInfo::getName)
-        .limit(1)
-        .anyMatch(nodeName::equals);
+  @FunctionalInterface
+  private interface BlockingTask {
+    void run() throws IOException, InterruptedException;
   }
 
-  private boolean isLocalPrimary(ShardPlacement placement) {
-    return placement.getPrimary().equals(nodeName);
-  }
+  /** A task whose delay doubles with each failure, independently of the other tasks. */
+  private static final class RetriedTask {
+    private final BlockingTask task;
+    private final long maxDelayNanos;
+    private long delayNanos;
+    private long dueAtNanos = System.nanoTime();
 
-  private static List<CommitPin> listOldPins(ShardPlacement placement) {
-    return placement.getCommitPinsList().stream()
-        .filter(pin -> !pin.getCommit().equals(placement.getCommit()))
-        .toList();
+    RetriedTask(BlockingTask task, Duration maxDelay) {
+      this.task = task;
+      maxDelayNanos = maxDelay.toNanos();
+    }
+
+    void runIfDue() throws InterruptedException {
+      if (System.nanoTime() - dueAtNanos < 0) {
+        return;
+      }
+      try {
+        task.run();
+        delayNanos = 0;
+      } catch (IOException | RuntimeException failure) {
+        if (delayNanos == 0) {
+          LOGGER.warn("object store maintenance failed and is retried: {}", failure.toString());
+        }
+        delayNanos = Math.clamp(2 * delayNanos, INTERVAL.toNanos(), maxDelayNanos);
+      }
+      dueAtNanos = System.nanoTime() + delayNanos;
+    }
   }
 }

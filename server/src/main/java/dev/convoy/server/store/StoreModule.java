@@ -1,9 +1,11 @@
 package dev.convoy.server.store;
 
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.storage.object.S3ObjectStore;
@@ -13,7 +15,10 @@ import java.io.Closeable;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A node's object store clients and background work. Inactive without {@code object_store}. */
@@ -23,6 +28,7 @@ public final class StoreModule implements Closeable {
       String cluster, long sentBytes, long receivedBytes, long requestCount) {}
 
   private final String nodeName;
+  private final Map<String, MonitoredStore> monitoredStores = new TreeMap<>();
   private final MetadataService metadata;
   private final StoreControl control;
   private final Map<String, S3ObjectStore> clients = new TreeMap<>();
@@ -45,11 +51,15 @@ public final class StoreModule implements Closeable {
       Map<String, ObjectStoreConfig> stores = new TreeMap<>(config.remoteStores());
       stores.put(config.clusterName(), localStore);
       stores.forEach((cluster, store) -> clients.put(cluster, createClient(store)));
+      clients.forEach(
+          (cluster, client) ->
+              monitoredStores.put(cluster, new MonitoredStore(cluster, client, System::nanoTime)));
       var downloadSpace =
           new DownloadSpace(
               2 * config.limits().minFreeDisk(), path -> path.toFile().getUsableSpace());
       commitStore =
-          new ObjectCommitStore(nodeName, control, clients, downloadSpace, budgets, executors);
+          new ObjectCommitStore(
+              nodeName, control, monitoredStores, downloadSpace, budgets, executors);
     }
   }
 
@@ -79,11 +89,36 @@ public final class StoreModule implements Closeable {
   /** Starts repair and garbage collection. */
   public void attachShards(ShardService shards) {
     if (commitStore != null) {
-      StoreMaintenance maintenance = new StoreMaintenance(nodeName, control, commitStore, shards);
+      StoreMaintenance maintenance =
+          new StoreMaintenance(
+              nodeName,
+              control,
+              commitStore,
+              Objects.requireNonNull(monitoredStores.get(control.getLocalCluster())),
+              shards);
       metadata.addListener(maintenance);
       maintenanceThread =
           Thread.ofVirtual().name("store-maintenance").start(maintenance::runUntilInterrupted);
     }
+  }
+
+  public void registerMonitors(MonitorRegistry monitor) {
+    if (commitStore == null) {
+      return;
+    }
+    monitoredStores.forEach(
+        (cluster, store) ->
+            monitor.addCounter(
+                "convoy.store.failed.requests", store::getFailureCount, "store", cluster));
+    monitor.addHealthCheck(
+        "object_store",
+        () ->
+            monitoredStores.values().stream()
+                .map(MonitoredStore::findProblem)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null));
+    monitor.addHealthCheck("remote_stores", this::findMissingRemoteStores);
   }
 
   public List<StoreTraffic> listTraffic() {
@@ -110,5 +145,17 @@ public final class StoreModule implements Closeable {
       commitStore.close();
     }
     clients.values().forEach(S3ObjectStore::close);
+  }
+
+  /** This cluster may have to bootstrap from its leader or, after a failover, from any member. */
+  private @Nullable String findMissingRemoteStores() {
+    ClusterInfo cluster = metadata.getState().cluster();
+    Set<String> missing = new TreeSet<>(cluster.getFailover().getGroupList());
+    missing.add(cluster.getLeader());
+    missing.removeIf(name -> name.isEmpty() || clients.containsKey(name));
+    return missing.isEmpty()
+        ? null
+        : "[remote_stores] of node [%s] lacks the clusters %s, so it cannot bootstrap from them"
+            .formatted(nodeName, missing);
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.convoy.index.engine.segment.SegmentName;
+import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Sha256;
 import dev.convoy.model.proto.CommitManifest;
@@ -14,13 +16,16 @@ import dev.convoy.model.proto.RecordCommit;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
+import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.server.runtime.TestRuntime;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +42,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class ObjectCommitStoreTest {
+  private static final String SEGMENT_NAME =
+      new SegmentName(0, 1, 0).resolvePath(Path.of("")).toString();
   private static final int MIN_FREE_BYTES = 1000;
 
   @TempDir Path source;
@@ -350,6 +357,56 @@ class ObjectCommitStoreTest {
     home.store.objects.put(key.toString(), manifest);
     assertThatThrownBy(() -> new CommitRepository(home.store).readManifest(key))
         .hasMessageContaining("invalid entry");
+  }
+
+  @Test
+  void corruptSegmentIsNotUploaded() throws Exception {
+    TestCommit commit = new TestCommit(1, List.of(createFile(SEGMENT_NAME, 100)));
+
+    assertThatThrownBy(() -> uploadCommit(primary, commit))
+        .hasCauseInstanceOf(ShardReadException.class);
+    assertThat(home.store.objects).isEmpty();
+  }
+
+  @Test
+  void storedCorruptSegmentIsReportedInEveryRegionThatHoldsIt() throws Exception {
+    // The first release uploaded files without verifying them.
+    StoredCommit uploaded = uploadCommit(primary, createCommit(1));
+    ObjectKey key = ObjectKey.parse(uploaded.getManifestKey());
+    var repository = new CommitRepository(home.store);
+    CommitManifest.Builder manifest = repository.readManifest(key).toBuilder();
+    manifest.getFilesBuilder(0).setName(SEGMENT_NAME);
+    ObjectKey corruptKey =
+        repository.writeManifest(
+            hash -> new ObjectKey(key.directory(), key.generation(), hash), manifest.build());
+    home.updatePlacement(shard -> shard.getCommitBuilder().setManifestKey(corruptKey.toString()));
+    follower.importCommit(SHARD, 1, "home", uploaded).get();
+
+    assertThatThrownBy(follower.download(SHARD, target)::get)
+        .hasMessageContaining("belongs to a corrupt file");
+    assertThat(east.getPlacement().getDamagedObjectsList()).hasSize(1);
+    follower.importCommit(SHARD, 1, "home", uploaded).get();
+    waitUntil(() -> home.getPlacement().getDamagedObjectsCount() == 1);
+  }
+
+  @Test
+  void deniedReadIsReportedAsDamage() throws Exception {
+    StoredCommit commit = uploadCommit(primary, createCommit(1));
+    home.store.beforeGet =
+        () -> {
+          throw new AccessDeniedException("key");
+        };
+
+    assertThatThrownBy(follower.importCommit(SHARD, 1, "home", commit)::get)
+        .hasMessageContaining("access to it is denied");
+    waitUntil(() -> home.getPlacement().getDamagedObjectsCount() == 1);
+
+    home.store.writtenKeys.clear();
+    uploadCommit(
+        primary,
+        new TestCommit(
+            1, List.of(Objects.requireNonNull(source.toFile().listFiles())[0].toPath())));
+    assertThat(home.store.writtenKeys).as("only the reported manifest is replaced").hasSize(1);
   }
 
   private StoredCommit uploadCommit(CommitStore node, TestCommit commit) throws Exception {

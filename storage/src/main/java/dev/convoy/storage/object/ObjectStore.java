@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 public interface ObjectStore {
   void putObject(String key, byte[] content) throws IOException;
 
-  /** Returns at most the first {@code maxBytes} of the object, or null if it does not exist. */
+  /**
+   * Returns at most the first {@code maxBytes} of the object, or null if it does not exist.
+   *
+   * @throws java.nio.file.AccessDeniedException also for a missing object, if the caller may not
+   *     list the bucket
+   */
   byte @Nullable [] getObject(String key, int maxBytes) throws IOException;
 
   /** Returns the size, by key, of every object whose key starts with {@code prefix}. */

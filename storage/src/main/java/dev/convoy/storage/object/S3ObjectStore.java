@@ -3,7 +3,9 @@ package dev.convoy.storage.object;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,11 +30,12 @@ import software.amazon.awssdk.services.s3.model.Delete;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * An S3 bucket, addressed path-style. It contacts only the given endpoint and reads no AWS profile.
- * It needs no conditional writes, multipart uploads or checksum extensions, on which servers
- * differ.
+ * An S3 bucket, addressed path-style. It contacts only the given endpoint, through the proxy that
+ * the environment names if there is one, and reads no AWS profile. It needs no conditional writes,
+ * multipart uploads or checksum extensions, on which servers differ.
  */
 public final class S3ObjectStore implements ObjectStore, Closeable {
   private static final int MAX_KEYS_PER_DELETE = 1000;
@@ -53,6 +56,8 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
             .region(Region.of(region))
             .credentialsProvider(
                 StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)))
+            .dualstackEnabled(false)
+            .fipsEnabled(false)
             .defaultsMode(DefaultsMode.STANDARD)
             .serviceConfiguration(
                 s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
@@ -90,16 +95,22 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
   public byte @Nullable [] getObject(String key, int maxBytes) throws IOException {
     try (var body = client.getObject(request -> request.bucket(bucket).key(key))) {
       Long length = body.response().contentLength();
+      InputStream input = new MinimumRateInputStream(body);
       if (length == null) {
-        return body.readNBytes(maxBytes);
+        return input.readNBytes(maxBytes);
       }
       // readNBytes collects small arrays, which every garbage collection would have to copy.
       var content = new byte[Math.clamp(length, 0, maxBytes)];
-      new DataInputStream(body).readFully(content);
+      new DataInputStream(input).readFully(content);
       return content;
     } catch (NoSuchKeyException e) {
       return null;
     } catch (SdkException e) {
+      if (e instanceof S3Exception refusal
+          && refusal.awsErrorDetails() != null
+          && "AccessDenied".equals(refusal.awsErrorDetails().errorCode())) {
+        throw new AccessDeniedException(key, null, "bucket [" + bucket + "] denies access");
+      }
       throw createFailure("read", key, e);
     }
   }

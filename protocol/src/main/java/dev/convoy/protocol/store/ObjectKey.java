@@ -1,8 +1,9 @@
-package dev.convoy.server.store;
+package dev.convoy.protocol.store;
 
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.controller.Boots;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,27 +16,27 @@ import org.jspecify.annotations.Nullable;
  *     from being used again, which would let a delayed deletion remove a live object.
  * @param contentHash the SHA-256 of the content, in hexadecimal
  */
-record ObjectKey(String directory, long generation, String contentHash) {
+public record ObjectKey(String directory, long generation, String contentHash) {
   private static final Pattern FORMAT =
       Pattern.compile("([\\w-]+/[\\w-]+/)(\\d{1,18})-([0-9a-f]{64})");
 
-  static String formatClusterDirectory(ClusterInfo cluster) {
-    return cluster.getUuid() + "/";
+  public static String formatClusterDirectory(ClusterInfo cluster) {
+    return Boots.getOriginalUuid(cluster) + "/";
   }
 
-  static String formatShardDirectory(ClusterInfo cluster, ShardId shardId) {
+  public static String formatShardDirectory(ClusterInfo cluster, ShardId shardId) {
     return formatClusterDirectory(cluster) + shardId + "/";
   }
 
   /** Returns null for a key that Convoy did not create. */
-  static @Nullable ObjectKey tryParse(String key) {
+  public static @Nullable ObjectKey tryParse(String key) {
     Matcher matcher = FORMAT.matcher(key);
     return matcher.matches()
         ? new ObjectKey(matcher.group(1), Long.parseLong(matcher.group(2)), matcher.group(3))
         : null;
   }
 
-  static ObjectKey parse(String key) {
+  public static ObjectKey parse(String key) {
     ObjectKey parsed = tryParse(key);
     if (parsed == null) {
       throw new CorruptDataException("malformed object key [" + key + "]");
@@ -43,11 +44,11 @@ record ObjectKey(String directory, long generation, String contentHash) {
     return parsed;
   }
 
-  ObjectKey resolveSibling(String name) {
+  public ObjectKey resolveSibling(String name) {
     return parse(directory + name);
   }
 
-  String getName() {
+  public String getName() {
     return generation + "-" + contentHash;
   }
 

@@ -1,0 +1,80 @@
+package dev.convoy.protocol.store;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CommitPin;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoreCommand;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the objects that a committed cluster state proves to be unreachable.
+ *
+ * <p>An object is garbage if its generation is not above the current commit's and neither that
+ * commit nor a pinned one refers to it. No later commit or pin can refer to such an object (see
+ * {@link UploadPlan}), so a deletion based on an outdated state, or delayed for any time, is safe.
+ */
+public final class GarbageRules {
+  /** Reads manifests from the store. */
+  @FunctionalInterface
+  public interface ManifestReader<E extends Exception> {
+    /** Returns the chunks of a manifest, or null if it is missing or corrupt. */
+    @Nullable List<ObjectKey> findChunkKeys(ObjectKey manifestKey) throws E;
+  }
+
+  private GarbageRules() {}
+
+  /** Returns the garbage among {@code candidates}, which may have been listed at any time. */
+  public static <E extends Exception> List<ObjectKey> listGarbage(
+      ShardPlacement placement, Collection<ObjectKey> candidates, ManifestReader<E> manifests)
+      throws E {
+    ObjectKey current = ObjectKey.tryParse(placement.getCommit().getManifestKey());
+    List<ObjectKey> currentChunks = current == null ? null : manifests.findChunkKeys(current);
+    if (current == null || currentChunks == null) {
+      return List.of();
+    }
+    Set<ObjectKey> reachable = new HashSet<>(currentChunks);
+    reachable.add(current);
+    for (CommitPin pin : placement.getCommitPinsList()) {
+      ObjectKey pinned = ObjectKey.parse(pin.getCommit().getManifestKey());
+      List<ObjectKey> pinnedChunks = manifests.findChunkKeys(pinned);
+      // The holder of a damaged manifest has to move to the current commit.
+      if (pinnedChunks != null) {
+        reachable.addAll(pinnedChunks);
+        reachable.add(pinned);
+      }
+    }
+    return candidates.stream()
+        .filter(key -> key.generation() <= current.generation() && !reachable.contains(key))
+        .toList();
+  }
+
+  /**
+   * Returns the listed objects of the shards that do not exist.
+   *
+   * @param state must hold every change that committed before the listing. An older one lacks the
+   *     shards that were created meanwhile.
+   */
+  public static <K> List<K> listDeletedShardObjects(
+      ClusterState state, Map<ShardId, ? extends Collection<K>> keysByShard) {
+    List<K> garbage = new ArrayList<>();
+    keysByShard.forEach(
+        (shardId, keys) -> {
+          if (!state.shards().containsKey(shardId)) {
+            garbage.addAll(keys);
+          }
+        });
+    return garbage;
+  }
+
+  /** Returns a command without effect. After it, a node's state holds every earlier change. */
+  public static StoreCommand.Builder createReadBarrier() {
+    return StoreCommand.newBuilder().setReleasePin("");
+  }
+}

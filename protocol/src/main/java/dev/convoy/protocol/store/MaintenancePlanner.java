@@ -1,0 +1,102 @@
+package dev.convoy.protocol.store;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.ShardKey;
+import dev.convoy.model.proto.ShardPlacement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Derives one node's store maintenance from the cluster state. A shard's primary repairs damaged
+ * objects and deletes those that only a released pin kept. One node per cluster, the sweeper,
+ * deletes the objects of deleted shards. Thread-safe.
+ */
+public final class MaintenancePlanner {
+  /** How a primary replaces a damaged commit. */
+  public enum Repair {
+    NONE,
+    /** Flush and upload. The flush keeps a new primary from storing an older commit. */
+    UPLOAD,
+    /** The primary is itself waiting for the damaged commit, so only the leader has the files. */
+    IMPORT
+  }
+
+  private final String nodeName;
+  private final Set<ShardId> damagedShards = new TreeSet<>();
+  private final Set<ShardId> shardsWithOldPins = new HashSet<>();
+  private final Set<ShardId> unpinnedShards = new TreeSet<>();
+  private final Set<ShardId> removedShards = new TreeSet<>();
+
+  public MaintenancePlanner(String nodeName) {
+    this.nodeName = nodeName;
+  }
+
+  public static Repair selectRepair(
+      ShardPlacement placement, boolean isDownloading, boolean isActivePrimary) {
+    if (isDownloading && placement.hasUpstream()) {
+      return Repair.IMPORT;
+    }
+    return isActivePrimary ? Repair.UPLOAD : Repair.NONE;
+  }
+
+  /** Call it with every delta and the state after it. */
+  public synchronized void trackChanges(ClusterState state, MetadataDelta delta) {
+    for (ShardPlacement placement : delta.getShardsList()) {
+      trackPlacement(ShardId.fromKey(placement.getKey()), placement);
+    }
+    for (ShardKey key : delta.getRemovedShardsList()) {
+      trackPlacement(ShardId.fromKey(key), ShardPlacement.getDefaultInstance());
+      if (isSweeper(state)) {
+        removedShards.add(ShardId.fromKey(key));
+      }
+    }
+  }
+
+  public boolean isSweeper(ClusterState state) {
+    return state.nodes().values().stream()
+        .filter(node -> node.getAlive() && node.getHoldsData())
+        .limit(1)
+        .anyMatch(node -> node.getName().equals(nodeName));
+  }
+
+  /** A shard stays in the result until a repaired commit has been recorded. */
+  public synchronized List<ShardId> listDamagedShards() {
+    return List.copyOf(damagedShards);
+  }
+
+  /** Returns, once, each shard whose replaced commits have lost their last pin. */
+  public synchronized List<ShardId> takeUnpinnedShards() {
+    return takeAll(unpinnedShards);
+  }
+
+  /** Returns, once, each shard that was deleted while this node was the sweeper. */
+  public synchronized List<ShardId> takeRemovedShards() {
+    return takeAll(removedShards);
+  }
+
+  private void trackPlacement(ShardId shardId, ShardPlacement placement) {
+    boolean isPrimary = placement.getPrimary().equals(nodeName);
+    if (isPrimary && placement.getDamagedObjectsCount() > 0) {
+      damagedShards.add(shardId);
+    } else {
+      damagedShards.remove(shardId);
+    }
+    if (isPrimary
+        && placement.getCommitPinsList().stream()
+            .anyMatch(pin -> !pin.getCommit().equals(placement.getCommit()))) {
+      shardsWithOldPins.add(shardId);
+    } else if (shardsWithOldPins.remove(shardId) && isPrimary) {
+      unpinnedShards.add(shardId);
+    }
+  }
+
+  private static List<ShardId> takeAll(Set<ShardId> shards) {
+    List<ShardId> taken = List.copyOf(shards);
+    shards.clear();
+    return taken;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.convoy.protocol.store;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.RecordCommit;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.model.proto.StoredCommit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decisions of one attempt to replace a shard's stored commit, the base, with a new one.
+ *
+ * <p>The new commit refers only to objects that {@link GarbageRules} cannot have selected while the
+ * base is current: the base's own and those of a higher generation. The controller records it only
+ * if the base is still current.
+ */
+public final class UploadPlan {
+  private final ShardPlacement base;
+  private final String directory;
+  private final long generation;
+  private final long minUnreferencedGeneration;
+  private final Map<String, Map.Entry<ObjectKey, Long>> reusableByHash = new HashMap<>();
+
+  private UploadPlan(ClusterState state, ShardPlacement base, long firstAttemptVersion) {
+    this.base = base;
+    directory = ObjectKey.formatShardDirectory(state.cluster(), ShardId.fromKey(base.getKey()));
+    generation = state.version();
+    ObjectKey baseKey = ObjectKey.tryParse(base.getCommit().getManifestKey());
+    minUnreferencedGeneration = baseKey == null ? firstAttemptVersion : baseKey.generation() + 1;
+  }
+
+  /**
+   * Plans an upload by the primary of {@code term}, or fails if that term is not current.
+   *
+   * @param firstAttemptVersion the cluster state version when the caller made its first attempt.
+   *     Without a base, older objects may belong to a deleted shard and are not reused.
+   */
+  public static UploadPlan create(
+      ClusterState state, ShardId shardId, long term, long firstAttemptVersion) {
+    ShardPlacement placement = state.shards().get(shardId);
+    if (placement == null || placement.getTerm() != term) {
+      throw ConvoyException.shardUnavailable(
+          "term " + term + " of shard [" + shardId + "] is no longer current");
+    }
+    return new UploadPlan(state, placement, firstAttemptVersion);
+  }
+
+  public String getDirectory() {
+    return directory;
+  }
+
+  public @Nullable ObjectKey findBaseManifestKey() {
+    return ObjectKey.tryParse(base.getCommit().getManifestKey());
+  }
+
+  /** Returns whether a reader has reported the object called {@code name}. */
+  public boolean isDamaged(String name) {
+    return base.getDamagedObjectsList().contains(name);
+  }
+
+  /** Returns whether a reader has reported an object with the content of {@code key}. */
+  public boolean isContentDamaged(ObjectKey key) {
+    return base.getDamagedObjectsList().stream().anyMatch(name -> name.endsWith(key.contentHash()));
+  }
+
+  /**
+   * Selects the objects that the new commit may reuse.
+   *
+   * @param storedSizes the listing of the shard's directory
+   * @param baseChunks the chunks of the base, or none if its manifest cannot be read
+   */
+  public void selectReusableObjects(Map<ObjectKey, Long> storedSizes, Set<ObjectKey> baseChunks) {
+    for (Map.Entry<ObjectKey, Long> object : storedSizes.entrySet()) {
+      ObjectKey key = object.getKey();
+      if (isDamaged(key.getName())) {
+        continue;
+      }
+      if (baseChunks.contains(key)) {
+        reusableByHash.put(key.contentHash(), object);
+      } else if (key.generation() >= minUnreferencedGeneration) {
+        reusableByHash.putIfAbsent(key.contentHash(), object);
+      }
+    }
+  }
+
+  /** Returns a stored object with this content, or null if the content must be uploaded. */
+  public @Nullable ObjectKey findReusableObject(String contentHash, long sizeBytes) {
+    Map.Entry<ObjectKey, Long> object = reusableByHash.get(contentHash);
+    return object != null && object.getValue() == sizeBytes ? object.getKey() : null;
+  }
+
+  public ObjectKey createKey(String contentHash) {
+    return new ObjectKey(directory, generation, contentHash);
+  }
+
+  /** Returns the base if it needs no repair and has the position of {@code summary}, or null. */
+  public @Nullable StoredCommit findEquivalentBase(StoredCommit summary) {
+    StoredCommit commit = base.getCommit();
+    return base.getDamagedObjectsCount() == 0
+            && commit.getEnd() == summary.getEnd()
+            && commit.getDigest() == summary.getDigest()
+        ? commit
+        : null;
+  }
+
+  /** Returns the command that records {@code commit}, once all its objects are stored. */
+  public StoreCommand.Builder createRecordCommand(StoredCommit commit) {
+    return StoreCommand.newBuilder()
+        .setRecordCommit(
+            RecordCommit.newBuilder()
+                .setTerm(base.getTerm())
+                .setExpectedManifestKey(base.getCommit().getManifestKey())
+                .setCommit(commit)
+                .addAllReplacedObjects(base.getDamagedObjectsList()));
+  }
+}
