@@ -13,9 +13,12 @@ import dev.convoy.model.proto.IndexInfo;
  * release stored serve as its running times.
  */
 public final class RunningTime {
+  /** The controller stores its running time this often, and with each creation and rollover. */
+  public static final long STORE_INTERVAL_MILLIS = 10_000;
+
   private RunningTime() {}
 
-  /** Returns the stored running time, which lags the controller's by up to ten seconds. */
+  /** Returns the stored running time, which lags the controller's. */
   public static long getMillis(ClusterInfo cluster) {
     return cluster.getRunningMillis();
   }

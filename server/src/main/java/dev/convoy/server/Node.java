@@ -17,6 +17,7 @@ import dev.convoy.server.http.HttpServer;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.lifecycle.LifecycleModule;
 import dev.convoy.server.metadata.MetadataNode;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.reconcile.Reconciler;
@@ -124,6 +125,7 @@ public final class Node implements Closeable {
             DataNode.start(
                 config, transport, metadata, store.getCommitStore(), budgets, executors));
     store.attachShards(shards);
+    store.registerMonitors(monitor);
     metadata.attachShards(shards);
 
     var sources =
@@ -149,6 +151,8 @@ public final class Node implements Closeable {
     new FailoverEndpoints(metadata, monitor).registerRoutes(router);
     new MaintenanceEndpoints(metadata).registerRoutes(router);
     admin.registerRoutes(router);
+    addComponent(new LifecycleModule(config, transport, metadata, monitor, executors))
+        .registerRoutes(router);
     new ControllerEndpoints(metadata, metadata.getControllerAdministration())
         .registerRoutes(router);
     monitor.addHealthCheck("controllers", metadata.getControllerAdministration()::findLocalProblem);

@@ -28,7 +28,8 @@ public enum Action {
 
   NODE_OVERVIEW(50, Purpose.ADMINISTRATION, false),
   REGION_OVERVIEW(51, Purpose.ADMINISTRATION, true),
-  NODE_STATISTICS(30, Purpose.ADMINISTRATION, false);
+  NODE_STATISTICS(30, Purpose.ADMINISTRATION, false),
+  CLOCK_READ(55, Purpose.METADATA, true);
 
   /** What bytes are counted under. Actions of one purpose share a connection per node pair. */
   public enum Purpose {
@@ -66,7 +67,7 @@ public enum Action {
   /** Returns whether this action's handler enforces a limited follow scope, and so accepts one. */
   public boolean enforcesFollowScope() {
     return switch (this) {
-      case CATALOG_FETCH, FAILOVER, STORE_COMMAND, FOLLOW, FORK_FETCH -> true;
+      case CATALOG_FETCH, CLOCK_READ, FAILOVER, STORE_COMMAND, FOLLOW, FORK_FETCH -> true;
       default -> false;
     };
   }

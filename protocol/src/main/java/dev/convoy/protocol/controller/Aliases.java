@@ -36,6 +36,8 @@ public final class Aliases {
 
   static void update(Transaction transaction, UpdateAliases request) {
     for (UpdateAliases.Change change : request.getChangesList()) {
+      // A change without effect here still overrides an earlier one in another cluster.
+      transaction.recordChange(ChangeKeys.forAlias(change.getAlias(), change.getTarget()));
       if (change.getRemove()) {
         changeTarget(transaction, change.getAlias(), change.getTarget(), false);
       } else {

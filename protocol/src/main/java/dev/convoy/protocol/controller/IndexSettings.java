@@ -2,8 +2,10 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Quantities;
+import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.SettingsChange;
 import java.util.List;
 import java.util.Map;
 
@@ -74,6 +76,26 @@ public final class IndexSettings {
     return index.containsSettings(REPLICA_COUNT)
         ? Integer.parseInt(index.getSettingsOrThrow(REPLICA_COUNT)) + 1
         : DEFAULT_VOTER_COUNT;
+  }
+
+  /** Replaces each removed pattern by the settings that it matches, and fails if there is none. */
+  static SettingsChange expandRemovals(SettingsChange change) {
+    SettingsChange.Builder expanded = change.toBuilder().clearRemoved();
+    for (String pattern : change.getRemovedList()) {
+      List<String> keys =
+          VALIDATORS.keySet().stream()
+              .filter(
+                  key ->
+                      key.equals(pattern)
+                          || (Wildcards.matches(pattern, key) && !key.equals(SHARD_COUNT)))
+              .sorted()
+              .toList();
+      if (keys.isEmpty()) {
+        throw Settings.createError("unknown setting [%s]".formatted(pattern));
+      }
+      expanded.addAllRemoved(keys);
+    }
+    return expanded.build();
   }
 
   static void validate(Map<String, String> settings) {

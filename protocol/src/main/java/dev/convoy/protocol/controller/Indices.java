@@ -145,6 +145,7 @@ final class Indices {
    * Removes an index, which must not be a write index, from the catalog, its aliases and stream.
    */
   static void remove(Transaction transaction, IndexInfo index) {
+    RunningClock.storeTime(transaction);
     transaction.removeIndex(index);
     Aliases.removeDeletedTarget(transaction, index.getName());
     Streams.pruneIndices(transaction, index.getStream());
@@ -172,8 +173,9 @@ final class Indices {
   }
 
   static void updateSettings(Transaction transaction, UpdateIndexSettings request) {
-    SettingsChange change = request.getChange();
+    SettingsChange change = IndexSettings.expandRemovals(request.getChange());
     IndexSettings.validate(change.getUpdatedMap());
+
     List<String> keys =
         Lists.computeUnion(change.getUpdatedMap().keySet(), change.getRemovedList());
     if (keys.contains(IndexSettings.SHARD_COUNT)) {

@@ -18,7 +18,7 @@ final class JsonFields {
       return checkObject(Json.MAPPER.readTree(json), description, supportedFields);
     } catch (JacksonException malformed) {
       throw createParseError(
-          "malformed %s: %s".formatted(description, malformed.getOriginalMessage()));
+          "malformed %s: %s".formatted(description, Json.describeError(malformed)));
     }
   }
 

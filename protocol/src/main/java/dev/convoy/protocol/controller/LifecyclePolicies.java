@@ -34,6 +34,23 @@ public final class LifecyclePolicies {
     return index.getStream().isEmpty() ? findConflict(name, false, "index", index.getName()) : null;
   }
 
+  /** Returns the number of policies whose delete phase is paused. */
+  public long countPausedPolicies() {
+    return state.listResources(Resource.Kind.LIFECYCLE_POLICY).stream()
+        .filter(policy -> isPaused(policy.getName()) && getPolicy(policy.getName()).hasDelete())
+        .count();
+  }
+
+  /** Returns whether another cluster may hold a newer version, which could keep data longer. */
+  boolean isPaused(String name) {
+    Resource policy = state.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+    return policy != null
+        && Completeness.mayLackCatalogChange(state.cluster())
+        && Completeness.mayLackCatalogChangeAfter(
+            state.cluster(),
+            CatalogChanges.getOrigin(state, ChangeKeys.forResource(policy)).getIncarnation());
+  }
+
   /** Returns {@link LifecyclePolicy#NONE} if {@code index} names no policy or a missing one. */
   LifecyclePolicy getPolicy(IndexInfo index) {
     return getPolicy(getPolicyName(index.getSettingsMap()));

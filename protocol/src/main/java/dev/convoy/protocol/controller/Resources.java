@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** Stores and deletes templates, aliases, lifecycle policies, auto-follow patterns and keys. */
-final class Resources {
+public final class Resources {
   private static final int MAX_JSON_LENGTH = 4 << 20;
   private static final int MAX_TOTAL_JSON_LENGTH = 128 << 20;
   private static final int MAX_COUNT = 10_000;
@@ -72,7 +72,8 @@ final class Resources {
     }
   }
 
-  static void checkAbsent(ClusterState state, Resource key) {
+  /** Fails if the resource with the kind and name of {@code key} exists. */
+  public static void checkAbsent(ClusterState state, Resource key) {
     if (state.findResource(key.getKind(), key.getName()) != null) {
       throw ConvoyException.illegalArgument("[" + key.getName() + "] already exists");
     }

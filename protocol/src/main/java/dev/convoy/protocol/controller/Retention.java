@@ -16,10 +16,11 @@ public final class Retention {
 
   private final DeadlineQueue<Long> deadlines = new DeadlineQueue<>();
   private LifecyclePolicies policies;
+  private long pausedPolicyCount;
 
   Retention(ClusterState state) {
     policies = new LifecyclePolicies(state);
-    state.indices().keySet().forEach(uuid -> updateDeadline(state, uuid));
+    updateAllDeadlines(state);
   }
 
   /** Returns the running time from which the {@code min_age} of a delete phase counts. */
@@ -31,10 +32,12 @@ public final class Retention {
 
   /** Call it with every delta and the state after it. */
   void trackChanges(ClusterState state, MetadataDelta delta) {
+    var current = new LifecyclePolicies(state);
     if (Stream.concat(delta.getResourcesList().stream(), delta.getRemovedResourcesList().stream())
-        .anyMatch(resource -> resource.getKind() == Resource.Kind.LIFECYCLE_POLICY)) {
-      policies = new LifecyclePolicies(state);
-      state.indices().keySet().forEach(uuid -> updateDeadline(state, uuid));
+            .anyMatch(resource -> resource.getKind() == Resource.Kind.LIFECYCLE_POLICY)
+        || (delta.hasCluster() && current.countPausedPolicies() != pausedPolicyCount)) {
+      policies = current;
+      updateAllDeadlines(state);
     }
     delta.getIndicesList().forEach(index -> updateDeadline(state, index.getUuid()));
     delta.getRemovedIndicesList().forEach(uuid -> updateDeadline(state, uuid));
@@ -63,6 +66,11 @@ public final class Retention {
     }
   }
 
+  private void updateAllDeadlines(ClusterState state) {
+    pausedPolicyCount = policies.countPausedPolicies();
+    state.indices().keySet().forEach(uuid -> updateDeadline(state, uuid));
+  }
+
   private void updateDeadline(ClusterState state, long uuid) {
     IndexInfo index = state.indices().get(uuid);
     if (index == null) {
@@ -81,7 +89,10 @@ public final class Retention {
 
   private static long computeDeadline(
       ClusterState state, LifecyclePolicies policies, IndexInfo index) {
-    if (index.hasFollow() || Streams.isWriteIndex(state, index)) {
+    if (index.hasFollow()
+        || index.getMergedInto() != 0
+        || Streams.isWriteIndex(state, index)
+        || policies.isPaused(LifecyclePolicies.getPolicyName(index.getSettingsMap()))) {
       return DeadlineQueue.NEVER;
     }
     LifecyclePolicy policy = policies.getPolicy(index);

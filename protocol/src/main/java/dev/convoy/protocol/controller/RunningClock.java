@@ -18,8 +18,6 @@ final class RunningClock {
   /** A longer step means that the process was suspended, or that its monotonic clock jumped. */
   private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final long STORE_INTERVAL_MILLIS = TimeUnit.SECONDS.toMillis(10);
-
   /** Covers an hourly rollover and the restart for an upgrade. */
   private static final long MAX_UPGRADE_GAP_MILLIS = TimeUnit.HOURS.toMillis(2);
 
@@ -49,7 +47,7 @@ final class RunningClock {
 
   static void storeTimeIfDue(Transaction transaction) {
     if (transaction.getRunningMillis() - RunningTime.getMillis(transaction.getCluster())
-        >= STORE_INTERVAL_MILLIS) {
+        >= RunningTime.STORE_INTERVAL_MILLIS) {
       storeTime(transaction);
     }
   }
@@ -92,7 +90,7 @@ final class RunningClock {
   private static void clampNodeTimes(Transaction transaction) {
     long storedMillis = RunningTime.getMillis(transaction.getCluster());
     for (NodeInfo node : transaction.getState().nodes().values()) {
-      if (node.getDeadSinceMillis() > storedMillis + STORE_INTERVAL_MILLIS) {
+      if (node.getDeadSinceMillis() > storedMillis + RunningTime.STORE_INTERVAL_MILLIS) {
         transaction.putNode(node.toBuilder().setDeadSinceMillis(storedMillis).build());
       }
     }

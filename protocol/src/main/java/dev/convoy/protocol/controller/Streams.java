@@ -8,7 +8,6 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
-import java.util.Locale;
 
 /** Creates, rolls over and deletes data streams. */
 public final class Streams {
@@ -81,7 +80,8 @@ public final class Streams {
               .setMappingJson(Indices.buildMapping(transaction, content, true));
     } else if (previous != null) {
       index =
-          Indices.describeNewIndex(transaction, previous.getSettingsMap(), shardCount)
+          Indices.describeNewIndex(
+                  transaction, LocalSettings.getCatalogSettings(previous), shardCount)
               .setMappingJson(previous.getMappingJson());
     } else {
       throw ConvoyException.illegalArgument(
@@ -90,10 +90,11 @@ public final class Streams {
     do {
       updated.setGeneration(updated.getGeneration() + 1);
       index.setName(
-          formatIndexName(
-              stream.getName(), updated.getGeneration(), transaction.getCluster().getEpoch()));
+          BackingIndexNames.format(
+              stream.getName(), updated.getGeneration(), transaction.getCluster()));
     } while (Names.isUsed(transaction.getState(), index.getName()));
     if (previous != null) {
+      LocalSettings.inherit(index, previous);
       WriteLoad load = transaction.getSamples().getWriteLoad(transaction.getState());
       index.setExpectedWriteRate((int) Math.ceil(load.getStreamRate(stream.getName())));
     }
@@ -144,17 +145,6 @@ public final class Streams {
             .selectShardCount(
                 previous, ClusterSettings.getTargetShardRate(transaction.getCluster()));
     return Math.max(1, Math.min(count, transaction.getTopology().getDataNodes().size()));
-  }
-
-  /** Two leaders never share an epoch, so they never produce the same name. */
-  public static String formatIndexName(String stream, long generation, long epoch) {
-    return String.format(
-        Locale.ROOT,
-        "%s%s-%06d%s",
-        Names.BACKING_INDEX_PREFIX,
-        stream,
-        generation,
-        epoch > 1 ? "-e" + epoch : "");
   }
 
   private static StreamInfo getStream(Transaction transaction, String name) {

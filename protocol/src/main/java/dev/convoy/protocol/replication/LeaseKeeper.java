@@ -12,7 +12,7 @@ import java.util.Map;
  * Keeps a shard's retention leases in step with its follower feeds.
  *
  * <p>An open feed renews its lease implicitly. The replicated lease changes only when a follower
- * arrives, leaves or expires, or when the stored commit changes.
+ * arrives or leaves, or when the stored commit changes. The controller ends an idle lease.
  */
 final class LeaseKeeper {
   private long lastCommitEnd;
@@ -46,8 +46,7 @@ final class LeaseKeeper {
         }
       } else if (idleSinceMillis == 0) {
         leases.add(lease.toBuilder().setIdleSinceMillis(host.getWallTimeMillis()).build());
-      } else if (host.getWallTimeMillis() - idleSinceMillis
-          < host.getLeasePeriodMillis(copy.getIndex())) {
+      } else {
         leases.add(lease);
       }
     }

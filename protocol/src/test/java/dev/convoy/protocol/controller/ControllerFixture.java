@@ -194,6 +194,11 @@ public final class ControllerFixture {
     controller.recordSamples(samples, nowMillis);
   }
 
+  /** Moves the wall clock, and not the monotonic clock. */
+  void shiftWallClock(Duration offset) {
+    nowMillis += offset.toMillis();
+  }
+
   void advance(Duration duration) {
     nowMillis += duration.toMillis();
     long endNanos = nowNanos + duration.toNanos();

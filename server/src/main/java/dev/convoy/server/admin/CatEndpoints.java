@@ -16,6 +16,10 @@ import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,8 +27,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
-/** The {@code _cat} tables. */
+/** The {@code _cat} tables. Each has the default columns of OpenSearch, and then its own. */
 final class CatEndpoints {
+  /** Fills a column that does not apply, so that scripts can count columns. */
+  private static final String NO_VALUE = "-";
+
   private final MetadataService metadata;
   private final CopyClient copies;
   private final HealthMonitor health;
@@ -52,8 +59,10 @@ final class CatEndpoints {
     addTable(
         router,
         "/_cat/shards|/_cat/shards/{target}",
-        (_, indices) ->
-            copies.run(Operation.READ_STATISTICS, indices, 0).thenApply(CatEndpoints::listShards));
+        (state, indices) ->
+            copies
+                .run(Operation.READ_STATISTICS, indices, 0)
+                .thenApply(reports -> listShards(state, reports)));
     addTable(
         router,
         "/_cat/recovery|/_cat/recovery/{target}",
@@ -130,8 +139,8 @@ final class CatEndpoints {
     return table;
   }
 
-  private static CatTable listShards(List<CopyReport> reports) {
-    var table = new CatTable("index", "shard", "prirep", "state", "docs", "store", "node");
+  private static CatTable listShards(ClusterState state, List<CopyReport> reports) {
+    var table = new CatTable("index", "shard", "prirep", "state", "docs", "store", "ip", "node");
     for (CopyReport copy : reports) {
       CopyStatus status = copy.status();
       String inactiveState = copy.hasFailed() ? "UNASSIGNED" : "INITIALIZING";
@@ -146,6 +155,7 @@ final class CatEndpoints {
           copy.isServing() ? status.getState().name() : inactiveState,
           copy.isServing() ? status.getDocumentCount() : null,
           copy.isServing() ? new ByteSize(status.getSizeBytes()) : null,
+          getHost(state.nodes().getOrDefault(copy.node(), NodeInfo.getDefaultInstance())),
           copy.node());
     }
     return table;
@@ -159,13 +169,23 @@ final class CatEndpoints {
             "time",
             "type",
             "stage",
-            "repository",
+            "source_host",
+            "source_node",
+            "target_host",
             "target_node",
+            "repository",
+            "snapshot",
+            "files",
             "files_recovered",
+            "files_percent",
             "files_total",
+            "bytes",
             "bytes_recovered",
             "bytes_percent",
             "bytes_total",
+            "translog_ops",
+            "translog_ops_recovered",
+            "translog_ops_percent",
             "last_error");
     Map<Long, String> namesByUuid =
         indices.stream().collect(Collectors.toMap(IndexInfo::getUuid, IndexInfo::getName));
@@ -175,21 +195,29 @@ final class CatEndpoints {
         if (name == null) {
           continue;
         }
-        double percent =
-            100.0 * recovery.getRecoveredBytes() / Math.max(1, recovery.getTotalBytes());
         table.addRow(
             name,
             recovery.getKey().getShard(),
             recovery.getElapsedMillis() + "ms",
             "object_store",
             recovery.getStage(),
-            recovery.getSourceCluster(),
+            NO_VALUE,
+            NO_VALUE,
+            getHost(report.node()),
             report.node().getName(),
-            recovery.getRecoveredFiles(),
+            recovery.getSourceCluster(),
+            NO_VALUE,
             recovery.getTotalFiles(),
-            new ByteSize(recovery.getRecoveredBytes()),
-            String.format(Locale.ROOT, "%.1f%%", percent),
+            recovery.getRecoveredFiles(),
+            formatPercent(recovery.getRecoveredFiles(), recovery.getTotalFiles()),
+            recovery.getTotalFiles(),
             new ByteSize(recovery.getTotalBytes()),
+            new ByteSize(recovery.getRecoveredBytes()),
+            formatPercent(recovery.getRecoveredBytes(), recovery.getTotalBytes()),
+            new ByteSize(recovery.getTotalBytes()),
+            NO_VALUE,
+            NO_VALUE,
+            NO_VALUE,
             recovery.getLastError());
       }
     }
@@ -199,12 +227,20 @@ final class CatEndpoints {
   private static CatTable listNodes(List<NodeReport> reports) {
     var table =
         new CatTable(
+            "ip",
+            "heap.percent",
+            "ram.percent",
+            "cpu",
+            "load_1m",
+            "load_5m",
+            "load_15m",
+            "node.role",
+            "node.roles",
+            "cluster_manager",
             "name",
             "zone",
-            "node.role",
             "state",
             "http_address",
-            "heap.percent",
             "disk.avail",
             "disk.total",
             "uptime");
@@ -214,12 +250,20 @@ final class CatEndpoints {
       boolean answered = report.hasAnswered();
       String liveState = node.getDraining() ? "draining" : "up";
       table.addRow(
+          getHost(node),
+          answered ? 100 * statistics.getHeapUsedBytes() / statistics.getHeapMaxBytes() : null,
+          NO_VALUE,
+          NO_VALUE,
+          NO_VALUE,
+          NO_VALUE,
+          NO_VALUE,
+          node.getHoldsData() ? "d" : NO_VALUE,
+          node.getHoldsData() ? "data" : NO_VALUE,
+          NO_VALUE,
           node.getName(),
           node.getZone(),
-          node.getHoldsData() ? "d" : "-",
           answered ? liveState : "down",
           node.getHttpAddress(),
-          answered ? 100 * statistics.getHeapUsedBytes() / statistics.getHeapMaxBytes() : null,
           answered ? new ByteSize(statistics.getDiskFreeBytes()) : null,
           answered ? new ByteSize(statistics.getDiskTotalBytes()) : null,
           answered ? statistics.getUptimeMillis() / 1000 + "s" : null);
@@ -230,17 +274,49 @@ final class CatEndpoints {
   private static CatTable listHealth(Assessment assessment) {
     var table =
         new CatTable(
-            "cluster", "status", "node.total", "node.data", "shards", "pri", "init", "unassign");
+            "epoch",
+            "timestamp",
+            "cluster",
+            "status",
+            "node.total",
+            "node.data",
+            "discovered_cluster_manager",
+            "shards",
+            "pri",
+            "relo",
+            "init",
+            "unassign",
+            "pending_tasks",
+            "max_task_wait_time",
+            "active_shards_percent");
     Health total = assessment.total();
+    int copyCount = total.active() + total.initializing() + total.unassigned();
+    Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     table.addRow(
+        now.getEpochSecond(),
+        DateTimeFormatter.ISO_LOCAL_TIME.format(now.atOffset(ZoneOffset.UTC)),
         assessment.state().cluster().getName(),
         total.status(),
         assessment.countNodes(false),
         assessment.countNodes(true),
+        NO_VALUE,
         total.active(),
         total.activePrimaries(),
+        NO_VALUE,
         total.initializing(),
-        total.unassigned());
+        total.unassigned(),
+        NO_VALUE,
+        NO_VALUE,
+        copyCount == 0 ? formatPercent(1, 1) : formatPercent(total.active(), copyCount));
     return table;
+  }
+
+  private static String getHost(NodeInfo node) {
+    String address = node.getTransportAddress();
+    return address.isEmpty() ? NO_VALUE : address.substring(0, address.lastIndexOf(':'));
+  }
+
+  private static String formatPercent(long part, long total) {
+    return String.format(Locale.ROOT, "%.1f%%", 100.0 * part / Math.max(1, total));
   }
 }

@@ -3,9 +3,10 @@ package dev.convoy.server.admin;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
+import dev.convoy.model.NameExpression;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CreateIndex;
-import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.Aliases;
 import dev.convoy.protocol.controller.Settings;
 import dev.convoy.server.http.Privilege;
@@ -17,6 +18,8 @@ import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.CatalogEndpoints;
 import dev.convoy.server.rest.RequestBodies;
 import dev.convoy.server.rest.TargetResolver;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
@@ -48,6 +51,7 @@ final class IndexEndpoints {
   private CompletableFuture<RestResponse> createIndex(RestRequest request) {
     String name = request.getParameter("target");
     request.checkAccess(name);
+    checkWaitParameters(request);
     JsonNode body = request.parseBody();
     RequestBodies.checkKeys("create index", body, "settings", "mappings", "aliases");
     CreateIndex.Builder creation =
@@ -74,31 +78,35 @@ final class IndexEndpoints {
                         .put("index", name)));
   }
 
-  /** A deletion is mirrored to every follower, so each index must be named. */
   private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
     ClusterState state = metadata.getState();
-    for (String name : request.getList("target")) {
-      checkConcreteName(name);
-      if (state.findResource(Resource.Kind.ALIAS, name) != null
-          && !state.indicesByName().containsKey(name)) {
-        throw ConvoyException.illegalArgument("[" + name + "] is an alias; name its indices");
-      }
+    String target = request.getParameter("target");
+    TargetResolver.checkDeletionTarget(state, request);
+    for (String name : NameExpression.parse(target).listConcreteNames()) {
       if (state.streams().containsKey(name)) {
         request.checkAccess(name);
         throw ConvoyException.illegalArgument(
             "[%s] is a data stream; use DELETE /_data_stream/%s".formatted(name, name));
       }
     }
+    Map<String, IndexInfo> indices = state.indicesByName();
     return CatalogEndpoints.submitCommands(
         metadata,
-        TargetResolver.resolveUuids(state, request).stream()
+        TargetResolver.resolveOwnNames(state, request, target, indices::containsKey).stream()
+            .map(name -> Objects.requireNonNull(indices.get(name)).getUuid())
             .map(uuid -> Command.newBuilder().setDeleteIndex(uuid))
             .toList());
   }
 
-  private static void checkConcreteName(String name) {
-    if (TargetResolver.isWildcard(name)) {
-      throw ConvoyException.illegalArgument("Wildcard expressions or all indices are not allowed");
+  /** Validates the parameters that are otherwise read only after the new index has committed. */
+  static void checkWaitParameters(RestRequest request) {
+    var _ = request.getDuration("timeout", HealthMonitor.DEFAULT_TIMEOUT);
+    String activeShards = request.getParameter("wait_for_active_shards", "1");
+    if (!activeShards.matches("all|\\d{1,9}")) {
+      throw ConvoyException.illegalArgument(
+          "parameter [wait_for_active_shards] must be [all] or a number but was ["
+              + activeShards
+              + "]");
     }
   }
 }

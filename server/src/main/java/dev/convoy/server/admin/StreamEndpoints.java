@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.Quantities;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CopyRequest.Operation;
@@ -11,14 +12,15 @@ import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.IndexSettings;
-import dev.convoy.protocol.controller.Streams;
+import dev.convoy.protocol.controller.BackingIndexNames;
+import dev.convoy.protocol.controller.LifecyclePolicies;
 import dev.convoy.server.admin.HealthMonitor.Assessment;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.lifecycle.RunningTimeEstimator;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.CatalogEndpoints;
 import dev.convoy.server.rest.RequestBodies;
@@ -38,11 +40,13 @@ final class StreamEndpoints {
   private final MetadataService metadata;
   private final CopyClient copies;
   private final HealthMonitor health;
+  private final RunningTimeEstimator runningTime;
 
   StreamEndpoints(MetadataService metadata, CopyClient copies, HealthMonitor health) {
     this.metadata = metadata;
     this.copies = copies;
     this.health = health;
+    runningTime = new RunningTimeEstimator(metadata);
   }
 
   void registerRoutes(Router router) {
@@ -67,6 +71,7 @@ final class StreamEndpoints {
   private CompletableFuture<RestResponse> createStream(RestRequest request) {
     String name = request.getParameter("target");
     request.checkAccess(name);
+    IndexEndpoints.checkWaitParameters(request);
     return metadata
         .submit(Command.newBuilder().setCreateStream(name).build())
         .thenCompose(_ -> health.waitUntilActive(request, name))
@@ -74,6 +79,7 @@ final class StreamEndpoints {
   }
 
   private CompletableFuture<RestResponse> deleteStreams(RestRequest request) {
+    TargetResolver.checkDeletionTarget(metadata.getState(), request);
     return CatalogEndpoints.submitCommands(
         metadata,
         TargetResolver.resolveStreams(metadata.getState(), request).stream()
@@ -111,10 +117,19 @@ final class StreamEndpoints {
           .put("index_uuid", ShardId.formatUuid(index.getUuid()));
       total = total.add(assessment.byIndex().getOrDefault(index.getName(), Health.EMPTY));
     }
-    boolean hasPolicy = indices.getLast().containsSettings(IndexSettings.LIFECYCLE_NAME);
+    String policy = LifecyclePolicies.getPolicyName(indices.getLast().getSettingsMap());
+    String policyProblem = new LifecyclePolicies(assessment.state()).findProblem(indices.getLast());
+    if (!policy.isEmpty()) {
+      entry.put("ilm_policy", policy);
+    }
+    boolean hasPolicy = !policy.isEmpty() && policyProblem == null;
+    Health.Status status =
+        policyProblem != null && total.status() == Health.Status.GREEN
+            ? Health.Status.YELLOW
+            : total.status();
     entry
         .put("generation", stream.getGeneration())
-        .put("status", total.status().toString().toUpperCase(Locale.ROOT))
+        .put("status", status.toString().toUpperCase(Locale.ROOT))
         .put("template", stream.getTemplate())
         .put("hidden", false)
         .put("prefer_ilm", true)
@@ -127,6 +142,7 @@ final class StreamEndpoints {
   private CompletableFuture<RestResponse> rollOverStream(RestRequest request) {
     String name = request.getParameter("target");
     request.checkAccess(name);
+    IndexEndpoints.checkWaitParameters(request);
     ClusterState state = metadata.getState();
     StreamInfo stream = state.streams().get(name);
     if (stream == null) {
@@ -145,7 +161,7 @@ final class StreamEndpoints {
         "max_primary_shard_size");
     IndexInfo writeIndex = TargetResolver.getWriteIndex(state, stream);
     String nextIndexName =
-        Streams.formatIndexName(name, stream.getGeneration() + 1, state.cluster().getEpoch());
+        BackingIndexNames.format(name, stream.getGeneration() + 1, state.cluster());
     return copies
         .run(Operation.READ_STATISTICS, conditions.isEmpty() ? List.of() : List.of(writeIndex), 0)
         .thenCompose(
@@ -199,10 +215,10 @@ final class StreamEndpoints {
         .thenApply(active -> RestResponse.ofJson(response.put("shards_acknowledged", active)));
   }
 
-  private static boolean isConditionMet(
+  private boolean isConditionMet(
       String condition, String limit, IndexInfo index, List<CopyReport> reports) {
     if (condition.equals("max_age")) {
-      long ageMillis = System.currentTimeMillis() - index.getCreatedMillis();
+      long ageMillis = Math.max(0, runningTime.getMillis() - RunningTime.getCreatedMillis(index));
       return ageMillis >= Quantities.parseDuration(condition, limit).toMillis();
     }
     boolean isSize = condition.endsWith("_size");

@@ -4,7 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
-import dev.convoy.model.Wildcards;
+import dev.convoy.model.NameExpression;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
@@ -19,6 +19,7 @@ import dev.convoy.server.metadata.MetadataService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -59,24 +60,25 @@ public final class AliasEndpoints {
 
   private RestResponse getAliases(RestRequest request) {
     ClusterState state = metadata.getState();
-    List<String> patterns = request.getList("name");
+    NameExpression names = NameExpression.parse(request.getParameter("name", "*"));
+    Set<String> missingNames = new TreeSet<>(names.listConcreteNames());
     ObjectNode response = Json.MAPPER.createObjectNode();
     for (IndexInfo index : TargetResolver.resolveIndices(state, request)) {
       response.putObject(ClusterState.getAccessName(index)).putObject("aliases");
     }
-    for (Resource alias :
-        listMatchingAliases(state, patterns.isEmpty() ? List.of("*") : patterns)) {
-      Aliases.listTargets(alias).stream()
-          .filter(response::has)
-          .forEach(
-              target ->
-                  ((ObjectNode) response.get(target).get("aliases")).putObject(alias.getName()));
-    }
-    if (!patterns.isEmpty()) {
-      response.removeIf(entry -> entry.get("aliases").isEmpty());
-      if (response.isEmpty() && patterns.stream().noneMatch(TargetResolver::isWildcard)) {
-        throw createMissingError(patterns);
+    for (Resource alias : listMatchingAliases(state, names)) {
+      for (String target : Aliases.listTargets(alias)) {
+        if (response.has(target)) {
+          ((ObjectNode) response.get(target).get("aliases")).putObject(alias.getName());
+          missingNames.remove(alias.getName());
+        }
       }
+    }
+    if (!missingNames.isEmpty()) {
+      throw createMissingError(List.copyOf(missingNames));
+    }
+    if (request.findParameter("name") != null) {
+      response.removeIf(entry -> entry.get("aliases").isEmpty());
     }
     return RestResponse.ofJson(response);
   }
@@ -84,7 +86,7 @@ public final class AliasEndpoints {
   private CompletableFuture<RestResponse> changeAlias(RestRequest request) {
     RequestBodies.checkKeys("alias", request.parseBody());
     List<String> aliases = request.getList("name");
-    aliases.forEach(request::checkAccess);
+
     UpdateAliases.Builder update = UpdateAliases.newBuilder();
     boolean remove = request.route().method().equals("DELETE");
     addChanges(request, request.getList("target"), aliases, remove, update);
@@ -122,42 +124,43 @@ public final class AliasEndpoints {
       UpdateAliases.Builder update) {
     ClusterState state = metadata.getState();
     var change = UpdateAliases.Change.newBuilder().setRemove(remove);
+    String targets = String.join(",", expressions);
     if (remove) {
       // Not resolved, so that a target that this cluster lacks can be removed too.
-      expressions.stream()
-          .filter(name -> !TargetResolver.isWildcard(name))
-          .forEach(request::checkAccess);
-      for (Resource alias : listMatchingAliases(state, aliases)) {
-        Aliases.listTargets(alias).stream()
-            .filter(target -> matchesAny(expressions, target))
-            .filter(request.permittedNames())
-            .forEach(
-                target -> update.addChanges(change.setAlias(alias.getName()).setTarget(target)));
+      NameExpression targetNames = NameExpression.parse(targets);
+      targetNames.listConcreteNames().forEach(request::checkAccess);
+      NameExpression aliasNames = NameExpression.parse(String.join(",", aliases));
+      aliasNames.listConcreteNames().forEach(request::checkAccess);
+      for (Resource alias : listMatchingAliases(state, aliasNames)) {
+        if (request.permittedNames().test(alias.getName())) {
+          Aliases.listTargets(alias).stream()
+              .filter(targetNames::selects)
+              .filter(request.permittedNames())
+              .forEach(
+                  target -> update.addChanges(change.setAlias(alias.getName()).setTarget(target)));
+        }
       }
       return;
     }
-    if (expressions.stream().anyMatch(name -> name.startsWith(".ds-"))) {
-      throw ConvoyException.illegalArgument(
-          "an alias takes a data stream, not its backing indices");
+    aliases.forEach(request::checkAccess);
+    List<String> names = TargetResolver.resolveOwnNames(state, request, targets, _ -> true);
+    if (names.isEmpty()) {
+      throw ConvoyException.indexNotFound(targets);
     }
-    TargetResolver.resolveIndices(state, request, String.join(",", expressions)).stream()
-        .map(ClusterState::getAccessName)
-        .distinct()
-        .forEach(
-            target ->
-                aliases.forEach(
-                    alias -> update.addChanges(change.setAlias(alias).setTarget(target))));
+    for (String name : names) {
+      IndexInfo index = state.indicesByName().get(name);
+      if (index != null && !index.getStream().isEmpty()) {
+        throw ConvoyException.illegalArgument(
+            "an alias takes a data stream, not its backing index [" + name + "]");
+      }
+      aliases.forEach(alias -> update.addChanges(change.setAlias(alias).setTarget(name)));
+    }
   }
 
-  private static List<Resource> listMatchingAliases(ClusterState state, List<String> patterns) {
+  private static List<Resource> listMatchingAliases(ClusterState state, NameExpression names) {
     return state.listResources(Resource.Kind.ALIAS).stream()
-        .filter(alias -> matchesAny(patterns, alias.getName()))
+        .filter(alias -> names.selects(alias.getName()))
         .toList();
-  }
-
-  private static boolean matchesAny(List<String> patterns, String name) {
-    return patterns.stream()
-        .anyMatch(pattern -> pattern.equals("_all") || Wildcards.matches(pattern, name));
   }
 
   private CompletableFuture<RestResponse> submitUpdate(
@@ -172,9 +175,11 @@ public final class AliasEndpoints {
   private static List<String> readNames(JsonNode fields, String singularKey, String pluralKey) {
     JsonNode value = fields.has(singularKey) ? fields.get(singularKey) : fields.path(pluralKey);
     List<JsonNode> names = value.isArray() ? value.valueStream().toList() : List.of(value);
-    if (names.isEmpty() || !names.stream().allMatch(JsonNode::isString)) {
+    if (names.isEmpty()
+        || (fields.has(singularKey) && fields.has(pluralKey))
+        || !names.stream().allMatch(JsonNode::isString)) {
       throw ConvoyException.illegalArgument(
-          "an alias action needs [%s] or [%s]".formatted(singularKey, pluralKey));
+          "an alias action needs either [%s] or [%s]".formatted(singularKey, pluralKey));
     }
     return names.stream().map(JsonNode::asString).toList();
   }

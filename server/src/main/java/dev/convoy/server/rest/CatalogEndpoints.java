@@ -3,9 +3,12 @@ package dev.convoy.server.rest;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
+import dev.convoy.model.NameExpression;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.Wildcards;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandBatch;
+import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
 import dev.convoy.model.proto.SettingsChange;
@@ -43,14 +46,24 @@ public final class CatalogEndpoints {
     this.metadata = metadata;
   }
 
-  /** Runs the commands and answers {@code {"acknowledged": true}}. */
+  /** Runs all the commands or none of them, and answers {@code {"acknowledged": true}}. */
   public static CompletableFuture<RestResponse> submitCommands(
-      MetadataService metadata, List<Command.Builder> commands) {
-    return CompletableFuture.allOf(
-            commands.stream()
-                .map(command -> metadata.submit(command.build()))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> RestResponse.ofAcknowledgement());
+      MetadataService metadata, List<Command.Builder> builders) {
+    List<Command> commands = builders.stream().map(Command.Builder::build).toList();
+    // During an upgrade, a controller of the first release takes only one command at a time.
+    if (commands.size() > 1 && FeatureLevel.BRANCHES.isActive(metadata.getState().cluster())) {
+      commands =
+          List.of(
+              Command.newBuilder()
+                  .setBatch(CommandBatch.newBuilder().addAllCommands(commands))
+                  .build());
+    }
+    CompletableFuture<CommandResult> result =
+        CompletableFuture.completedFuture(CommandResult.getDefaultInstance());
+    for (Command command : commands) {
+      result = result.thenCompose(_ -> metadata.submit(command));
+    }
+    return result.thenApply(_ -> RestResponse.ofAcknowledgement());
   }
 
   public void registerRoutes(Router router) {
@@ -98,6 +111,7 @@ public final class CatalogEndpoints {
           for (IndexInfo index : TargetResolver.resolveIndices(metadata.getState(), request)) {
             formatter.accept(index, response.putObject(index.getName()));
           }
+          response.removeIf(JsonNode::isEmpty);
           return RestResponse.ofJson(response);
         });
   }
@@ -121,7 +135,7 @@ public final class CatalogEndpoints {
 
   private BiConsumer<IndexInfo, ObjectNode> describeSettings(RestRequest request) {
     ClusterState state = metadata.getState();
-    List<String> patterns = request.getList("name");
+    NameExpression names = NameExpression.parse(request.getParameter("name", "*"));
     return (index, entry) -> {
       Map<String, String> settings = new HashMap<>(index.getSettingsMap());
       settings.put("index.number_of_shards", Integer.toString(index.getShardCount()));
@@ -131,13 +145,10 @@ public final class CatalogEndpoints {
       settings.put("index.uuid", ShardId.formatUuid(index.getUuid()));
       settings.put("index.provided_name", index.getName());
       settings.put("index.creation_date", Long.toString(index.getCreatedMillis()));
-      if (!patterns.isEmpty()) {
-        settings
-            .keySet()
-            .removeIf(
-                key -> patterns.stream().noneMatch(pattern -> Wildcards.matches(pattern, key)));
+      settings.keySet().removeIf(key -> !names.selects(key));
+      if (!settings.isEmpty()) {
+        entry.set("settings", SettingsFormat.formatSettings(request, settings));
       }
-      entry.set("settings", SettingsFormat.formatSettings(request, settings));
     };
   }
 
@@ -163,9 +174,11 @@ public final class CatalogEndpoints {
     JsonNode body = request.parseBody();
     RequestBodies.checkKeys("_cluster/settings", body, "persistent");
     SettingsChange change = checkNotEmpty(Settings.flatten(body.path("persistent")));
+    // Formatting validates flat_settings, so it precedes the change.
+    RestResponse response = formatClusterSettings(request, change.getUpdatedMap());
     return metadata
         .submit(Command.newBuilder().setUpdateClusterSettings(change).build())
-        .thenApply(_ -> formatClusterSettings(request, change.getUpdatedMap()));
+        .thenApply(_ -> response);
   }
 
   private static RestResponse formatClusterSettings(

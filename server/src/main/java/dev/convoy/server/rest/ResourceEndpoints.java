@@ -1,11 +1,14 @@
 package dev.convoy.server.rest;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
-import dev.convoy.model.Wildcards;
+import dev.convoy.model.NameExpression;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.Resources;
 import dev.convoy.protocol.controller.Settings;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -13,6 +16,7 @@ import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -84,27 +88,34 @@ public final class ResourceEndpoints {
 
   /** Returns the resources that {@code {name}} matches. A missing concrete name is a 404. */
   public List<Resource> findResources(RestRequest request, Resource.Kind kind) {
-    String pattern = request.getParameter("name", "*");
-    List<Resource> matches =
-        metadata.getState().listResources(kind).stream()
-            .filter(resource -> Wildcards.matches(pattern, resource.getName()))
-            .toList();
-    if (matches.isEmpty() && !pattern.contains("*")) {
-      throw new ConvoyException(ErrorCode.RESOURCE_NOT_FOUND, "[" + pattern + "] not found");
+    NameExpression names = NameExpression.parse(request.getParameter("name", "*"));
+    ClusterState state = metadata.getState();
+    for (String name : names.listConcreteNames()) {
+      if (state.findResource(kind, name) == null) {
+        throw new ConvoyException(ErrorCode.RESOURCE_NOT_FOUND, "[" + name + "] not found");
+      }
     }
-    return matches;
+    return state.listResources(kind).stream()
+        .filter(resource -> names.selects(resource.getName()))
+        .toList();
   }
 
   private CompletableFuture<RestResponse> putResource(RestRequest request, Resource.Kind kind) {
-    String name = request.getParameter("name");
-    if (request.getBoolean("create", false)
-        && metadata.getState().findResource(kind, name) != null) {
-      throw ConvoyException.illegalArgument("[" + name + "] already exists");
+    Resource key =
+        Resource.newBuilder().setKind(kind).setName(request.getParameter("name")).build();
+    List<Command.Builder> commands = new ArrayList<>();
+    if (request.getBoolean("create", false)) {
+      ClusterState state = metadata.getState();
+      if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
+        commands.add(Command.newBuilder().setCheckResourceAbsent(key));
+      } else {
+        Resources.checkAbsent(state, key);
+      }
     }
-    Resource.Builder resource =
-        Resource.newBuilder().setKind(kind).setName(name).setJson(request.parseBody().toString());
-    return CatalogEndpoints.submitCommands(
-        metadata, List.of(Command.newBuilder().setPutResource(resource)));
+    commands.add(
+        Command.newBuilder()
+            .setPutResource(key.toBuilder().setJson(request.parseBody().toString())));
+    return CatalogEndpoints.submitCommands(metadata, commands);
   }
 
   private RestResponse getTemplates(RestRequest request, Resource.Kind kind) {

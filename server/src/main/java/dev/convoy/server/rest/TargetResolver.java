@@ -4,25 +4,29 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.NameExpression;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Aliases;
+import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Resolves a target expression: comma-separated index names, stream names, aliases, {@code *}
- * wildcards, {@code -} exclusions and {@code _all}.
+ * Resolves a {@link NameExpression} to the indices or streams of a cluster state.
  *
  * <p>Privileges on a backing index are those on its stream, and an alias grants none. A wildcard
  * skips what the caller may not access; a concrete name fails with 403, whether or not it exists.
@@ -51,39 +55,89 @@ public final class TargetResolver {
       return listBackingIndices(state, stream);
     }
     Map<Long, IndexInfo> indices = new LinkedHashMap<>();
-    for (String part : expression.split(",", -1)) {
-      if (part.startsWith("-")) {
-        expandWildcard(state, request, part.substring(1))
+    Set<String> missingTargets = new TreeSet<>();
+    WildcardScope scope = WildcardScope.parse(request);
+    for (NameExpression.Part part : NameExpression.parse(expression).parts()) {
+      if (part.isExclusion()) {
+        expandPattern(state, request, part, scope)
             .forEach(index -> indices.remove(index.getUuid()));
-      } else {
-        resolvePart(state, request, part).forEach(index -> indices.put(index.getUuid(), index));
+        missingTargets.removeIf(part::matches);
+        listAliasTargets(state, part).forEach(missingTargets::remove);
+      } else if (scope != WildcardScope.NONE || !part.isWildcard()) {
+        resolvePart(state, request, part, scope)
+            .forEach(index -> indices.put(index.getUuid(), index));
+        listAliasTargets(state, part).stream()
+            .filter(target -> !exists(state, target) && !part.matches(target))
+            .filter(request.permittedNames())
+            .forEach(missingTargets::add);
       }
     }
-    if (indices.isEmpty() && !request.getBoolean("allow_no_indices", true)) {
-      throw ConvoyException.indexNotFound(expression);
-    }
+    // A follower that lacks a target of an alias must not answer from the other targets.
+    missingTargets.forEach(target -> checkIgnorable(request, target));
+    checkMatched(request, indices.values(), expression);
     return List.copyOf(indices.values());
   }
 
+  /** Resolves the target of a change, which by default must match some index. */
   public static List<Long> resolveUuids(ClusterState state, RestRequest request) {
-    return resolveIndices(state, request).stream().map(IndexInfo::getUuid).toList();
+    List<IndexInfo> indices = resolveIndices(state, request);
+    if (indices.isEmpty() && !request.getBoolean("allow_no_indices", false)) {
+      throw ConvoyException.indexNotFound(request.getParameter("target", "*"));
+    }
+    return indices.stream().map(IndexInfo::getUuid).toList();
   }
 
   /** Resolves the {@code {target}} path parameter to streams only. It defaults to all. */
   public static List<StreamInfo> resolveStreams(ClusterState state, RestRequest request) {
-    Map<String, StreamInfo> streams = new TreeMap<>();
-    for (String part : request.getParameter("target", "*").split(",", -1)) {
-      List<StreamInfo> matches = findMatches(state.streams(), part.equals("_all") ? "*" : part);
-      if (!isWildcard(part)) {
-        request.checkAccess(part);
-        if (matches.isEmpty()) {
-          throw ConvoyException.indexNotFound(part);
+    return resolveOwnNames(
+            state, request, request.getParameter("target", "*"), state.streams()::containsKey)
+        .stream()
+        .map(name -> Objects.requireNonNull(state.streams().get(name)))
+        .toList();
+  }
+
+  /**
+   * Returns the sorted names of the streams and indices that {@code expression} selects by their
+   * own names. Neither an alias nor a stream stands for its indices here.
+   *
+   * @param isApplicable whether the request can act on the existing stream or index of a name
+   */
+  public static List<String> resolveOwnNames(
+      ClusterState state, RestRequest request, String expression, Predicate<String> isApplicable) {
+    Set<String> names = new TreeSet<>();
+    WildcardScope scope = WildcardScope.parse(request);
+    for (NameExpression.Part part : NameExpression.parse(expression).parts()) {
+      if (part.isExclusion()) {
+        names.removeIf(name -> part.matches(name) || part.matches(getAccessName(state, name)));
+        listAliasTargets(state, part).forEach(names::remove);
+      } else if (!part.isWildcard()) {
+        if (checkOwnName(state, request, part.pattern(), isApplicable)) {
+          names.add(part.pattern());
         }
+      } else if (scope != WildcardScope.NONE) {
+        List<String> matches =
+            Stream.concat(
+                    findMatches(state.streams(), part.pattern()).stream().map(StreamInfo::getName),
+                    findIndices(state, part, scope).stream().map(IndexInfo::getName))
+                .filter(isApplicable)
+                .filter(name -> request.permittedNames().test(getAccessName(state, name)))
+                .toList();
+        checkMatched(request, matches, part.pattern());
+        names.addAll(matches);
       }
-      matches.forEach(stream -> streams.put(stream.getName(), stream));
     }
-    streams.keySet().removeIf(request.permittedNames().negate());
-    return List.copyOf(streams.values());
+    return List.copyOf(names);
+  }
+
+  /** Fails if the target of a deletion has a wildcard that the cluster's settings do not allow. */
+  public static void checkDeletionTarget(ClusterState state, RestRequest request) {
+    String target = request.getParameter("target");
+    if (NameExpression.parse(target).selectsByWildcard()
+        && !ClusterSettings.isWildcardDeletionAllowed(state.cluster())) {
+      throw ConvoyException.illegalArgument(
+          "Wildcard expressions or all indices are not allowed: name each target of [%s], or set [action.destructive_requires_name] to false"
+              .formatted(target));
+    }
   }
 
   /** Returns a stream's indices, oldest first. */
@@ -100,14 +154,14 @@ public final class TargetResolver {
     return Objects.requireNonNull(state.indices().get(uuid));
   }
 
-  public static boolean isWildcard(String part) {
-    return part.contains("*") || part.equals("_all");
-  }
-
   /** Returns the values whose key matches, reading only the range of the pattern's prefix. */
   private static <V> List<V> findMatches(SortedMap<String, V> valuesByName, String pattern) {
     int starIndex = pattern.indexOf('*');
-    String prefix = starIndex < 0 ? pattern : pattern.substring(0, starIndex);
+    if (starIndex < 0) {
+      V value = valuesByName.get(pattern);
+      return value == null ? List.of() : List.of(value);
+    }
+    String prefix = pattern.substring(0, starIndex);
     return valuesByName.tailMap(prefix).entrySet().stream()
         .takeWhile(entry -> entry.getKey().startsWith(prefix))
         .filter(entry -> Wildcards.matches(pattern, entry.getKey()))
@@ -115,78 +169,123 @@ public final class TargetResolver {
         .toList();
   }
 
-  private static List<IndexInfo> resolvePart(ClusterState state, RestRequest request, String part) {
-    if (isWildcard(part)) {
-      return expandsOpenIndices(request)
-          ? expandWildcard(state, request, part.equals("_all") ? "*" : part)
-          : List.of();
-    }
-    StreamInfo stream = state.streams().get(part);
-    IndexInfo index = stream == null ? state.indicesByName().get(part) : null;
-    Resource alias =
-        stream == null && index == null ? state.findResource(Resource.Kind.ALIAS, part) : null;
-    if (alias != null) {
+  private static List<IndexInfo> resolvePart(
+      ClusterState state, RestRequest request, NameExpression.Part part, WildcardScope scope) {
+    String name = part.pattern();
+    List<IndexInfo> indices = expandPattern(state, request, part, scope);
+    if (part.isWildcard()) {
+      checkMatched(request, indices, name);
+    } else if (isAlias(state, name)) {
       // The error names only the alias, because the caller may not know its targets.
-      if (!ALIAS_TARGETS.get(alias).stream().allMatch(request.permittedNames())) {
-        throw RestErrors.createAccessError(request.route().privilege(), part);
+      if (!listAliasTargets(state, part).stream().allMatch(request.permittedNames())) {
+        throw RestErrors.createAccessError(request.route().privilege(), name);
       }
-      // A follower that lacks one of the targets must not answer from the others.
-      for (String target : ALIAS_TARGETS.get(alias)) {
-        if (!state.streams().containsKey(target)
-            && !state.indicesByName().containsKey(target)
-            && !request.getBoolean("ignore_unavailable", false)) {
-          throw ConvoyException.indexNotFound(target);
-        }
+    } else {
+      request.checkAccess(getAccessName(state, name));
+      if (indices.isEmpty()) {
+        checkIgnorable(request, name);
       }
-      return listAliasedIndices(state, alias);
     }
-    request.checkAccess(index == null ? part : ClusterState.getAccessName(index));
-    if (stream != null) {
-      return listBackingIndices(state, stream);
-    }
-    if (index == null && !request.getBoolean("ignore_unavailable", false)) {
-      throw ConvoyException.indexNotFound(part);
-    }
-    return index == null ? List.of() : List.of(index);
+    return indices;
   }
 
-  private static List<IndexInfo> expandWildcard(
-      ClusterState state, RestRequest request, String pattern) {
+  /** Returns whether the request acts on {@code name}, or fails unless it may be ignored. */
+  private static boolean checkOwnName(
+      ClusterState state, RestRequest request, String name, Predicate<String> isApplicable) {
+    request.checkAccess(getAccessName(state, name));
+    if (isAlias(state, name)) {
+      throw ConvoyException.illegalArgument("[" + name + "] is an alias; name its targets");
+    }
+    boolean isSelected = exists(state, name) && isApplicable.test(name);
+    if (!isSelected) {
+      checkIgnorable(request, name);
+    }
+    return isSelected;
+  }
+
+  private static List<IndexInfo> expandPattern(
+      ClusterState state, RestRequest request, NameExpression.Part part, WildcardScope scope) {
     List<IndexInfo> indices = new ArrayList<>();
-    for (StreamInfo stream : findMatches(state.streams(), pattern)) {
-      indices.addAll(listBackingIndices(state, stream));
-    }
-    for (IndexInfo index : findMatches(state.indicesByName(), pattern)) {
-      // Backing indices are hidden: their own names match only a pattern that starts with a dot.
-      if (index.getStream().isEmpty() || pattern.startsWith(".")) {
-        indices.add(index);
-      }
-    }
-    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
-      if (Wildcards.matches(pattern, alias.getName())) {
-        indices.addAll(listAliasedIndices(state, alias));
-      }
+    findMatches(state.streams(), part.pattern())
+        .forEach(stream -> indices.addAll(listBackingIndices(state, stream)));
+    indices.addAll(findIndices(state, part, scope));
+    for (String target : listAliasTargets(state, part)) {
+      findMatches(state.streams(), target)
+          .forEach(stream -> indices.addAll(listBackingIndices(state, stream)));
+      indices.addAll(findMatches(state.indicesByName(), target));
     }
     indices.removeIf(index -> !request.permittedNames().test(ClusterState.getAccessName(index)));
     return indices;
   }
 
-  private static List<IndexInfo> listAliasedIndices(ClusterState state, Resource alias) {
-    List<IndexInfo> indices = new ArrayList<>();
-    for (String target : ALIAS_TARGETS.get(alias)) {
-      findMatches(state.streams(), target)
-          .forEach(stream -> indices.addAll(listBackingIndices(state, stream)));
-      indices.addAll(findMatches(state.indicesByName(), target));
-    }
-    return indices;
+  /** Backing indices are hidden: by default a wildcard finds them only if it starts with a dot. */
+  private static List<IndexInfo> findIndices(
+      ClusterState state, NameExpression.Part part, WildcardScope scope) {
+    List<IndexInfo> indices = findMatches(state.indicesByName(), part.pattern());
+    return scope == WildcardScope.WITH_HIDDEN || part.pattern().startsWith(".")
+        ? indices
+        : indices.stream().filter(index -> index.getStream().isEmpty()).toList();
   }
 
-  /** Every index is open, so other values of {@code expand_wildcards} select nothing. */
-  private static boolean expandsOpenIndices(RestRequest request) {
-    List<String> values = request.getList("expand_wildcards");
-    if (!Set.of("all", "open", "closed", "hidden", "none").containsAll(values)) {
-      throw ConvoyException.illegalArgument("invalid [expand_wildcards] value " + values);
+  private static List<String> listAliasTargets(ClusterState state, NameExpression.Part part) {
+    if (!part.isWildcard()) {
+      Resource alias =
+          exists(state, part.pattern())
+              ? null
+              : state.findResource(Resource.Kind.ALIAS, part.pattern());
+      return alias == null ? List.of() : ALIAS_TARGETS.get(alias);
     }
-    return values.isEmpty() || values.contains("open") || values.contains("all");
+    return state.listResources(Resource.Kind.ALIAS).stream()
+        .filter(alias -> part.matches(alias.getName()))
+        .flatMap(alias -> ALIAS_TARGETS.get(alias).stream())
+        .toList();
+  }
+
+  private static boolean exists(ClusterState state, String name) {
+    return state.streams().containsKey(name) || state.indicesByName().containsKey(name);
+  }
+
+  private static boolean isAlias(ClusterState state, String name) {
+    return !exists(state, name) && state.findResource(Resource.Kind.ALIAS, name) != null;
+  }
+
+  private static String getAccessName(ClusterState state, String name) {
+    IndexInfo index = state.indicesByName().get(name);
+    return index == null ? name : ClusterState.getAccessName(index);
+  }
+
+  private static void checkIgnorable(RestRequest request, String missingName) {
+    if (!request.getBoolean("ignore_unavailable", false)) {
+      throw ConvoyException.indexNotFound(missingName);
+    }
+  }
+
+  private static void checkMatched(RestRequest request, Collection<?> matches, String expression) {
+    if (!request.getBoolean("allow_no_indices", true) && matches.isEmpty()) {
+      throw ConvoyException.indexNotFound(expression);
+    }
+  }
+
+  /** What {@code expand_wildcards} lets a pattern match. Every index is open. */
+  private enum WildcardScope {
+    NONE,
+    VISIBLE,
+    WITH_HIDDEN;
+
+    private static final Set<String> VALUES = Set.of("all", "open", "closed", "hidden", "none");
+
+    static WildcardScope parse(RestRequest request) {
+      if (request.findParameter("expand_wildcards") == null) {
+        return VISIBLE;
+      }
+      List<String> values = request.getList("expand_wildcards");
+      if (!VALUES.containsAll(values)) {
+        throw ConvoyException.illegalArgument("invalid [expand_wildcards] value " + values);
+      }
+      if (values.contains("all") || values.containsAll(List.of("open", "hidden"))) {
+        return WITH_HIDDEN;
+      }
+      return values.isEmpty() || values.contains("open") ? VISIBLE : NONE;
+    }
   }
 }

@@ -3,7 +3,10 @@ package dev.convoy.server.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.server.ScriptedMetadata;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -14,6 +17,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TargetResolverTest {
   @ParameterizedTest
@@ -49,16 +53,36 @@ class TargetResolverTest {
         .hasMessage("no such index [x*]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"view", "vi*"})
+  void aliasWithAMissingTargetFailsUnlessThatTargetIsLeftOut(String expression) {
+    assertThatThrownBy(() -> resolveNames(expression, Map.of()))
+        .hasMessage("no such index [unfollowed]");
+    assertThat(resolveNames(expression, Map.of("ignore_unavailable", "true"))).isEqualTo("lookup");
+    assertThat(resolveNames(expression + ",-unfollowed", Map.of())).isEqualTo("lookup");
+  }
+
   private static String resolveNames(String expression, Map<String, String> parameters) {
     var metadata = new ScriptedMetadata("a");
     metadata.addIndex(9, ".ds-logs-1", "logs", "a");
     metadata.addIndex(2, ".ds-logs-2", "logs", "a");
     metadata.addIndex(3, "lookup", "", "a");
     metadata.addIndex(4, ".ds-secret-1", "secret", "a");
+    ClusterState state =
+        metadata
+            .getState()
+            .apply(
+                MetadataDelta.newBuilder()
+                    .addResources(
+                        Resource.newBuilder()
+                            .setKind(Resource.Kind.ALIAS)
+                            .setName("view")
+                            .setJson("[\"lookup\",\"unfollowed\"]"))
+                    .build());
     var route = new Route("GET", "/", Privilege.READ, Set.of(), null);
     var request =
         new RestRequest(route, parameters, new byte[0], name -> !name.startsWith("secret"), 0);
-    return TargetResolver.resolveIndices(metadata.getState(), request, expression).stream()
+    return TargetResolver.resolveIndices(state, request, expression).stream()
         .map(IndexInfo::getName)
         .collect(Collectors.joining(" "));
   }

@@ -1,0 +1,284 @@
+package dev.convoy.protocol.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandBatch;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.model.proto.StoredCommit;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RetentionTest {
+  private static final String ROLLOVER = "'hot':{'actions':{'rollover':{'max_age':'1h'}}}";
+  private static final String FIRST = ".ds-events-0-000001";
+  private static final String SECOND = ".ds-events-0-000002";
+
+  private final ControllerFixture home = new ControllerFixture("home", 3, "east");
+
+  @BeforeEach
+  void createStream() {
+    putPolicy(home, "policy", ROLLOVER, formatDeletePhase("60h"));
+    home.putStreamTemplate("{'lifecycle.name':'policy'}");
+    home.createStreams(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3650, -3, 3, 3650})
+  void clockJumpNeitherHastensNorStopsRolloverAndDeletion(int offsetDays) {
+    home.shiftWallClock(Duration.ofDays(offsetDays));
+    home.rollOver("events-0");
+    home.recordSample(SECOND, 1);
+    home.advance(Duration.ofMinutes(30));
+    home.shiftWallClock(Duration.ofDays(-offsetDays));
+    home.advance(Duration.ofMinutes(29));
+    assertThat(home.listBackingIndices("events-0")).hasSize(2);
+    home.advance(Duration.ofMinutes(1));
+    assertThat(home.listBackingIndices("events-0")).hasSize(3);
+    assertDeletedAfter(home, FIRST, Duration.ofHours(59));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3650, 0, 3650})
+  void newRaftLeaderContinuesTheAgesWhateverItsClock(int offsetDays) {
+    home.rollOver("events-0");
+    home.advance(Duration.ofHours(20));
+    restartWithOffset(Duration.ofDays(offsetDays));
+    assertDeletedAfter(home, FIRST, Duration.ofHours(40));
+  }
+
+  @Test
+  void jumpOfTheMonotonicClockCountsAsTenSeconds() {
+    home.rollOver("events-0");
+    home.advance(Duration.ZERO);
+    home.getController().advanceTime(Duration.ofDays(30).toNanos());
+    assertDeletedAfter(home, FIRST, Duration.ofHours(60).minusSeconds(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3650, 0, 3650})
+  void promotedFollowerContinuesTheAgesWhateverItsRunningTime(int offsetDays) {
+    var east = new ControllerFixture("east", 3, "home");
+    updateCluster(
+        east,
+        cluster ->
+            cluster.setRunningMillis(
+                cluster.getRunningMillis() + Duration.ofDays(offsetDays).toMillis()));
+    east.restartController();
+    home.rollOver("events-0");
+    home.advance(Duration.ofHours(20));
+    east.follow(home, "*");
+    east.advance(Duration.ofHours(10));
+    east.promote(2);
+    putPolicy(east, "policy", ROLLOVER, formatDeletePhase("60h"));
+    assertDeletedAfter(east, FIRST, Duration.ofHours(30));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,40", "1,39", "72,40", "-72,60"})
+  void indexOfTheFirstReleaseKeepsItsAgeUnlessTheClockIsImplausible(
+      int offsetHours, int expectedRemainingHours) {
+    home.rollOver("events-0");
+    home.advance(Duration.ofHours(20));
+    home.rollOver("events-0");
+    home.update(
+        transaction ->
+            transaction
+                .getState()
+                .indices()
+                .values()
+                .forEach(index -> transaction.putIndex(IndexAges.clearRunningTimes(index))));
+    updateCluster(home, cluster -> cluster.clearRunningMillis().clearFeatureLevel());
+    restartWithOffset(Duration.ofHours(offsetHours));
+    assertDeletedAfter(home, FIRST, Duration.ofHours(expectedRemainingHours));
+  }
+
+  @Test
+  void eachGenerationObeysItsOwnPolicy() {
+    putPolicy(home, "short", formatDeletePhase("1h"));
+    home.rollOver("events-0");
+    home.rollOver("events-0");
+    home.putIndexSetting(SECOND, IndexSettings.LIFECYCLE_NAME, "short");
+    assertDeletedAfter(home, SECOND, Duration.ofHours(1));
+    assertDeletedAfter(home, FIRST, Duration.ofHours(59));
+  }
+
+  @Test
+  void policyChangeInTheSameBatchPreventsADueDeletion() {
+    home.rollOver("events-0");
+    Resource policy = home.getState().findResource(Resource.Kind.LIFECYCLE_POLICY, "policy");
+    home.update(
+        transaction ->
+            Resources.put(
+                transaction,
+                policy.toBuilder().setJson(policy.getJson().replace("60h", "70h")).build()));
+    home.advance(Duration.ofHours(65));
+    assertDeletedAfter(home, FIRST, Duration.ofHours(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retentionPausesWhileAPolicyChangeMayBeMissing(boolean putsPolicyAgain) {
+    home.rollOver("events-0");
+    long incarnation = home.getState().cluster().getIncarnation() + 1;
+    updateCluster(
+        home,
+        cluster ->
+            cluster
+                .setIncarnation(incarnation)
+                .getLeadershipBuilder()
+                .setCatalogUnverifiedSince(incarnation));
+    home.advance(Duration.ofHours(61));
+    assertThat(home.getIndex(FIRST)).isNotNull();
+    assertThat(new LifecyclePolicies(home.getState()).countPausedPolicies()).isOne();
+
+    if (putsPolicyAgain) {
+      putPolicy(home, "policy", ROLLOVER, formatDeletePhase("60h"));
+    } else {
+      updateCluster(home, cluster -> cluster.getLeadershipBuilder().clearCatalogUnverifiedSince());
+    }
+    home.advance(Duration.ofSeconds(1));
+    assertThat(home.getIndex(FIRST)).isNull();
+  }
+
+  @Test
+  void policyThatCannotWorkIsRefusedInEitherOrder() {
+    assertThatThrownBy(() -> putPlainTemplate("policy"))
+        .hasMessageContaining("requires a data stream");
+    assertThatThrownBy(() -> putPolicy(home, "policy", formatDeletePhase("1h")))
+        .hasMessageContaining("requires a [rollover] action");
+
+    putPlainTemplate("later");
+    assertThatThrownBy(() -> putPolicy(home, "later", ROLLOVER))
+        .hasMessageContaining("index template [plain]");
+    home.create("plain");
+    assertThat(new LifecyclePolicies(home.getState()).findProblem(home.getIndex("plain")))
+        .contains("[later]", "does not exist");
+    assertThatThrownBy(() -> home.putIndexSetting("plain", IndexSettings.LIFECYCLE_NAME, "policy"))
+        .hasMessageContaining("index [plain]");
+
+    putPolicy(home, "later", formatDeletePhase("1h"));
+    assertThatThrownBy(() -> home.putStreamTemplate("{'lifecycle.name':'later'}"))
+        .hasMessageContaining("requires a [rollover] action");
+    assertDeletedAfter(home, "plain", Duration.ofHours(1));
+  }
+
+  @Test
+  void storedRolloverPolicyNeverDeletesAPlainIndex() {
+    putPlainTemplate("stored");
+    Resource policy = home.getState().findResource(Resource.Kind.LIFECYCLE_POLICY, "policy");
+    home.update(
+        transaction -> transaction.putResource(policy.toBuilder().setName("stored").build()));
+    home.create("plain");
+    home.advance(Duration.ofDays(10));
+    assertThat(new LifecyclePolicies(home.getState()).findProblem(home.getIndex("plain")))
+        .contains("requires a data stream");
+  }
+
+  @Test
+  void failedCommandUndoesItsBatch() {
+    home.rollOver("events-0");
+    ClusterState before = home.getState();
+    CommandBatch.Builder batch = CommandBatch.newBuilder();
+    batch.addCommandsBuilder().setDeleteIndex(home.getIndex(FIRST).getUuid());
+    batch
+        .addCommandsBuilder()
+        .getDeleteResourceBuilder()
+        .setKind(Resource.Kind.LIFECYCLE_POLICY)
+        .setName("policy");
+    assertThatThrownBy(() -> home.execute(Command.newBuilder().setBatch(batch)))
+        .hasMessageContaining("while indices use it");
+    assertThat(home.getState()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, Long.MAX_VALUE})
+  void leasesAndPinsExpireByRunningTime(long primaryWallMillis) {
+    ShardPlacement shard = home.getShard(FIRST);
+    ShardReport.Builder idleLease = ShardReport.newBuilder();
+    idleLease
+        .getLeasesBuilder()
+        .addLeasesBuilder()
+        .setClusterUuid("east")
+        .setIdleSinceMillis(primaryWallMillis);
+    home.report(shard, idleLease);
+    home.report(
+        shard, ShardReport.newBuilder().setCommit(StoredCommit.newBuilder().setManifestKey("key")));
+    home.execute(
+        Command.newBuilder()
+            .setStore(StoreCommand.newBuilder().setKey(shard.getKey()).setAcquirePin("reader")));
+    home.advance(Duration.ZERO);
+    restartWithOffset(Duration.ofDays(365));
+
+    home.advance(Duration.ofMinutes(9));
+    assertThat(home.getShard(FIRST).getCommitPinsList()).hasSize(1);
+    home.advance(Duration.ofMinutes(1));
+    assertThat(home.getShard(FIRST).getCommitPinsList()).isEmpty();
+    home.advance(Duration.ofHours(11).plusMinutes(49));
+    assertThat(home.getShard(FIRST).getLeasesList()).hasSize(1);
+    home.advance(Duration.ofMinutes(1));
+    assertThat(home.getShard(FIRST).getLeasesList()).isEmpty();
+  }
+
+  @Test
+  void nodeThatDiedDuringAClockJumpIsReplaced() {
+    home.shiftWallClock(Duration.ofDays(365));
+    home.setAlive("home-0", false);
+    home.shiftWallClock(Duration.ofDays(-365));
+    home.advance(Duration.ofSeconds(59));
+    assertThat(home.getState().nodes().get("home-0").getLost()).isFalse();
+    home.advance(Duration.ofSeconds(1));
+    assertThat(home.getState().nodes().get("home-0").getLost()).isTrue();
+  }
+
+  private void restartWithOffset(Duration offset) {
+    home.getState();
+    home.shiftWallClock(offset);
+    home.restartController();
+    home.advance(Duration.ZERO);
+  }
+
+  private void putPlainTemplate(String policy) {
+    home.putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        "plain",
+        "{'index_patterns':'plain','template':{'settings':{'lifecycle.name':'%s'}}}"
+            .formatted(policy));
+  }
+
+  private static void assertDeletedAfter(ControllerFixture cluster, String index, Duration delay) {
+    assertThat(cluster.getIndex(index)).isNotNull();
+    cluster.advance(delay.minusSeconds(1));
+    assertThat(cluster.getIndex(index)).as("one second before its expiry").isNotNull();
+    cluster.advance(Duration.ofSeconds(1));
+    assertThat(cluster.getIndex(index)).isNull();
+  }
+
+  private static void updateCluster(
+      ControllerFixture cluster, Consumer<ClusterInfo.Builder> change) {
+    cluster.update(transaction -> transaction.updateCluster(change));
+    cluster.getState();
+  }
+
+  private static void putPolicy(ControllerFixture cluster, String name, String... phases) {
+    cluster.putResource(
+        Resource.Kind.LIFECYCLE_POLICY,
+        name,
+        "{'policy':{'phases':{" + String.join(",", phases) + "}}}");
+  }
+
+  private static String formatDeletePhase(String minAge) {
+    return "'delete':{'min_age':'%s','actions':{'delete':{}}}".formatted(minAge);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.convoy.server.lifecycle;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.protocol.controller.LifecyclePolicies;
+import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.transport.Transport;
+import java.io.Closeable;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A node's lifecycle health checks, deletion log and clock monitor. */
+public final class LifecycleModule implements Closeable {
+  private record PolicyCheck(long stateVersion, @Nullable String problem) {}
+
+  private final MetadataService metadata;
+  private final ScheduledExecutorService scheduler;
+  private volatile PolicyCheck policyCheck = new PolicyCheck(0, null);
+
+  public LifecycleModule(
+      NodeConfig config,
+      Transport transport,
+      MetadataService metadata,
+      MonitorRegistry monitor,
+      NodeExecutors executors) {
+    this.metadata = metadata;
+    var deletionLog = new DeletionLog(metadata.getState());
+    metadata.addListener(deletionLog);
+    monitor.addCounter("convoy.deleted.indices", deletionLog::getDeletedIndexCount);
+    monitor.addGauge(
+        "convoy.retention.paused.policies",
+        () -> new LifecyclePolicies(metadata.getState()).countPausedPolicies());
+    monitor.addHealthCheck("lifecycle_policy", this::findPolicyProblem);
+    var clocks = new ClockMonitor(config, transport, metadata, monitor);
+    scheduler = executors.createScheduler("clock-monitor");
+    var _ =
+        scheduler.scheduleWithFixedDelay(
+            clocks::pollClocks, 1, ClockMonitor.POLL_INTERVAL.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  public void registerRoutes(Router router) {
+    new ExplainEndpoint(metadata).registerRoutes(router);
+  }
+
+  @Override
+  public void close() {
+    scheduler.shutdown();
+  }
+
+  private @Nullable String findPolicyProblem() {
+    ClusterState state = metadata.getState();
+    PolicyCheck check = policyCheck;
+    if (check.stateVersion != state.version()) {
+      var policies = new LifecyclePolicies(state);
+      check =
+          new PolicyCheck(
+              state.version(),
+              state.indicesByName().values().stream()
+                  .map(policies::findProblem)
+                  .filter(Objects::nonNull)
+                  .findFirst()
+                  .orElse(null));
+      policyCheck = check;
+    }
+    return check.problem;
+  }
+}
