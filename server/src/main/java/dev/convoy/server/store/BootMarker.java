@@ -5,6 +5,7 @@ import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;

@@ -64,6 +64,7 @@ class RunbookTest {
     control.start("home");
     waitUntilCountedEverywhere("events-*", 122);
     assertThat(listBackingIndices(home, "events-a"))
+        .map(name -> name.replaceFirst("-e2-\\w+$", "-e2"))
         .containsExactly(".ds-events-a-000001", ".ds-events-a-000002", ".ds-events-a-000002-e2");
     RestClient.Response refusal = home.send("POST", "/events-a/_doc", "{\"@timestamp\":1}");
     assertThat(refusal.status()).isEqualTo(403);
