@@ -35,6 +35,7 @@ final class StoreMaintenance implements MetadataService.Listener {
   private final StoreControl control;
   private final ObjectCommitStore store;
   private final MonitoredStore localStore;
+  private final BootMarker bootMarker;
   private final ShardService shards;
   private final MaintenancePlanner planner;
   private final Set<ShardId> unpinnedShards = new LinkedHashSet<>();
@@ -47,7 +48,9 @@ final class StoreMaintenance implements MetadataService.Listener {
       StoreControl control,
       ObjectCommitStore store,
       MonitoredStore localStore,
+      BootMarker bootMarker,
       ShardService shards) {
+    this.bootMarker = bootMarker;
     this.control = control;
     this.store = store;
     this.localStore = localStore;
@@ -65,6 +68,7 @@ final class StoreMaintenance implements MetadataService.Listener {
     List<RetriedTask> tasks =
         List.of(
             new RetriedTask(this::probeStore, Duration.ofSeconds(4)),
+            new RetriedTask(bootMarker::recordBoot, Duration.ofSeconds(4)),
             new RetriedTask(this::repairDamagedShards, Duration.ofSeconds(10)),
             new RetriedTask(this::sweepDeletedShards, SWEEP_INTERVAL),
             new RetriedTask(this::collectUnpinnedCommits, SWEEP_INTERVAL));

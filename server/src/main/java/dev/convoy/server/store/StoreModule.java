@@ -89,12 +89,15 @@ public final class StoreModule implements Closeable {
   /** Starts repair and garbage collection. */
   public void attachShards(ShardService shards) {
     if (commitStore != null) {
-      StoreMaintenance maintenance =
+      MonitoredStore localStore =
+          Objects.requireNonNull(monitoredStores.get(control.getLocalCluster()));
+      var maintenance =
           new StoreMaintenance(
               nodeName,
               control,
               commitStore,
-              Objects.requireNonNull(monitoredStores.get(control.getLocalCluster())),
+              localStore,
+              new BootMarker(metadata, localStore),
               shards);
       metadata.addListener(maintenance);
       maintenanceThread =

@@ -71,6 +71,7 @@ class RejectedRequestTest {
       POST /depots/_ccr/unfollow
       PUT|POST /_security/api_key {"name": "shipper", "indices": [{"names": ["*"], "privileges": ["read", "unknown"]}]}
       DELETE /_security/api_key/missing
+      DELETE /_failover/group?unknown=1
       PUT /_failover/group {"clusters": ["convoy", "east", "west"]}
       """;
 

@@ -77,7 +77,11 @@ class LifecycleTest {
     RestClient client = cluster.getClient(region);
     for (String stream : CONDITIONS_BY_STREAM.keySet()) {
       List<String> expected = suffixes.stream().map(suffix -> ".ds-" + stream + suffix).toList();
-      waitUntilAsserted(() -> assertThat(listBackingIndices(client, stream)).isEqualTo(expected));
+      waitUntilAsserted(
+          () ->
+              assertThat(listBackingIndices(client, stream))
+                  .map(name -> name.replaceFirst("(-e\\d+)-\\w+$", "$1"))
+                  .isEqualTo(expected));
     }
     waitUntilCounted(client, "events-*", expectedCount);
   }
