@@ -1,0 +1,54 @@
+# Running time
+
+## Problem
+
+Ages were differences of wall-clock times, read by whichever node led the controllers. With a 60 h policy, a Raft leader
+that was 72 h ahead for 4 s deleted about 4,500 of 12,500 events in three regions and their stores, all under a minute
+old. A jump of a year that was then corrected stopped rollover and retention, because stored times lay in the future. A
+jump of 13 h on a primary ended a 12 h retention lease. The simulator had clock jumps, but no policy to expose them.
+
+## Options
+
+| Option | Why it was or was not taken |
+|---|---|
+| Compare the leader's clock with its peers' and refuse to delete on disagreement | A region shares one time source, so all its nodes can be wrong together, and a single node has no peer. It also stops the lifecycle while the fault lasts. It became the alert instead |
+| Detect jumps against the monotonic clock | It misses a clock that is already wrong when a process starts or a follower is promoted |
+| One running time for the catalog, which followers copy | A follower's clock then jumps when it joins, returns or changes leader. Take an index stamped under a leader whose clock lost two days to downtime. If its holder then follows a leader that lost none and lacks that index, the index ages two days at once. Local indices, pins and leases jump too, so each jump would need a rewrite of them |
+| **One running time per cluster, with ages converted at the border** | Chosen. The clock never jumps, and safety is local: an imported age is at most the real one, and afterwards grows no faster than real time |
+
+The price is that a promoted follower's ages lack its own downtime. A follower that was dark for three days keeps the
+generations of that period up to three days longer.
+
+The Raft leader stores its time every 10 s and with each creation, rollover and deletion. A second would have let nodes
+expire leases from the stored value, at the cost of a metadata delta per second for every node and follower. The
+controller expires leases and pins instead, which also removed the timers of idle primaries. One step of the monotonic
+clock counts for at most 10 s, because a suspended virtual machine can move that clock too.
+
+## Indices of the first release
+
+They have only wall-clock times, and nothing records when the old release last ran. At the first start, three days of
+downtime and a clock that is three days ahead look the same.
+
+- Trusting the clock keeps ages exactly, and repeats the original fault once.
+- Continuing from the newest index's creation never deletes early. It loses up to a rollover interval of every age, and
+  all of the age in a cluster with one generation.
+
+The clock is trusted if it is at most two hours past that creation. The remaining exposure is a clock that is ahead by
+less than two hours at the moment of the upgrade, which shortens retention once by that much. Running time starts at
+that wall-clock value, so old times need no rewrite. Times in the future are set to the present.
+
+A first plan had no gate on the feature level. It was wrong: an old follower copies unknown fields without converting
+them, so it would hold times of another cluster's clock. Until the level is raised, imports drop running times.
+
+## Retention
+
+The old loop stopped at a stream's first unexpired generation that had the write index's policy, so one future time or
+one generation with a shorter policy behind it was missed. A scan of 70,000 indices each second would be correct, but
+costs work when nothing changes. Deadlines are now in a sorted set that each committed delta updates. An index is checked
+again before its deletion, because a policy change in the same batch is not yet in the set.
+
+A stream whose policy has `delete` but no `rollover` was kept for ever. Rolling it over implicitly at `min_age` would
+make the policy work. It would also make a stored policy with `min_age: 0`, meant for manual rollovers, delete every
+event within seconds of the upgrade. Such a policy is refused instead, and stored ones behave as before.
+
+A clock skew is a metric and an alert, but no health problem, because it no longer puts any copy at risk.
