@@ -17,6 +17,7 @@ import dev.convoy.server.monitor.MonitorRegistry;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,6 +34,15 @@ record FailoverStatus(MetadataNode metadata) {
     monitor.addGauge(
         "convoy.failover.excluded.members",
         () -> getCluster().getLeadership().getExcludedMembersCount());
+    monitor.addCriticalHealthCheck("writes", this::findWriteProblem);
+  }
+
+  /** A follower is not meant to take writes. */
+  private @Nullable String findWriteProblem() {
+    WriteObstacle obstacle = metadata.findWriteObstacle();
+    return obstacle == null || obstacle == WriteObstacle.FOLLOWER
+        ? null
+        : obstacle.getDescription();
   }
 
   ObjectNode describeWritability() {

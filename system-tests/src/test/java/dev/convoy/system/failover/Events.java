@@ -39,6 +39,14 @@ final class Events {
         .isFalse();
   }
 
+  /** Returns the write's checkpoint token. */
+  static String writeEvent(RestClient client, String stream) {
+    return client
+        .post("/" + stream + "/_doc", "{\"@timestamp\":1800000000000}")
+        .required("_checkpoint")
+        .asString();
+  }
+
   /** Waits until a read that promises freshness finds {@code expectedCount} events. */
   static void waitUntilCounted(RestClient client, String target, int expectedCount) {
     TestCluster.waitUntilAsserted(

@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Damages the files of a test cluster. */
-final class DiskFaults {
+public final class DiskFaults {
   private DiskFaults() {}
 
-  static void copyDirectory(Path source, Path destination) throws IOException {
+  public static void copyDirectory(Path source, Path destination) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Files.copy(path, destination.resolve(source.relativize(path)));
