@@ -65,6 +65,8 @@ final class LayoutIndependenceTest {
           "'sort':{'@timestamp':'desc'},'size':1",
           "'sort':[{'@timestamp':'desc'},'count'],'track_total_hits':false,'search_after':['now-30s',50]",
           "'sort':['tag',{'weight':'desc'}],'from':15,'track_scores':true",
+          "'sort':{'@timestamp':{'order':'desc','mode':'sum'}},'size':2",
+          "'aggs':{'t':{'terms':{'field':'weight','min_doc_count':0,'order':{'_count':'asc'}}}}",
           "'sort':'@timestamp','collapse':{'field':'count'}",
           """
           'size':0,'aggs':{'t':{'terms':{'field':'count','size':3,'shard_size':5},'aggs':{

@@ -1,10 +1,13 @@
 package dev.convoy.index.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.hit.SourceFilter;
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.WriteItem;
 import java.io.IOException;
@@ -90,6 +93,7 @@ final class SearchExecutionTest {
           [note]; 'aggs':{'a':{'terms':{'field':'note'}}}
           [count]; 'query':{'term':{'count':'1e999999999'}}
           [10000]; 'from':10000
+          close each quote; 'query':{'query_string':{'query':'note:\\'dock'}}
           [65535]; 'aggs':{'a':{'date_histogram':{'field':'@timestamp','fixed_interval':'1ms'}}}
           """)
   void rejectsRequestAndNamesCause(String cause, String options) {
@@ -146,6 +150,40 @@ final class SearchExecutionTest {
     assertThat(result.at("/distinct/value").asInt()).isCloseTo(weights.size(), within(1_200));
     assertThat(result.at("/ranks/values/50.0").asDouble())
         .isCloseTo(weights.stream().sorted().toList().get(weights.size() / 2), within(0.5));
+  }
+
+  @Test
+  void filteredSourceKeepsTheTextOfNumbers() throws IOException {
+    byte[] source =
+        InMemoryShard.toJson("{'a':[1e9999999999,1.10,-0],'b':1e9999999999}").getBytes(UTF_8);
+    var filter = new SourceFilter(true, List.of("a"), List.of());
+    assertThat(filter.apply(new ShardSnapshot.StoredDocument("1", 0, 1, 1, source)).source())
+        .asString(UTF_8)
+        .isEqualTo("{\"a\":[1e9999999999,1.10,-0]}");
+  }
+
+  @Test
+  void histogramCountsADocumentOnceInADayThatResumes() throws IOException {
+    shard.writeItems(
+        List.of(
+            createItem(
+                "d",
+                "{'@timestamp':['2006-10-28T12:00Z','2006-10-29T02:30:30Z','2006-10-29T02:45Z']}")));
+    JsonNode response =
+        shard.search(
+            "{'query':{'ids':{'values':'d'}},'aggs':{'a':{'date_histogram':{'field':'@timestamp',"
+                + "'calendar_interval':'day','time_zone':'America/St_Johns'}}}}");
+    assertThat(response.findValuesAsString("doc_count")).containsExactly("1", "1");
+  }
+
+  @Test
+  void sortsByTheExactSum() throws IOException {
+    shard.writeItems(
+        List.of(
+            createItem("d", "{'count':[9007199254740992,1]}"),
+            createItem("e", "{'count':[9007199254740992,0]}")));
+    assertThat(shard.search("{'sort':{'count':{'mode':'sum'}}}").findValuesAsString("_id"))
+        .containsExactly("a", "b", "e", "d", "c");
   }
 
   @Test

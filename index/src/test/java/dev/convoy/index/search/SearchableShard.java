@@ -17,16 +17,22 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import org.apache.lucene.util.IOUtils;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 
 /** A shard engine that tests write to and search with single-quoted JSON. */
-record SearchableShard(ShardIndex engine) implements AutoCloseable {
+record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoCloseable {
   static final long NOW_MILLIS = Instant.parse("2027-01-04T12:00:00Z").toEpochMilli();
 
   private static final IndexInfo INDEX =
@@ -44,28 +50,43 @@ record SearchableShard(ShardIndex engine) implements AutoCloseable {
           .build();
 
   static SearchableShard open(Path directory) throws IOException {
-    return new SearchableShard(ShardEngine.open(directory, new ShardId(1, 0)));
+    return open(directory, INDEX);
+  }
+
+  static SearchableShard open(Path directory, IndexInfo index) throws IOException {
+    return new SearchableShard(index, ShardEngine.open(directory, new ShardId(index.getUuid(), 0)));
   }
 
   RecordBatch writeItems(List<WriteItem> items) throws IOException {
     var prepared =
-        (ShardWriter.Prepared) engine.openWriter(1, 1).prepare(new RequestId(1, 1), items, INDEX);
+        (ShardWriter.Prepared) engine.openWriter(1, 1).prepare(new RequestId(1, 1), items, index);
     assertThat(prepared.results()).allMatch(WriteResult.Success.class::isInstance);
     engine.apply(prepared.record());
     return prepared.record();
   }
 
-  /** Returns the hits and aggregations, after a round trip through the wire format. */
   JsonNode search(String body) throws IOException {
-    var request =
-        SearchRequest.parse(Json.MAPPER.readTree(InMemoryShard.toJson(body)), NOW_MILLIS, null);
-    try (ShardSnapshot snapshot = engine.acquireSnapshot();
-        var budget = new SearchBudget(System.nanoTime() + TimeUnit.HOURS.toNanos(1))) {
-      var execution = new SearchExecution(request, budget);
-      execution.searchShard(INDEX, snapshot);
-      var wire = new ByteWriter(1);
-      execution.finish().writeTo(wire);
-      PartialResult result = PartialResult.readFrom(new ByteReader(wire.toByteArray()));
+    return searchNodes(List.of(List.of(this)), body);
+  }
+
+  /** Returns the hits and aggregations. Each node's request and result pass the wire format. */
+  static JsonNode searchNodes(Collection<List<SearchableShard>> nodes, String body)
+      throws IOException {
+    SearchRequest request =
+        FieldResolver.resolveFields(
+            SearchRequest.parse(Json.MAPPER.readTree(InMemoryShard.toJson(body)), NOW_MILLIS, null),
+            ClusterInfo.newBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber()).build(),
+            nodes.stream()
+                .flatMap(List::stream)
+                .map(SearchableShard::index)
+                .sorted(Comparator.comparing(IndexInfo::getName))
+                .toList());
+    try (var budget = new SearchBudget(System.nanoTime() + TimeUnit.HOURS.toNanos(1))) {
+      List<PartialResult> results = new ArrayList<>();
+      for (List<SearchableShard> shards : nodes) {
+        results.add(searchNode(shards, request, budget));
+      }
+      PartialResult result = PartialResult.merge(request, results);
       var output = new JsonOutput(1);
       output.getGenerator().writeStartObject();
       result.renderHits(output, request, false);
@@ -78,5 +99,25 @@ record SearchableShard(ShardIndex engine) implements AutoCloseable {
   @Override
   public void close() throws IOException {
     engine.close();
+  }
+
+  private static PartialResult searchNode(
+      List<SearchableShard> shards, SearchRequest request, SearchBudget budget) throws IOException {
+    var wire = new ByteWriter(1);
+    request.writeTo(wire);
+    var execution =
+        new SearchExecution(SearchRequest.readFrom(new ByteReader(wire.toByteArray())), budget);
+    List<ShardSnapshot> snapshots = new ArrayList<>();
+    try {
+      for (SearchableShard shard : shards) {
+        snapshots.add(shard.engine.acquireSnapshot());
+        execution.searchShard(shard.index, snapshots.getLast());
+      }
+      wire.truncate(0);
+      execution.finish().writeTo(wire);
+      return PartialResult.readFrom(new ByteReader(wire.toByteArray()));
+    } finally {
+      IOUtils.close(snapshots);
+    }
   }
 }

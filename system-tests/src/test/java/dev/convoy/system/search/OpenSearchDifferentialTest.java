@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.cli.client.RestClient.Response;
+import dev.convoy.model.Json;
 import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,15 @@ final class OpenSearchDifferentialTest {
   private static final long SEED = Long.getLong("differential.seed", 1);
   private static final int SEARCH_COUNT = Integer.getInteger("differential.searches", 2_500);
 
+  private static final List<List<String>> ABSENT_FIELDS_BY_GENERATION =
+      List.of(
+          List.of("status", "price", "location", "due"),
+          List.of(),
+          List.of("quantity", "codes", "sensor"),
+          List.of("quantity", "tags", "open", "sensor"),
+          List.of("codes"),
+          List.of("serial", "status", "tags", "price", "location", "message"));
+
   @RegisterExtension static final TestCluster cluster = new TestCluster(1, 3);
   private static OpenSearchProcess openSearchProcess;
   private static RestClient openSearch;
@@ -43,15 +53,10 @@ final class OpenSearchDifferentialTest {
     for (RestClient client : List.of(openSearch, convoy)) {
       loadIndex(client, "single", 1);
       loadIndex(client, "sharded", 4);
+      loadStream(client, client.equals(convoy));
     }
-    // OpenSearch's scoring statistics count deleted documents until a merge drops them.
-    openSearch.post("/single/_refresh", null);
-    createIndex(openSearch, "copy", 1);
-    copyIndex("single", "copy");
-    openSearch.delete("/single");
-    createIndex(openSearch, "single", 1);
-    copyIndex("copy", "single");
-    openSearch.delete("/copy");
+    // OpenSearch's scores and empty terms buckets reflect deleted documents until a merge.
+for (String name : List.of("single", "sharded")) { openSearch.post("/" + name + "/_refresh", null); createIndex(openSearch, "copy", 1); copyIndex(name, "copy"); openSearch.delete("/" + name); createIndex(openSearch, name, name.equals("single") ? 1 : 4); copyIndex("copy", name); openSearch.delete("/copy"); }
   }
 
   @AfterAll
@@ -68,7 +73,9 @@ final class OpenSearchDifferentialTest {
     for (int i = 0; i < SEARCH_COUNT; i++) {
       boolean isSingleShard = i % 2 == 0;
       String path =
-          (isSingleShard ? "/single" : "/sharded") + "/_search?typed_keys=" + (i % 5 == 0);
+          List.of("/single", "/sharded", "/single", "/generations").get(i % 4)
+              + "/_search?typed_keys="
+              + (i % 5 == 0);
       ObjectNode body = generator.generateSearch(isSingleShard);
       JsonNode hits = compareResponses("POST", path, body).at("/hits/hits");
       if (!hits.isEmpty() && !body.has("collapse")) {
@@ -117,6 +124,50 @@ final class OpenSearchDifferentialTest {
     }
   }
 
+  /**
+   * Writes generations that are empty or whose documents lack fields. If {@code variesMappings},
+   * the mappings lack those fields too, and some have narrower integer types.
+   */
+  private static void loadStream(RestClient client, boolean variesMappings) {
+    var documents = new DocumentGenerator(new RandomJson(SEED));
+    for (int generation = 0; generation < ABSENT_FIELDS_BY_GENERATION.size(); generation++) {
+      List<String> absentFields = ABSENT_FIELDS_BY_GENERATION.get(generation);
+      JsonNode mapping = Json.MAPPER.readTree(DocumentGenerator.MAPPING);
+      if (variesMappings) {
+        mapping
+            .withObject("/properties/quantity")
+            .put("type", generation % 2 == 0 ? "short" : "long");
+        mapping.withObject("/properties").remove(absentFields);
+      }
+      client.put(
+          "/_index_template/generations",
+          Map.of(
+              "index_patterns",
+              List.of("generations"),
+              "data_stream",
+              Map.of(),
+              "template",
+              Map.of("mappings", mapping, "settings", Map.of("number_of_replicas", 0))));
+      if (generation > 0) {
+        client.post("/generations/_rollover", null);
+      }
+      if (generation % 3 != 2) {
+        var bulk = new StringBuilder();
+        for (int serial = 200 * generation; serial < 200 * (generation + 1); serial++) {
+          bulk.append(
+              "{\"create\":{\"_id\":\"d%d\"}}\n%s\n"
+                  .formatted(serial, documents.generateDocument(serial).remove(absentFields)));
+        }
+        assertThat(
+                client
+                    .post("/generations/_bulk?refresh", bulk.toString())
+                    .get("errors")
+                    .asBoolean())
+            .isFalse();
+      }
+    }
+  }
+
   private static void copyIndex(String source, String destination) {
     openSearch.post(
         "/_reindex?refresh",
@@ -149,19 +200,8 @@ final class OpenSearchDifferentialTest {
 
   /** Removes what docs/search.md lists as different. */
   private static JsonNode normalize(Response response, Object request) {
-    JsonNode body = response.parseJson();
-    List<String> ignored =
-        new ArrayList<>(
-            List.of(
-                "took",
-                "_freshness",
-                "_shards",
-                "error",
-                "terminated_early",
-                "_seq_no",
-                "_version",
-                "_ignored",
-                "meta"));
+    JsonNode body = Transcript.normalizeBody(response);
+    List<String> ignored = new ArrayList<>(List.of("meta"));
     if (String.valueOf(request).contains("\"_key\"")) {
       ignored.add("sum_other_doc_count");
     }

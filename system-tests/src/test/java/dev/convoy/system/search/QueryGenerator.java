@@ -4,12 +4,16 @@ import static dev.convoy.system.search.DocumentGenerator.DOC_VALUES_FIELDS;
 import static dev.convoy.system.search.DocumentGenerator.TEXT_FIELDS;
 import static dev.convoy.system.search.RandomJson.createObject;
 
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Supplier;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Queries of every supported type over the fields of {@link DocumentGenerator}. */
 record QueryGenerator(RandomJson random, DocumentGenerator documents) {
+  private static final List<String> TIME_ZONES =
+      ZoneId.getAvailableZoneIds().stream().sorted().toList();
+
   ObjectNode generateQuery(int maxDepth) {
     if (maxDepth > 0 && random.nextBoolean(40)) {
       return generateCompound(maxDepth - 1);
@@ -45,7 +49,9 @@ record QueryGenerator(RandomJson random, DocumentGenerator documents) {
 
   String sampleTimeZone() {
     return random.sample(
-        60, random.choose("Europe/Berlin", "America/New_York", "+05:30", "-08:00"));
+        60,
+        random.choose(
+            "Europe/Berlin", "America/New_York", "+05:30", "-08:00", random.choose(TIME_ZONES)));
   }
 
   String generateDateMath() {

@@ -152,7 +152,8 @@ final class SearchGenerator {
             createObject(
                 "size", random.sample(60, random.nextInt(1, 12)),
                 "shard_size", 5_000,
-                "min_doc_count", random.sample(15, 3),
+                "min_doc_count",
+                    random.sample(25, children.isEmpty() ? random.choose(List.of(0, 3)) : 3),
                 "order", random.sample(50, createObject(criterion, generateOrder()))));
   }
 

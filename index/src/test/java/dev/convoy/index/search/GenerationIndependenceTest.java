@@ -1,0 +1,194 @@
+package dev.convoy.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.index.write.InMemoryShard;
+import dev.convoy.model.Json;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A stream answers like one index with the same documents, however its generations map a field and
+ * however they are spread over nodes.
+ */
+final class GenerationIndependenceTest {
+  private static final List<String> TYPES = List.of("absent", "integer", "long", "float", "double");
+  private static final int GENERATION_COUNT = 6;
+
+  /** Excludes the oldest generation, in which the field is text. */
+  private static final String QUERY = "'query':{'range':{'n':{'gte':0}}}";
+
+  private static final List<String> OUTPUTS =
+      List.of(
+          "'size':99,'sort':'n','collapse':{'field':'v'}",
+          "'size':0,'aggs':{'a':{'terms':{'field':'v','missing':2,'size':99}}}",
+          "'size':0,'aggs':{'a':{'terms':{'field':'v','missing':0.5,'order':{'_key':'desc'}}}}",
+          "'size':0,'aggs':{'a':{'cardinality':{'field':'v','missing':1}}}",
+          "'size':0,'aggs':{'a':{'avg':{'field':'v','missing':2.5}}}",
+          "'size':0,'aggs':{'a':{'histogram':{'field':'v','interval':2,'min_doc_count':1,'missing':-1}}}",
+          "'size':0,'aggs':{'a':{'top_hits':{'size':99,'sort':['v',{'n':'desc'}]}}}");
+
+  @TempDir private Path directory;
+  private final List<SearchableShard> openShards = new ArrayList<>();
+
+  @AfterEach
+  void closeShards() throws IOException {
+    for (SearchableShard shard : openShards) {
+      shard.close();
+    }
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void streamAnswersLikeOneIndex(long seed) throws IOException {
+    var random = new Random(seed);
+    SearchableShard reference = openShard("double");
+    List<SearchableShard> generations = new ArrayList<>(List.of(openShard("text")));
+    writeDocument(generations.getFirst(), -1, "'old'");
+    int documentCount = 0;
+    for (int generation = 0; generation < GENERATION_COUNT; generation++) {
+      String type = TYPES.get(random.nextInt(generation == 0 ? 1 : 0, TYPES.size()));
+      generations.add(openShard(type));
+      for (int remaining = Math.max(0, random.nextInt(-2, 9)); remaining > 0; remaining--) {
+        String value = generateValue(random, type);
+        writeDocument(generations.getLast(), documentCount, value);
+        writeDocument(reference, documentCount++, value);
+      }
+    }
+    Collections.shuffle(generations, random);
+    Collection<List<SearchableShard>> nodes =
+        generations.stream().collect(Collectors.groupingBy(_ -> random.nextInt(3))).values();
+
+    for (String output : OUTPUTS) {
+      String body = "{" + QUERY + "," + output + "}";
+      assertThat(listNumbers(SearchableShard.searchNodes(nodes, body)))
+          .as(body)
+          .isEqualTo(listNumbers(reference.search(body)));
+    }
+    for (String options :
+        List.of(
+            "'asc'",
+            "'desc'",
+            "{'missing':'_first'}",
+            "{'missing':0.1}",
+            "{'unmapped_type':'boolean'}")) {
+      String search = QUERY + ",'sort':[{'v':" + options + "},{'n':'desc'}]";
+      assertThat(readPages(nodes, search, documentCount))
+          .as(search)
+          .hasSize(documentCount)
+          .isEqualTo(reference.search("{'size':99," + search + "}").findValuesAsString("_id"));
+    }
+  }
+
+  @Test
+  void readsAColumnWithItsLoggedType() throws IOException {
+    SearchableShard shard = openShard("double");
+    writeDocument(shard, 0, "2.5");
+    IndexInfo diverged =
+        shard.index().toBuilder()
+            .setMappingVersion(9)
+            .setMappingJson(formatMapping("long"))
+            .build();
+    JsonNode response =
+        new SearchableShard(diverged, shard.engine())
+            .search("{'aggs':{'a':{'sum':{'field':'v'}}}}");
+    assertThat(response.at("/aggregations/a/value").asDouble()).isEqualTo(2.5);
+  }
+
+  @Test
+  void requestIsUnchangedAtTheInitialFeatureLevel() throws IOException {
+    var request = SearchRequest.parse(Json.MAPPER.createObjectNode().put("sort", "v"), 0, null);
+    List<IndexInfo> indices = List.of(openShard("long").index(), openShard("float").index());
+    assertThat(FieldResolver.resolveFields(request, ClusterInfo.getDefaultInstance(), indices))
+        .isSameAs(request);
+  }
+
+  private static List<String> readPages(
+      Collection<List<SearchableShard>> nodes, String search, int documentCount)
+      throws IOException {
+    List<String> ids = new ArrayList<>();
+    JsonNode hit =
+        SearchableShard.searchNodes(nodes, "{'size':1," + search + "}").at("/hits/hits/0");
+    while (!hit.isMissingNode() && ids.size() <= documentCount) {
+      ids.add(hit.get("_id").asString());
+      hit =
+          SearchableShard.searchNodes(
+                  nodes, "{'size':1,%s,'search_after':%s}".formatted(search, hit.get("sort")))
+              .at("/hits/hits/0");
+    }
+    return ids;
+  }
+
+  private static List<Double> listNumbers(JsonNode response) {
+    return Stream.of("_id", "key", "doc_count", "value")
+        .flatMap(name -> response.findValuesAsString(name).stream())
+        .map(Double::valueOf)
+        .toList();
+  }
+
+  /** Includes neighbors that only some of the types can distinguish. */
+  private static String generateValue(Random random, String type) {
+    if (type.equals("absent") || random.nextInt(5) == 0) {
+      return "null";
+    }
+    double[] values = {0.1, 0.1f, 1, 2, -3, 16_777_216, 16_777_217, 12_345_678_901.0};
+    double value = values[random.nextInt(values.length)];
+    return switch (type) {
+      case "integer" -> Integer.toString((int) value);
+      case "long" -> Long.toString((long) value);
+      case "float" -> Double.toString((float) value);
+      default -> Double.toString(value);
+    };
+  }
+
+  private static void writeDocument(SearchableShard shard, int number, String value)
+      throws IOException {
+    shard.writeItems(
+        List.of(
+            InMemoryShard.createItem(
+                WriteItem.Type.INDEX,
+                Integer.toString(number),
+                "{'n':%d,'v':%s}".formatted(number, value))));
+  }
+
+  private static String formatMapping(String type) {
+    return InMemoryShard.toJson(
+        "{'properties':{'n':{'type':'long'}%s}}"
+            .formatted(type.equals("absent") ? "" : ",'v':{'type':'" + type + "'}"));
+  }
+
+  private SearchableShard openShard(String type) throws IOException {
+    String name = "events-" + openShards.size();
+    openShards.add(
+        SearchableShard.open(
+            directory.resolve(name),
+            IndexInfo.newBuilder()
+                .setUuid(openShards.size() + 1L)
+                .setName(name)
+                .setMappingVersion(1)
+                .setMappingJson(formatMapping(type))
+                .build()));
+    return openShards.getLast();
+  }
+}
