@@ -177,10 +177,10 @@ final class DateSyntaxCompiler {
         symbols -> symbols.chars().anyMatch(symbol -> letters.indexOf(symbol) >= 0);
     Map<Character, Character> replacements =
         Map.of(
-            'Y', hasAny.test("w") ? 'Y' : 'u',
+            'Y', hasAny.test("wu") ? 'Y' : 'u',
             'D', hasAny.test("ML") && !hasAny.test("d") && !letters.contains("DDD") ? 'd' : 'D',
-            'h', hasAny.test("aB") ? 'h' : 'H',
-            'K', hasAny.test("aB") ? 'K' : 'H',
+            'h', hasAny.test("aBHK") ? 'h' : 'H',
+            'K', hasAny.test("aBHh") ? 'K' : 'H',
             'm', hasAny.test("uyY") && !hasAny.test("MLHhKks") ? 'M' : 'm');
     return LITERAL_OR_FIELD
         .matcher(pattern)

@@ -27,8 +27,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.util.IOUtils;
 import java.util.concurrent.TimeUnit;
+import org.apache.lucene.util.IOUtils;
 import tools.jackson.databind.JsonNode;
 
 /** A shard engine that tests write to and search with single-quoted JSON. */

@@ -56,7 +56,15 @@ final class OpenSearchDifferentialTest {
       loadStream(client, client.equals(convoy));
     }
     // OpenSearch's scores and empty terms buckets reflect deleted documents until a merge.
-for (String name : List.of("single", "sharded")) { openSearch.post("/" + name + "/_refresh", null); createIndex(openSearch, "copy", 1); copyIndex(name, "copy"); openSearch.delete("/" + name); createIndex(openSearch, name, name.equals("single") ? 1 : 4); copyIndex("copy", name); openSearch.delete("/copy"); }
+    for (String name : List.of("single", "sharded")) {
+      openSearch.post("/" + name + "/_refresh", null);
+      createIndex(openSearch, "copy", 1);
+      copyIndex(name, "copy");
+      openSearch.delete("/" + name);
+      createIndex(openSearch, name, name.equals("single") ? 1 : 4);
+      copyIndex("copy", name);
+      openSearch.delete("/copy");
+    }
   }
 
   @AfterAll
