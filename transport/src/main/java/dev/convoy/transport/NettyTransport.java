@@ -217,8 +217,10 @@ public final class NettyTransport implements Transport, Closeable {
   }
 
   private OutboundConnection openConnection(ConnectionKey key) {
-    OutboundConnection connection = new OutboundConnection(this, eventLoops.next(), key);
-    long delayMillis = unreachableKeys.remove(key) ? RECONNECT_DELAY_MILLIS : 0;
+    boolean followsFailure = unreachableKeys.remove(key);
+    OutboundConnection connection =
+        new OutboundConnection(this, eventLoops.next(), key, followsFailure);
+    long delayMillis = followsFailure ? RECONNECT_DELAY_MILLIS : 0;
     CompletableFuture.delayedExecutor(
             delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
         .execute(

@@ -8,13 +8,16 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,7 @@ final class OutboundConnection extends Connection {
   }
 
   private final ConnectionKey key;
+  private final boolean followsFailure;
   private final AtomicLong lastRequestId = new AtomicLong();
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
   private volatile @Nullable String closeReason;
@@ -47,8 +51,10 @@ final class OutboundConnection extends Connection {
   private int ticksAwaitingInput;
   private int idleTicks;
 
-  OutboundConnection(NettyTransport transport, EventLoop eventLoop, ConnectionKey key) {
+  OutboundConnection(
+      NettyTransport transport, EventLoop eventLoop, ConnectionKey key, boolean followsFailure) {
     super(transport, eventLoop);
+    this.followsFailure = followsFailure;
     this.key = key;
   }
 
@@ -71,7 +77,7 @@ final class OutboundConnection extends Connection {
                   execute(() -> close(attempt.cause().toString()));
                 }
               });
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | UnknownHostException e) {
       execute(() -> close(e.toString()));
     }
   }
@@ -222,7 +228,10 @@ final class OutboundConnection extends Connection {
         Integer.parseInt(address.substring(separator + 1)));
   }
 
-  private static InetSocketAddress resolveAddress(InetSocketAddress address) {
-    return new InetSocketAddress(address.getHostString(), address.getPort());
+  /** After a failure, picks among all addresses of the name, so that a dead one blocks nothing. */
+  private InetSocketAddress resolveAddress(InetSocketAddress address) throws UnknownHostException {
+    InetAddress[] candidates = InetAddress.getAllByName(address.getHostString());
+    int index = followsFailure ? ThreadLocalRandom.current().nextInt(candidates.length) : 0;
+    return new InetSocketAddress(candidates[index], address.getPort());
   }
 }
