@@ -9,17 +9,26 @@ import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.RoleChanges;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Checks every cluster state that any region commits. */
 final class CatalogChecker {
+  final CatalogChangeChecker changes = new CatalogChangeChecker();
   private final Set<List<Long>> leaderOrders = new HashSet<>();
   private final Map<Long, String> leadersByEpoch = new HashMap<>();
+  private final IdentityHashMap<ClusterState, Integer> versionTags = new IdentityHashMap<>();
+
+  /** Returns a number that no other committed state has, not even one of the same version. */
+  long getVersionTag(ClusterState state) {
+    return versionTags.computeIfAbsent(state, _ -> versionTags.size() + 1);
+  }
 
   void checkState(ClusterState previous, ClusterState state) {
     ClusterInfo cluster = state.cluster();
+    changes.recordCommit(cluster);
     // Every cluster leads epoch 1 until it is told to follow.
     if (cluster.getEpoch() > 1) {
       String leader = leadersByEpoch.computeIfAbsent(cluster.getEpoch(), _ -> cluster.getLeader());

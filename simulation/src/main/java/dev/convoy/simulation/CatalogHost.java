@@ -3,116 +3,141 @@ package dev.convoy.simulation;
 import static dev.convoy.protocol.replication.CopyStatus.NEVER;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.protocol.controller.CatalogAdoption;
-import dev.convoy.protocol.controller.CatalogExport;
-import dev.convoy.protocol.controller.CatalogMirror;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.RoleChanges;
-import java.util.HashMap;
-import java.util.Map;
+import dev.convoy.model.FollowScope;
+import dev.convoy.model.proto.CatalogRequest;
+import dev.convoy.model.proto.CatalogResponse;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.catalog.CatalogPoll;
+import dev.convoy.protocol.catalog.CatalogPoller;
+import dev.convoy.protocol.catalog.FollowerCatalogs;
+import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.controller.PendingDeletions;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
-/** Moves catalog updates between controllers, and tracks the catalog's freshness. */
-final class CatalogHost {
+/** Connects a {@link CatalogPoller} and {@link FollowerCatalogs} to the simulated network. */
+final class CatalogHost implements CatalogPoller.Effects {
   private static final long REQUEST_TIMEOUT_NANOS = SECOND;
 
   private final ControllerProcess process;
   private final Region region;
   private final EventLoop loop;
-  private final Map<String, Request> pendingRequests = new HashMap<>();
-  private long mirroredAtNanos = NEVER;
-
-  /** The persisted state that a fetch continues from. If it changes, the response is discarded. */
-  private record Position(String lineage, long epoch, String leader, long appliedVersion) {}
-
-  private record Request(String source, Position position, long sentAtNanos) {}
+  private final CatalogPoller poller = new CatalogPoller(this);
+  private final FollowerCatalogs followers = new FollowerCatalogs();
 
   CatalogHost(ControllerProcess process) {
     this.process = process;
     region = process.region;
     loop = process.loop;
+    region.world.catalogs.changes.recordStart(region.name, region.getState().cluster());
   }
 
   /** Returns the time for which the leader last vouched, or NEVER. */
   long getMirroredAtNanos() {
-    return mirroredAtNanos;
+    return poller.getFreshAtNanos().orElse(NEVER);
   }
 
   void tick() {
-    ClusterInfo cluster = process.controller.getState().cluster();
-    if (RoleChanges.isPending(cluster)) {
-      return;
-    }
-    if (Leadership.isLeader(cluster)) {
-      World.REGION_NAMES.stream()
-          .filter(process.controller::isTailPending)
-          .forEach(this::fetchIfIdle);
-    } else if (!Leadership.isJoining(cluster)) {
-      fetchIfIdle(cluster.getLeader());
+    process.controller.update(
+        getWallTimeMillis(), transaction -> followers.tick(transaction, getNanoTime()));
+    poller.tick(process.controller);
+    if (process.getCommittedState().cluster().getCatalog().getPendingIndexCount() > 0) {
+      region.machines.forEach(machine -> machine.execute(CatalogHost::checkDeletions));
     }
   }
 
-  private Position getPosition() {
-    ClusterInfo cluster = process.controller.getState().cluster();
-    return new Position(
-        cluster.getCatalog().getLineage(),
-        cluster.getEpoch(),
-        cluster.getLeader(),
-        CatalogMirror.getAppliedVersion(cluster));
+  /** Calls {@code onAcknowledged} if the committed {@code result} reaches enough clusters. */
+  void waitForMajority(CommandResult result, Runnable onAcknowledged) {
+    followers.waitForMajority(
+        process.getCommittedState().cluster(), result, getNanoTime(), onAcknowledged, _ -> {});
   }
 
-  private void fetchIfIdle(String source) {
-    Request pending = pendingRequests.get(source);
-    if (pending == null || loop.getNanoTime() - pending.sentAtNanos > REQUEST_TIMEOUT_NANOS) {
-      var request = new Request(source, getPosition(), loop.getNanoTime());
-      pendingRequests.put(source, request);
-      process.runAfterCommit(
-          () ->
-              region
-                  .world
-                  .getRegion(source)
-                  .sendToController(
-                      loop.host, remote -> remote.catalog.answerRequest(this, request)));
+  @Override
+  public long getNanoTime() {
+    return loop.getNanoTime();
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return loop.getWallTimeMillis();
+  }
+
+  @Override
+  public void runAfterCommit(Runnable callback) {
+    process.runAfterCommit(callback);
+  }
+
+  /** The maintenance ticks are frequent enough for polls to overlap. */
+  @Override
+  public void scheduleTick(long delayNanos) {}
+
+  @Override
+  public void sendRequest(
+      String cluster,
+      CatalogRequest request,
+      BiConsumer<Controller, Optional<CatalogResponse>> handler) {
+    var isCompleted = new AtomicBoolean();
+    Consumer<Optional<CatalogResponse>> completion =
+        response -> {
+          if (!isCompleted.getAndSet(true)) {
+            process.submitTask(() -> handler.accept(process.controller, response));
+          }
+        };
+    loop.schedule(REQUEST_TIMEOUT_NANOS, () -> completion.accept(Optional.empty()));
+    region
+        .world
+        .getRegion(cluster)
+        .sendToController(
+            loop.host,
+            remote -> {
+              Optional<CatalogResponse> response =
+                  remote.catalog.answerRequest(region.name, request);
+              region.world.network.send(remote.loop.host, loop, () -> completion.accept(response));
+            });
+  }
+
+  private static void checkDeletions(NodeProcess node) {
+    for (SimulatedCopy copy : node.copies.values()) {
+      ShardPlacement shard = copy.getPlacement();
+      if (PendingDeletions.isCheckDue(node.getState(), shard)
+          && copy.getStatus().isSettledPrimary(shard.getTerm(), copy.getAppliedEnd())) {
+        node.report(List.of(PendingDeletions.createReport(copy.getIndex(), shard, Branch.NONE)));
+      }
     }
   }
 
-  private void answerRequest(CatalogHost reader, Request request) {
+  private Optional<CatalogResponse> answerRequest(String reader, CatalogRequest request) {
+    var poll = new CatalogPoll(reader, FollowScope.UNLIMITED, request, getNanoTime());
+    followers.recordPoll(poll);
     ClusterState state = process.getCommittedState();
-    Position position = request.position;
-    if (state.version() < position.appliedVersion
-        || !CatalogExport.isReadable(
-            state.cluster(), reader.region.name, position.lineage, position.epoch)) {
-      return;
+    long knownVersion = request.getKnownVersion();
+    // A real controller commits an entry before it answers a reader that is ahead of it.
+    if (!poll.isAnswerable(state.cluster())
+        || (state.version() < knownVersion && process.isDeposed())) {
+      return Optional.empty();
     }
-    // A real controller sends a snapshot when it no longer retains the reader's version.
-    long baseVersion = region.world.scheduler.sampleBoolean(0.01) ? 0 : position.appliedVersion;
-    MetadataDelta update =
-        CatalogExport.export(
+    CatalogChecker catalogs = region.world.catalogs;
+    // A real controller also sends a snapshot when it no longer retains the reader's version.
+    boolean isRetained =
+        knownVersion <= state.version()
+            && catalogs.getVersionTag(region.metadata.getState(knownVersion))
+                == request.getKnownVersionTag()
+            && !region.world.scheduler.sampleBoolean(0.01);
+    long baseVersion = isRetained ? knownVersion : 0;
+    long freshAtNanos = process.getCatalogFreshAtNanos();
+    return Optional.of(
+        poll.createResponse(
             region.metadata.getState(baseVersion),
             state,
             region.metadata.computeDelta(baseVersion, state.version()),
-            reader.region.name);
-    long freshAtNanos = loop.convertTime(process.getCatalogFreshAtNanos(), request.sentAtNanos);
-    region.world.network.send(
-        loop.host,
-        reader.loop,
-        () -> reader.process.submitTask(() -> reader.applyUpdate(request, update, freshAtNanos)));
-  }
-
-  private void applyUpdate(Request request, MetadataDelta update, long freshAtNanos) {
-    if (!pendingRequests.remove(request.source, request)
-        || !request.position.equals(getPosition())) {
-      return;
-    }
-    if (request.position.leader.equals(region.name)) {
-      process.controller.update(
-          loop.getWallTimeMillis(), transaction -> CatalogAdoption.apply(transaction, update));
-    } else {
-      process.controller.update(
-          loop.getWallTimeMillis(), transaction -> CatalogMirror.apply(transaction, update));
-      process.runAfterCommit(() -> mirroredAtNanos = Math.max(mirroredAtNanos, freshAtNanos));
-    }
+            catalogs.getVersionTag(state),
+            freshAtNanos == NEVER ? OptionalLong.empty() : OptionalLong.of(freshAtNanos)));
   }
 }

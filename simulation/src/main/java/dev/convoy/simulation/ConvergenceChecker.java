@@ -70,6 +70,7 @@ record ConvergenceChecker(World world) {
    * copies.
    */
   void checkAcknowledgedWrites() {
+    world.regions.forEach(region -> world.catalogs.changes.checkAllChanges(region.getState()));
     for (ShardId shardId : world.histories.getWrittenShards()) {
       Optional<SimulatedCopy> primary = findLeaderPrimary(shardId);
       Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
@@ -135,6 +136,7 @@ record ConvergenceChecker(World world) {
   private static boolean isWriteIndex(ClusterState state, long uuid) {
     IndexInfo index = Objects.requireNonNull(state.indices().get(uuid));
     StreamInfo stream = state.streams().get(index.getStream());
-    return stream == null || stream.getIndexUuidsList().getLast() == uuid;
+    return !index.getStream().startsWith(CatalogWorkload.STREAM_PREFIX)
+        && (stream == null || stream.getIndexUuidsList().getLast() == uuid);
   }
 }

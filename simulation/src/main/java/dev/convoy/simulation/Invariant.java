@@ -24,6 +24,11 @@ enum Invariant {
   REALTIME_READ_IS_CURRENT,
   /** An epoch has one leader, and acknowledges no write after a later epoch has. */
   SINGLE_WRITABLE_REGION,
+  /**
+   * Only a later change replaces an acknowledged change of the catalog. Outages alone never give a
+   * group a leader that acknowledges without it.
+   */
+  ACKNOWLEDGED_CATALOG_CHANGES_STAY,
   /** Once faults stop, writes succeed, and all copies become equal and fresh. */
   LIVENESS,
   /** The protocol throws no exception, including those of its own assertions. */

@@ -25,6 +25,7 @@ final class Operator {
 
   private final World world;
   private final Scheduler scheduler;
+  private boolean faultsEnded;
 
   Operator(World world) {
     this.world = world;
@@ -38,6 +39,8 @@ final class Operator {
     world.regions.forEach(region -> region.machines.forEach(Machine::startProcess));
     scheduler.runFor(SECOND / 10);
     world.regions.forEach(this::configureRegion);
+    new CatalogWorkload(world, PLAIN_INDEX)
+        .scheduleChanges(() -> world.faultsStarted && !faultsEnded);
     Region home = world.regions.getFirst();
     putResource(
         home,
@@ -129,8 +132,9 @@ final class Operator {
     }
   }
 
-  /** Reverts the pauses and drains that are still in force. */
+  /** Reverts the pauses and drains that are still in force, and ends the catalog changes. */
   void resumeNormalOperation() {
+    faultsEnded = world.faultsStarted;
     for (Region region : world.regions) {
       setFollowPaused(region, false);
       region.getState().nodes().values().stream()

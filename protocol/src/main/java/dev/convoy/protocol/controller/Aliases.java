@@ -106,8 +106,7 @@ public final class Aliases {
     }
   }
 
-  private static void changeTarget(
-      Transaction transaction, String alias, String target, boolean included) {
+  static void changeTarget(Transaction transaction, String alias, String target, boolean included) {
     Resource existing = transaction.getState().findResource(Resource.Kind.ALIAS, alias);
     Set<String> targets = new TreeSet<>(existing == null ? List.of() : listTargets(existing));
     if (!(included ? targets.add(target) : targets.remove(target))) {

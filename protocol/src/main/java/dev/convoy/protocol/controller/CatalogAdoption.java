@@ -1,206 +1,144 @@
 package dev.convoy.protocol.controller;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.model.proto.StreamInfo;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import dev.convoy.model.proto.VersionVector;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Applies, on a new leader, a {@link CatalogExport} of a cluster that now follows it: adopts the
- * indices and mapped fields that never arrived here, and tells shards where their tails are.
+ * Merges a member's {@link CatalogExport} into the leader's catalog: first its changes, then the
+ * indices that never arrived here, and last its marks. The member becomes a tail source of every
+ * shard that it has.
  */
 public final class CatalogAdoption {
-  private static final Comparator<IndexInfo> CREATION_ORDER =
-      Comparator.comparing(
-          IndexInfo::getOrigin,
-          Comparator.comparingLong(IndexOrigin::getEpoch)
-              .thenComparingLong(IndexOrigin::getVersion));
-
-  /** Acknowledged documents use the source's fields, so field limits must not refuse them. */
-  private static final Map<String, String> NO_MAPPING_LIMITS =
-      Map.of(
-          IndexSettings.FIELD_LIMIT,
-          Integer.toString(Integer.MAX_VALUE),
-          IndexSettings.DEPTH_LIMIT,
-          Integer.toString(Integer.MAX_VALUE));
-
   private CatalogAdoption() {}
 
-  /** Applies an update that its source exported in this cluster's epoch. */
-  public static void apply(Transaction transaction, MetadataDelta update) {
-    String source = update.getCluster().getName();
-    if (update.getCluster().getCatalog().getJoinedEpoch() == transaction.getCluster().getEpoch()) {
-      // It has a former member's name at most, not its data.
-      forgetSource(transaction, source);
-    } else if (update.getBaseVersion() == 0) {
-      if (transaction.getCluster().getFailover().getUnadoptedClustersList().contains(source)) {
-        adoptIndices(transaction, update);
-      }
-      Set<Long> sourceIndices =
-          update.getIndicesList().stream().map(IndexInfo::getUuid).collect(Collectors.toSet());
-      for (ShardPlacement shard : transaction.getState().shards().values()) {
-        if (!sourceIndices.contains(shard.getKey().getIndexUuid())) {
-          TailSources.remove(transaction, shard, source);
-        }
-      }
-      markAdopted(transaction, source);
-    }
-    for (ShardPlacement remote : update.getShardsList()) {
-      ShardPlacement shard = transaction.getState().shards().get(ShardId.fromKey(remote.getKey()));
-      int position = shard == null ? -1 : TailSources.findSource(shard, source);
-      if (shard != null && position >= 0 && remote.hasUpstream()) {
-        transaction.putShard(
-            shard.toBuilder()
-                .setTailSources(
-                    position,
-                    shard.getTailSources(position).toBuilder().mergeFrom(remote.getUpstream())));
-      }
-    }
+  /** Returns whether the leader {@code cluster} needs {@link #applyChanges} for {@code member}. */
+  public static boolean awaitsChanges(ClusterInfo cluster, String member) {
+    return Members.getMember(cluster, member).getChangesUnmerged();
+  }
+
+  /** Applies the result of {@link CatalogExport#exportChanges}. */
+  public static void applyChanges(Transaction transaction, MetadataDelta update) {
+    mergeChanges(transaction, ClusterState.EMPTY.apply(update));
+    MemberReports.onChangesMerged(transaction, update.getCluster());
   }
 
   /**
-   * Stops waiting for {@code source}, which holds no copy of this catalog. If it is a former leader
-   * that was rebuilt empty, its writes are gone, so indices stay incomplete until that is accepted.
+   * Applies an update that a member exported in this cluster's epoch.
+   *
+   * @return false if the adoption awaits a pending deletion and needs a new snapshot afterwards
    */
-  public static void forgetSource(Transaction transaction, String source) {
-    for (ShardPlacement shard : transaction.getState().shards().values()) {
-      int position = TailSources.findSource(shard, source);
-      if (position >= 0) {
-        transaction.putShard(
-            TailSources.scheduleDuplicateRemoval(transaction, shard).removeTailSources(position));
+  public static boolean apply(Transaction transaction, MetadataDelta update) {
+    String member = update.getCluster().getName();
+    if (update.getBaseVersion() == 0
+        && transaction.getCluster().getFailover().getUnadoptedClustersList().contains(member)) {
+      ClusterState source = ClusterState.EMPTY.apply(update.toBuilder().clearShards().build());
+      mergeChanges(transaction, source);
+      var adoption = new IndexAdoption(transaction, source);
+      if (adoption.awaitsDeletion()) {
+        return false;
       }
+      transaction.runMerge(adoption::adoptIndices);
+      // The settings and aliases of the adopted indices were skipped the first time.
+      mergeChanges(transaction, source);
+      mergeMarks(transaction, source.cluster());
+      updateTailSources(transaction, source);
+      MemberReports.onCatalogMerged(transaction, source.cluster());
+    } else if (lacksAwaitedIndex(transaction.getState(), member, update)) {
+      MemberReports.requestReport(transaction, member);
     }
-    markAdopted(transaction, source);
+    update.getShardsList().forEach(shard -> setTailAddress(transaction, member, shard));
+    return true;
   }
 
-  private static void markAdopted(Transaction transaction, String source) {
-    List<String> remaining =
-        Lists.copyWithout(
-            transaction.getCluster().getFailover().getUnadoptedClustersList(), source);
-    transaction.updateCluster(
-        cluster ->
-            cluster
-                .getFailoverBuilder()
-                .clearUnadoptedClusters()
-                .addAllUnadoptedClusters(remaining));
+  /** Returns whether the member has lost, since its report, an index whose tail is awaited. */
+  private static boolean lacksAwaitedIndex(
+      ClusterState state, String member, MetadataDelta update) {
+    Set<Long> uuids =
+        new HashSet<>(
+            update.getBaseVersion() == 0
+                ? state.indices().keySet()
+                : update.getRemovedIndicesList());
+    update.getIndicesList().forEach(index -> uuids.remove(index.getUuid()));
+    return uuids.stream()
+        .flatMap(
+            uuid ->
+                state
+                    .shards()
+                    .subMap(new ShardId(uuid, 0), new ShardId(uuid, Integer.MAX_VALUE))
+                    .values()
+                    .stream())
+        .anyMatch(shard -> TailSources.findSource(shard, member) >= 0);
   }
 
-  private static void adoptIndices(Transaction transaction, MetadataDelta snapshot) {
-    ClusterInfo cluster = transaction.getCluster();
-    Map<Long, IndexInfo> unseen = new LinkedHashMap<>();
-    for (IndexInfo remote : snapshot.getIndicesList()) {
-      IndexInfo local = transaction.getState().indices().get(remote.getUuid());
-      if (local != null) {
-        mergeMapping(transaction, local, remote);
-      } else if (!CatalogExport.hasSeen(cluster.getCatalog(), remote)) {
-        unseen.put(
-            remote.getUuid(), IndexAges.convertTimes(transaction, snapshot.getCluster(), remote));
-      }
-    }
-    for (IndexInfo index : unseen.values()) {
-      if (index.getStream().isEmpty()) {
-        adoptIndex(transaction, index.toBuilder(), null);
-      }
-    }
-    for (StreamInfo stream : snapshot.getStreamsList()) {
-      List<IndexInfo> indices =
-          stream.getIndexUuidsList().stream()
-              .filter(unseen::containsKey)
-              .map(uuid -> requireNonNull(unseen.get(uuid)))
-              .toList();
-      if (!indices.isEmpty()) {
-        adoptBackingIndices(transaction, stream, indices);
-      }
-    }
-    CatalogInfo sourceCatalog = snapshot.getCluster().getCatalog();
+  private static void mergeChanges(Transaction transaction, ClusterState source) {
+    // This cluster's next change must order after every change that it merges.
+    Incarnations.observeIncarnation(transaction, source.cluster().getIncarnation());
+    transaction.runMerge(new ChangeMerger(transaction, source)::mergeChanges);
+  }
+
+  private static void mergeMarks(Transaction transaction, ClusterInfo source) {
+    Map<String, Long> marks = source.getCatalog().getSeenVersionsMap();
+    boolean hasGroup = Leadership.hasGroup(transaction.getCluster());
     transaction.updateCluster(
-        updated -> {
-          // A partial source has seen indices that it does not hold; a later source may still have
-          // them.
-          if (!sourceCatalog.getPartial()) {
-            CatalogExport.mergeSeenVersions(updated.getCatalogBuilder(), sourceCatalog);
+        cluster -> {
+          CatalogInfo.Builder catalog = cluster.getCatalogBuilder();
+          if (source.getCatalog().getPartial()) {
+            // Its marks cover indices that it skipped, and that a later member may still have.
+            catalog.putMergedPartialMarks(
+                source.getName(), VersionVector.newBuilder().putAllVersions(marks).build());
+            return;
+          }
+          marks.forEach((key, version) -> CatalogMarks.raiseMark(catalog, key, version));
+          if (hasGroup && cluster.getFailover().getUnadoptedClustersCount() == 1) {
+            // A group's leader has now adopted whatever it skipped as a follower.
+            catalog.clearPartial();
           }
         });
   }
 
-  private static void adoptBackingIndices(
-      Transaction transaction, StreamInfo remote, List<IndexInfo> indices) {
-    String name =
-        transaction.getState().indicesByName().containsKey(remote.getName())
-            ? Names.formatRecoveredName(remote.getName(), indices.getFirst().getOrigin())
-            : remote.getName();
-    StreamInfo local = transaction.getState().streams().get(name);
-    List<Long> uuids = new ArrayList<>(local == null ? List.of() : local.getIndexUuidsList());
-    for (IndexInfo index : indices) {
-      // The write index belongs to the current epoch and stays last.
-      int position = local == null ? uuids.size() : uuids.size() - 1;
-      while (position > 0
-          && CREATION_ORDER.compare(transaction.getIndex(uuids.get(position - 1)), index) > 0) {
-        position--;
+  private static void updateTailSources(Transaction transaction, ClusterState source) {
+    String member = source.cluster().getName();
+    // Without proofs of epochs, only the indices' flags show that a rebuilt leader lost its tail.
+    boolean keepsIncomplete =
+        !FeatureLevel.BRANCHES.isActive(transaction.getCluster())
+            && source.cluster().getCatalog().getJoinedEpoch()
+                == transaction.getCluster().getEpoch();
+    for (ShardPlacement shard : transaction.getState().shards().values()) {
+      int position = TailSources.findSource(shard, member);
+      if (source.indices().containsKey(shard.getKey().getIndexUuid())) {
+        if (position < 0) {
+          transaction.putShard(
+              shard.toBuilder().addAllTailSources(TailSources.create(List.of(member))));
+        }
+      } else if (keepsIncomplete && position >= 0) {
+        transaction.putShard(
+            TailSources.scheduleDuplicateRemoval(transaction, shard).removeTailSources(position));
+      } else {
+        TailSources.remove(transaction, shard, member);
       }
-      adoptIndex(
-          transaction,
-          IndexAges.markRolledOver(transaction, index.toBuilder().setStream(name)),
-          uuids.isEmpty() ? null : transaction.getIndex(uuids.getLast()));
-      uuids.add(position, index.getUuid());
-    }
-    StreamInfo base = local == null ? remote : local;
-    StreamInfo stream =
-        base.toBuilder()
-            .setName(name)
-            .setGeneration(Math.max(base.getGeneration(), remote.getGeneration()))
-            .clearIndexUuids()
-            .addAllIndexUuids(uuids)
-            .build();
-    transaction.putStream(stream);
-    if (local == null) {
-      Streams.appendWriteIndex(transaction, stream);
     }
   }
 
-  private static void adoptIndex(
-      Transaction transaction, IndexInfo.Builder builder, @Nullable IndexInfo neighbor) {
-    if (Names.isUsed(transaction.getState(), builder.getName())) {
-      builder.setName(Names.formatRecoveredName(builder.getName(), builder.getOrigin()));
+  private static void setTailAddress(
+      Transaction transaction, String member, ShardPlacement remote) {
+    ShardPlacement shard = transaction.getState().shards().get(ShardId.fromKey(remote.getKey()));
+    int position = shard == null ? -1 : TailSources.findSource(shard, member);
+    if (shard != null && position >= 0 && remote.hasUpstream()) {
+      transaction.putShard(
+          shard.toBuilder()
+              .setTailSources(
+                  position,
+                  shard.getTailSources(position).toBuilder().mergeFrom(remote.getUpstream())));
     }
-    // The clusters adopted earlier did not have this index. Any other may hold more than the
-    // source.
-    List<String> sources = transaction.getCluster().getFailover().getUnadoptedClustersList();
-    IndexInfo index = TailSources.setIncomplete(builder.clearFollow(), sources).build();
-    Indices.add(transaction, index, neighbor);
-    for (ShardPlacement shard : transaction.listShards(index)) {
-      transaction.putShard(shard.toBuilder().addAllTailSources(TailSources.create(sources)));
-    }
-  }
-
-  private static void mergeMapping(Transaction transaction, IndexInfo local, IndexInfo remote) {
-    if (local.getMappingJson().equals(remote.getMappingJson())
-        && local.getMappingVersion() >= remote.getMappingVersion()) {
-      return;
-    }
-    String merged =
-        transaction
-            .getMappingMerger()
-            .merge(local.getMappingJson(), remote.getMappingJson(), true, NO_MAPPING_LIMITS);
-    // Both clusters may have used the same version numbers since the fork.
-    transaction.putIndex(
-        local.toBuilder()
-            .setMappingJson(merged)
-            .setMappingVersion(Math.max(local.getMappingVersion(), remote.getMappingVersion()) + 1)
-            .build());
   }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Records the origin of each value that a user's command changed, so that the catalogs of two
  * leaders can be merged. A record whose value is absent is a tombstone.
  */
-final class CatalogChanges {
+public final class CatalogChanges {
   private CatalogChanges() {}
 
   /**
@@ -53,6 +53,31 @@ final class CatalogChanges {
       }
     }
     return needsMajority ? Optional.of(origin) : Optional.empty();
+  }
+
+  /**
+   * Gives the earliest possible origin to the leader's resources that have none, so that other
+   * leaders merge them too. They predate {@link FeatureLevel#BRANCHES}, or were local to a
+   * follower.
+   */
+  public static void recordExistingResources(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    Set<String> keys = new TreeSet<>();
+    collectKeys(
+        ClusterState.EMPTY,
+        state,
+        MetadataDelta.newBuilder().addAllResources(state.resources().values()).build(),
+        keys);
+    keys.removeIf(state.changes()::containsKey);
+    if (!keys.isEmpty()) {
+      // Advances the marks, which is how other clusters learn that there is something to merge.
+      transaction.createOrigin();
+      IndexOrigin origin = IndexOrigin.newBuilder().setVersion(1).build();
+      keys.forEach(
+          key ->
+              transaction.putChange(
+                  CatalogChange.newBuilder().setKey(key).setOrigin(origin).build()));
+    }
   }
 
   /** Returns the origin of the last change of {@code key}, or the least origin if there is none. */

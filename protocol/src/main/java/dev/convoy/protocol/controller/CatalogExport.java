@@ -1,21 +1,30 @@
 package dev.convoy.protocol.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.CatalogInfo;
-import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces a cluster's metadata to what another cluster needs. The result is a {@link MetadataDelta}
  * without nodes, whose shards hold only the primary's address, as {@code upstream}. Its {@code
- * cluster} is set unless nothing changed.
+ * cluster} is set unless nothing changed. While a shard awaits the reader's tail, the address is in
+ * {@code tail_sources} instead, and only a reader that already follows the shard uses it.
  */
 public final class CatalogExport {
   private CatalogExport() {}
@@ -35,20 +44,20 @@ public final class CatalogExport {
                 delta.getStreamsList().stream()
                     .map(stream -> exportStream(base, state, stream))
                     .toList())
-            .addAllRemovedStreams(delta.getRemovedStreamsList());
+            .addAllRemovedStreams(delta.getRemovedStreamsList())
+            .addAllChanges(delta.getChangesList())
+            .addAllRemovedChanges(delta.getRemovedChangesList());
     boolean isLeader = Leadership.isLeader(state.cluster());
     delta.getIndicesList().stream()
         .filter(index -> isLeader || index.hasFollow())
         .map(LocalSettings::removeOverrides)
         .forEach(update::addIndices);
-    if (isLeader) {
-      delta.getResourcesList().stream()
-          .filter(Resources::isInCatalog)
-          .forEach(update::addResources);
-      delta.getRemovedResourcesList().stream()
-          .filter(Resources::isInCatalog)
-          .forEach(update::addRemovedResources);
-    }
+    delta.getResourcesList().stream()
+        .filter(resource -> isLeader ? Resources.isInCatalog(resource) : resource.getFollowed())
+        .forEach(update::addResources);
+    delta.getRemovedResourcesList().stream()
+        .filter(Resources::isInCatalog)
+        .forEach(update::addRemovedResources);
     for (ShardPlacement shard : delta.getShardsList()) {
       ShardPlacement exported = exportShard(state, shard, reader);
       ShardPlacement previous = base.shards().get(ShardId.fromKey(shard.getKey()));
@@ -62,32 +71,29 @@ public final class CatalogExport {
     return update.setBaseVersion(base.version()).setVersion(state.version()).build();
   }
 
-  /**
-   * Returns whether {@code source} may answer {@code reader}. Both must be in one epoch, and a new
-   * leader first adopts the reader's indices, so that its catalog lacks none of them.
-   */
-  public static boolean isReadable(ClusterInfo source, String reader, String lineage, long epoch) {
-    return source.getEpoch() == epoch
-        && !RoleChanges.isPending(source)
-        && source.getCatalog().getLineage().equals(lineage)
-        && (Leadership.isLeader(source)
-            ? !source.getFailover().getUnadoptedClustersList().contains(reader)
-            : source.getLeader().equals(reader));
-  }
-
-  /** Returns whether the owner of {@code catalog} has seen the creation of {@code index}. */
-  static boolean hasSeen(CatalogInfo catalog, IndexInfo index) {
-    return catalog.getSeenVersionsOrDefault(index.getOrigin().getClusterUuid(), 0)
-        >= index.getOrigin().getVersion();
-  }
-
-  static void mergeSeenVersions(CatalogInfo.Builder target, CatalogInfo source) {
-    source
-        .getSeenVersionsMap()
-        .forEach(
-            (uuid, version) ->
-                target.putSeenVersions(
-                    uuid, Math.max(version, target.getSeenVersionsOrDefault(uuid, 0))));
+  /** Returns the changes of {@code state} that {@code marks} do not cover, with their values. */
+  public static MetadataDelta exportChanges(ClusterState state, Map<String, Long> marks) {
+    MetadataDelta.Builder update =
+        MetadataDelta.newBuilder().setCluster(state.cluster().toBuilder().clearSettings());
+    Set<@Nullable Resource> resources = new LinkedHashSet<>();
+    Set<@Nullable IndexInfo> indices = new LinkedHashSet<>();
+    for (CatalogChange change : state.changes().values()) {
+      if (!CatalogMarks.covers(marks, change.getOrigin())) {
+        update.addChanges(change);
+        ChangeKeys.Parts key = ChangeKeys.parse(change.getKey());
+        switch (key.type()) {
+          case RESOURCE -> resources.add(state.findResource(key.getResourceKind(), key.item()));
+          case ALIAS -> resources.add(state.findResource(Resource.Kind.ALIAS, key.item()));
+          case SETTING -> indices.add(state.indices().get(key.getIndexUuid()));
+          case DELETION -> {}
+        }
+      }
+    }
+    resources.stream().filter(Objects::nonNull).forEach(update::addResources);
+    indices.stream()
+        .filter(Objects::nonNull)
+        .forEach(index -> update.addIndices(LocalSettings.removeOverrides(requireNonNull(index))));
+    return update.build();
   }
 
   /** Omits the older generations unless an adoption inserted one among them. */
@@ -115,10 +121,13 @@ public final class CatalogExport {
       ClusterState state, ShardPlacement shard, String reader) {
     ShardPlacement.Builder exported = ShardPlacement.newBuilder().setKey(shard.getKey());
     NodeInfo primary = state.nodes().get(shard.getPrimary());
-    // A reader that followed before its tail was recovered could discard that tail.
-    if (primary != null && TailSources.findSource(shard, reader) < 0) {
-      exported
-          .getUpstreamBuilder()
+    if (primary != null) {
+      // A reader that starts to follow before its tail is recovered could discard that tail.
+      RemoteShard.Builder address =
+          TailSources.findSource(shard, reader) < 0
+              ? exported.getUpstreamBuilder()
+              : exported.addTailSourcesBuilder();
+      address
           .setCluster(state.cluster().getName())
           .setTransportAddress(primary.getTransportAddress());
     }

@@ -4,6 +4,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.VersionVector;
 import java.util.Comparator;
 import java.util.Map;
 
@@ -25,9 +26,18 @@ public final class CatalogMarks {
     return marks.getOrDefault(formatKey(origin), 0L) >= origin.getVersion();
   }
 
-  static boolean coversAll(Map<String, Long> marks, Map<String, Long> otherMarks) {
-    return otherMarks.entrySet().stream()
-        .allMatch(mark -> marks.getOrDefault(mark.getKey(), 0L) >= mark.getValue());
+  /** Returns whether the leader's {@code catalog} reflects everything that {@code reader} holds. */
+  public static boolean coversReader(
+      CatalogInfo catalog, String reader, Map<String, Long> readerMarks) {
+    VersionVector merged =
+        catalog.getMergedPartialMarksOrDefault(reader, VersionVector.getDefaultInstance());
+    return readerMarks.entrySet().stream()
+        .allMatch(
+            mark ->
+                mark.getValue()
+                    <= Math.max(
+                        catalog.getSeenVersionsOrDefault(mark.getKey(), 0),
+                        merged.getVersionsOrDefault(mark.getKey(), 0)));
   }
 
   static void raiseMark(CatalogInfo.Builder catalog, String key, long version) {

@@ -64,7 +64,13 @@ public final class CatalogMirror {
 
   private void applyUpdate() {
     boolean isSnapshot = update.getBaseVersion() == 0;
+    transaction.updateCluster(
+        cluster ->
+            cluster.setFeatureLevel(Math.max(cluster.getFeatureLevel(), leader.getFeatureLevel())));
     mirrorResources(isSnapshot);
+    transaction.removeChanges(
+        isSnapshot ? transaction.getState().changes().keySet() : update.getRemovedChangesList());
+    update.getChangesList().forEach(transaction::putChange);
     for (IndexInfo index : listDeletedIndices(isSnapshot)) {
       transaction.removeIndex(index);
       streamsToPrune.add(index.getStream());
@@ -75,8 +81,9 @@ public final class CatalogMirror {
       if (index.getStream().isEmpty()
           && isNew(index.getUuid())
           && isSelected.test(index.getName())
-          && releaseName(index.getName())) {
-        Indices.add(transaction, toFollowedIndex(index, IndexInfo.getDefaultInstance()), null);
+          && (!ClusterState.isVisible(index) || releaseName(index.getName()))) {
+        Following.addRemoteIndex(
+            transaction, toFollowedIndex(index, IndexInfo.getDefaultInstance()), null);
       }
     }
     update.getStreamsList().forEach(this::mirrorStream);
@@ -93,9 +100,13 @@ public final class CatalogMirror {
               .setPartial(
                   skippedIndex
                       || leader.getCatalog().getPartial()
-                      || (catalog.getPartial() && !isSnapshot));
-          CatalogExport.mergeSeenVersions(catalog, leader.getCatalog());
+                      || (catalog.getPartial() && !isSnapshot))
+              .setLatestBranch(leader.getCatalog().getLatestBranch())
+              .clearMergedPartialMarks()
+              .clearSeenVersions()
+              .putAllSeenVersions(leader.getCatalog().getSeenVersionsMap());
         });
+    Completeness.copyFromLeader(transaction, leader);
   }
 
   private void mirrorResources(boolean isSnapshot) {
@@ -127,17 +138,21 @@ public final class CatalogMirror {
 
   /**
    * An index that the leader never had may hold the only copy of acknowledged writes. One that it
-   * listed in this epoch was deleted, or lost when the leader was restored.
+   * listed in this epoch was deleted.
    */
   private boolean wasKnownToLeader(IndexInfo index) {
     return index.getFollow().getListedEpoch() == leader.getEpoch()
-        || (CatalogExport.hasSeen(leader.getCatalog(), index) && !leader.getCatalog().getPartial());
+        || PendingDeletions.findTombstone(transaction.getState(), index).isPresent()
+        || (CatalogMarks.covers(leader.getCatalog().getSeenVersionsMap(), index.getOrigin())
+            && !leader.getCatalog().getPartial());
   }
 
   private void updateExistingIndex(IndexInfo remote) {
     IndexInfo local = findFollowedIndex(remote.getUuid());
     if (local != null
-        && (local.getName().equals(remote.getName()) || releaseName(remote.getName()))) {
+        && (!ClusterState.isVisible(remote)
+            || (ClusterState.isVisible(local) && local.getName().equals(remote.getName()))
+            || releaseName(remote.getName()))) {
       Indices.replace(transaction, local, toFollowedIndex(remote, local));
       if (!local.getStream().equals(remote.getStream())) {
         streamsToPrune.add(local.getStream());
@@ -165,7 +180,7 @@ public final class CatalogMirror {
       if (isNew(uuid)) {
         IndexInfo index = toFollowedIndex(requireNonNull(updatedIndices.get(uuid)), predecessor);
         releaseName(index.getName());
-        Indices.add(transaction, index, previous);
+        Following.addRemoteIndex(transaction, index, previous);
       }
       previous = transaction.getIndex(uuid);
     }
@@ -185,8 +200,14 @@ public final class CatalogMirror {
     if (findFollowedIndex(remote.getKey().getIndexUuid()) != null) {
       ShardPlacement.Builder shard =
           transaction.getShard(ShardId.fromKey(remote.getKey())).toBuilder();
-      transaction.putShard(
-          remote.hasUpstream() ? shard.setUpstream(remote.getUpstream()) : shard.clearUpstream());
+      if (remote.hasUpstream()) {
+        shard.setUpstream(remote.getUpstream());
+      } else if (shard.hasUpstream() && remote.getTailSourcesCount() > 0) {
+        shard.setUpstream(remote.getTailSources(0));
+      } else {
+        shard.clearUpstream();
+      }
+      transaction.putShard(shard);
     }
   }
 

@@ -3,9 +3,11 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SetFollowPaused;
@@ -15,6 +17,7 @@ import dev.convoy.model.proto.Unfollow;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, pauses and stops following. A cluster follows at most one leader. */
 public final class Following {
@@ -62,10 +65,82 @@ public final class Following {
     transaction.updateCluster(cluster -> cluster.getCatalogBuilder().clearAppliedEpoch());
   }
 
-  /** Makes this cluster take its lineage, epoch and leader from {@code remoteCluster}. */
+  /**
+   * Makes this cluster take its lineage, epoch and leader from {@code remoteCluster}. Its earlier
+   * catalog changes and tombstones have no effect there.
+   */
   public static void join(Transaction transaction, String remoteCluster) {
+    transaction.removeChanges(transaction.getState().changes().keySet());
+    transaction.updateCluster(cluster -> resetCatalog(cluster.setLeader(remoteCluster), ""));
+  }
+
+  /**
+   * Hands a group member's own indices over to the leader, since every name belongs to it. They
+   * become followed indices under a mark that the leader lacks, so it adopts them like any tail.
+   */
+  public static void offerLocalIndices(Transaction transaction) {
+    ClusterInfo current = transaction.getCluster();
+    boolean isFollowingMember =
+        !Leadership.isLeader(current)
+            && current.getFailover().getGroupConfirmed()
+            && !RoleChanges.isPending(current)
+            && current.getCatalog().getLatestBranch().getIncarnation() != 0;
+    if (isFollowingMember == current.getCatalog().getLocalIndicesOffered()) {
+      return;
+    }
     transaction.updateCluster(
-        cluster -> cluster.setLeader(remoteCluster).getCatalogBuilder().clearLineage());
+        cluster -> cluster.getCatalogBuilder().setLocalIndicesOffered(isFollowingMember));
+    if (isFollowingMember) {
+      offerIndices(
+          transaction,
+          transaction.getState().indices().values().stream()
+              .filter(index -> !index.hasFollow())
+              .toList());
+    }
+  }
+
+  private static void offerIndices(Transaction transaction, List<IndexInfo> indices) {
+    if (indices.isEmpty()) {
+      return;
+    }
+    String markKey = ShardId.formatUuid(transaction.getRandom().nextLong());
+    for (IndexInfo index : indices) {
+      IndexInfo.Builder offered =
+          index.toBuilder()
+              .setFromJoiner(true)
+              .setRoleEpoch(transaction.getCluster().getEpoch())
+              .setOrigin(IndexOrigin.newBuilder().setClusterUuid(markKey).setVersion(1));
+      offered.getFollowBuilder().setRemoteCluster(transaction.getCluster().getLeader());
+      changeRole(transaction, offered.build(), List.of());
+    }
+    transaction.updateCluster(
+        cluster -> cluster.getCatalogBuilder().putSeenVersions(markKey, 1).clearAppliedEpoch());
+  }
+
+  /** Call it when a local index is deleted. Only a snapshot lists what its name had blocked. */
+  static void retrySkippedNames(Transaction transaction) {
+    if (transaction.getCluster().getCatalog().getPartial()) {
+      transaction.updateCluster(cluster -> cluster.getCatalogBuilder().clearAppliedEpoch());
+    }
+  }
+
+  /** Adds an index of another cluster, with its shards next to those of {@code neighbor}. */
+  static void addRemoteIndex(
+      Transaction transaction, IndexInfo index, @Nullable IndexInfo neighbor) {
+    Indices.add(transaction, index, neighbor);
+    if (PendingDeletions.findTombstone(transaction.getState(), index).isPresent()) {
+      // It may have been deleted here before, and a node that missed that must see a higher term.
+      for (ShardPlacement shard : transaction.listShards(index)) {
+        transaction.putShard(shard.toBuilder().setTerm(transaction.getPendingVersion()));
+      }
+    }
+  }
+
+  private static void resetCatalog(ClusterInfo.Builder cluster, String lineage) {
+    cluster.setCatalog(
+        CatalogInfo.newBuilder()
+            .setLineage(lineage)
+            .setPendingIndexCount(cluster.getCatalog().getPendingIndexCount()));
   }
 
   static void setPaused(Transaction transaction, SetFollowPaused request) {
@@ -96,9 +171,19 @@ public final class Following {
             "index [%s] backs data stream [%s]: unfollow the whole stream"
                 .formatted(index.getName(), stream.getName()));
       }
+      index
+          .getMergedUuidsList()
+          .forEach(merged -> transaction.removeIndex(transaction.getIndex(merged)));
       changeRole(
           transaction,
-          index.toBuilder().clearFollow().clearIncomplete().clearIncompleteClusters().build(),
+          index.toBuilder()
+              .clearFollow()
+              .clearMergedUuids()
+              .clearMergePending()
+              .clearPendingDeletion()
+              .clearIncomplete()
+              .clearIncompleteClusters()
+              .build(),
           List.of());
       transaction.updateCluster(cluster -> cluster.getCatalogBuilder().setPartial(true));
     }
@@ -116,6 +201,9 @@ public final class Following {
               .clearTailSources()
               .addAllTailSources(tailSources));
     }
+    if (!index.hasFollow()) {
+      IndexMerges.restartMerges(transaction, index);
+    }
   }
 
   /** Makes a follower independent once it has no pattern, followed index or failover group. */
@@ -129,12 +217,9 @@ public final class Following {
     }
     transaction.updateCluster(
         cluster ->
-            cluster
-                .setLeader(cluster.getName())
-                .clearFailover()
-                .setCatalog(
-                    CatalogInfo.newBuilder()
-                        .setLineage(cluster.getUuid() + "-" + state.version())));
+            resetCatalog(
+                cluster.setLeader(cluster.getName()).clearFailover(),
+                cluster.getUuid() + "-" + state.version()));
     markResources(transaction, false);
   }
 

@@ -29,6 +29,8 @@ final class Reports {
       case TAIL_RECOVERY_STARTED ->
           TailSources.recordRecoveryStart(transaction, current, report.getTailRecoveryStarted());
       case TAIL_RECOVERED -> TailSources.remove(transaction, current, report.getTailRecovered());
+      case WRITTEN_AFTER_DELETION ->
+          PendingDeletions.applyReport(transaction, current, report.getWrittenAfterDeletion());
       case KIND_NOT_SET ->
           throw ConvoyException.illegalArgument("the shard report has no known kind");
     }

@@ -97,6 +97,7 @@ public final class Streams {
       LocalSettings.inherit(index, previous);
       WriteLoad load = transaction.getSamples().getWriteLoad(transaction.getState());
       index.setExpectedWriteRate((int) Math.ceil(load.getStreamRate(stream.getName())));
+      PendingDeletions.inheritStreamOrigin(transaction.getState(), index, previous);
     }
     IndexInfo created = index.setStream(stream.getName()).build();
     Indices.add(transaction, created, previous);

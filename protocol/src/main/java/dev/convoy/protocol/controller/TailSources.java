@@ -122,6 +122,7 @@ public final class TailSources {
       updated.clearLossAccepted();
     }
     transaction.putIndex(updated.build());
+    IndexMerges.onTailRecovered(transaction, shard.getKey());
   }
 
   static IndexInfo.Builder setIncomplete(IndexInfo.Builder index, List<String> clusters) {

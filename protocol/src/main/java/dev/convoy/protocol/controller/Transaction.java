@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -42,6 +43,7 @@ public final class Transaction {
   private long nowMillis;
   private long runningMillis;
   private boolean leaseHeld = true;
+  private boolean isMerging;
 
   Transaction(ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
     this.committedState = state;
@@ -83,6 +85,10 @@ public final class Transaction {
     ClusterInfo.Builder builder = getCluster().toBuilder();
     change.accept(builder);
     ClusterInfo cluster = builder.build();
+    if (Leadership.isLeader(cluster) && FeatureLevel.BRANCHES.isActive(cluster)) {
+      builder.getCatalogBuilder().setLatestBranch(CatalogMarks.getBranchStart(cluster));
+      cluster = builder.build();
+    }
     if (!cluster.equals(getCluster())) {
       applyStep(MetadataDelta.newBuilder().setCluster(cluster));
     }
@@ -96,8 +102,21 @@ public final class Transaction {
    * Returns whether this cluster leads but may have been replaced, so its changes could be lost.
    */
   boolean isCatalogBlocked() {
+    if (isMerging) {
+      return false;
+    }
     return Leadership.isFenced(getCluster())
         || (!leaseHeld && Leadership.hasGroup(getCluster()) && Leadership.isLeader(getCluster()));
+  }
+
+  /** Runs {@code merge}, which applies another cluster's changes and so needs no write lease. */
+  void runMerge(Runnable merge) {
+    isMerging = true;
+    try {
+      merge.run();
+    } finally {
+      isMerging = false;
+    }
   }
 
   MappingMerger getMappingMerger() {
@@ -190,13 +209,17 @@ public final class Transaction {
   }
 
   void putIndex(IndexInfo index) {
-    if (!index.equals(state.indices().get(index.getUuid()))) {
+    IndexInfo current =
+        state.indices().getOrDefault(index.getUuid(), IndexInfo.getDefaultInstance());
+    if (!index.equals(current)) {
       applyStep(MetadataDelta.newBuilder().addIndices(index));
+      updatePendingCount(current, index);
     }
   }
 
-  /** Removes {@code index} and its shards. The caller updates its stream. */
+  /** Removes {@code index} with its shards and merged indices. The caller updates its stream. */
   void removeIndex(IndexInfo index) {
+    updatePendingCount(getIndex(index.getUuid()), IndexInfo.getDefaultInstance());
     var step = MetadataDelta.newBuilder().addRemovedIndices(index.getUuid());
     for (ShardPlacement shard : listShards(index)) {
       step.addRemovedShards(shard.getKey());
@@ -205,6 +228,10 @@ public final class Transaction {
     applyStep(step);
     removeOwnedChanges(ChangeKeys.forSetting(index.getUuid(), ""));
     removeOwnedChanges(ChangeKeys.forAlias("", index.getName()));
+    if (!Following.isReadOnly(getCluster(), index)) {
+      index.getMergedUuidsList().forEach(uuid -> removeIndex(getIndex(uuid)));
+      Following.retrySkippedNames(this);
+    }
   }
 
   void putStream(StreamInfo stream) {
@@ -268,6 +295,17 @@ public final class Transaction {
     steps.clear();
     committedState = state;
     return delta;
+  }
+
+  private void updatePendingCount(IndexInfo before, IndexInfo after) {
+    if (isPending(before) != isPending(after)) {
+      int count = getCluster().getCatalog().getPendingIndexCount() + (isPending(after) ? 1 : -1);
+      updateCluster(cluster -> cluster.getCatalogBuilder().setPendingIndexCount(count));
+    }
+  }
+
+  private static boolean isPending(IndexInfo index) {
+    return index.hasPendingDeletion() || index.getMergePending();
   }
 
   /** A follower's change records are the leader's, so it removes none by itself. */

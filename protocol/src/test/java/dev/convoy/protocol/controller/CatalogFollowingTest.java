@@ -2,7 +2,10 @@ package dev.convoy.protocol.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.FollowScope;
+import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
@@ -10,6 +13,7 @@ import dev.convoy.model.proto.SetFollowPaused;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.Unfollow;
+import dev.convoy.protocol.catalog.CatalogPoll;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,9 +54,13 @@ class CatalogFollowingTest {
   @Test
   void updateSizeTracksTheChange() {
     home.rollOver("events-0");
+    home.advance(Duration.ofHours(1));
+    east.mirror(home);
+    home.rollOver("events-0");
     int smallCatalogBytes = east.mirror(home).getSerializedSize();
     home.createStreams(2_000);
     IntStream.range(0, 100).forEach(_ -> home.rollOver("events-1"));
+    home.advance(Duration.ofHours(1));
     east.mirror(home);
     home.rollOver("events-1");
     assertThat(east.mirror(home).getSerializedSize()).isLessThan(smallCatalogBytes + 20);
@@ -66,6 +74,7 @@ class CatalogFollowingTest {
   @Test
   void bytesOfFourHundredRolloversDoNotGrowWithTheCatalog() {
     home.createStreams(400);
+    mirrorRolloverOfEveryStream();
     int smallCatalogBytes = mirrorRolloverOfEveryStream();
     IntStream.range(0, 23).forEach(_ -> mirrorRolloverOfEveryStream());
     assertThat(home.getState().indices()).hasSizeGreaterThan(10_000);
@@ -180,17 +189,24 @@ class CatalogFollowingTest {
     home.create("invoices");
     long homeInvoices = home.getIndex("invoices").getUuid();
     east.promote(2);
-    east.create("invoices");
+    east.execute(
+        Command.newBuilder()
+            .setCreateIndex(
+                CreateIndex.newBuilder()
+                    .setName("invoices")
+                    .putSettings(IndexSettings.SHARD_COUNT, "2")));
     east.deleteIndex("orders");
+    String writeIndex = east.listBackingIndices("events-0").getLast();
 
     east.adopt(home);
     home.mirror(east);
 
     assertSameCatalog(east, home);
     assertThat(east.listBackingIndices("events-0"))
-        .containsExactly(".ds-events-0-000001", ".ds-events-0-000002", ".ds-events-0-000002-e2");
+        .containsExactly(".ds-events-0-000001", ".ds-events-0-000002", writeIndex);
     assertThat(east.listBackingIndices("events-late"))
-        .containsExactly(".ds-events-late-000001", ".ds-events-late-000002-e2");
+        .containsExactly(".ds-events-late-000001", writeIndex.replace("events-0", "events-late"));
+    assertThat(writeIndex).startsWith(".ds-events-0-000002-e2-");
     assertThat(home.getState().indices().get(homeInvoices).getName())
         .startsWith("invoices-recovered-");
     assertThat(home.getIndex("orders")).isNull();
@@ -203,7 +219,7 @@ class CatalogFollowingTest {
     home.mirror(east);
     assertThat(home.getIndex("orders").getIncomplete()).isTrue();
     assertThat(home.getShard("orders").hasUpstream()).isFalse();
-    assertThat(home.getShard(".ds-events-0-000002-e2").hasUpstream()).isTrue();
+    assertThat(home.getShard(east.listBackingIndices("events-0").getLast()).hasUpstream()).isTrue();
     assertThat(east.getShard("orders").getTailSources(0).getTransportAddress()).startsWith("home:");
 
     east.report(east.getShard("orders"), ShardReport.newBuilder().setTailRecovered("home"));
@@ -222,7 +238,9 @@ class CatalogFollowingTest {
     west.promote(3);
     assertThat(west.getIndex("orders").getIncompleteClustersList())
         .containsExactly("home", "east", "west");
-    assertThat(west.getIndex(".ds-events-0-000002-e2").getIncompleteClustersList())
+    assertThat(
+            west.getIndex(east.listBackingIndices("events-0").getLast())
+                .getIncompleteClustersList())
         .containsExactly("east");
 
     west.execute(Command.newBuilder().setAcceptLoss(true));
@@ -245,7 +263,7 @@ class CatalogFollowingTest {
     assertThat(east.getShard(index).getTailSourcesList())
         .map(RemoteShard::getCluster)
         .containsExactly("home", "west", "east");
-    for (String source : List.of("east", "home", "west")) {
+    for (String source : List.of("east", "home", "west", "east")) {
       assertThat(east.getIndex(index).getLossAccepted()).isTrue();
       east.report(east.getShard(index), ShardReport.newBuilder().setTailRecovered(source));
     }
@@ -265,11 +283,13 @@ class CatalogFollowingTest {
     assertThat(east.getIndex(index).getIncomplete()).isTrue();
 
     east.report(east.getShard(index), ShardReport.newBuilder().setTailRecovered("home"));
+    east.report(east.getShard(index), ShardReport.newBuilder().setTailRecovered("east"));
     assertThat(east.getIndex(index).getIncomplete()).isFalse();
   }
 
   @Test
-  void formerLeaderThatWasRebuiltEmptyLeavesIndicesIncomplete() {
+  void formerLeaderThatWasRebuiltEmptyLeavesIndicesIncompleteAtTheFirstFeatureLevel() {
+    east.update(transaction -> transaction.updateCluster(cluster -> cluster.clearFeatureLevel()));
     east.promote(2);
     var rebuilt = new ControllerFixture("home", 3, "east");
     rebuilt.update(
@@ -299,10 +319,15 @@ class CatalogFollowingTest {
     assertThat(east.getState().indices().values())
         .noneMatch(index -> Following.isReadOnly(east.getState().cluster(), index));
     String lineage = east.getState().cluster().getCatalog().getLineage();
+    var poll =
+        new CatalogPoll(
+            "north",
+            FollowScope.UNLIMITED,
+            CatalogRequest.newBuilder().setLineage(lineage).setEpoch(2).build(),
+            0);
     int batchCount = 0;
     for (; RoleChanges.isPending(east.getState().cluster()); batchCount++) {
-      assertThat(CatalogExport.isReadable(east.getState().cluster(), "north", lineage, 2))
-          .isFalse();
+      assertThat(poll.isAnswerable(east.getState().cluster())).isFalse();
       east.update(RoleChanges::applyBatch);
       east.getState();
       east.restartController();
@@ -338,6 +363,7 @@ class CatalogFollowingTest {
 
   /** Returns the size of the follower's update. */
   private int mirrorRolloverOfEveryStream() {
+    home.advance(Duration.ofHours(1));
     east.mirror(home);
     home.getState().streams().keySet().forEach(home::rollOver);
     return east.mirror(home).getSerializedSize();

@@ -56,6 +56,7 @@ public final class ControllerFixture {
     this.name = name;
     random = new SplittableRandom(name.hashCode());
     restartController();
+    update(transaction -> Incarnations.beginAbove(transaction, 0));
     IntStream.range(0, nodeCount).forEach(this::register);
     for (String remote : remotes) {
       putSetting("cluster.remote." + remote + ".seeds", remote + ":9300");
@@ -141,7 +142,19 @@ public final class ControllerFixture {
   }
 
   CommandResult rollOver(String stream) {
-    return execute(Command.newBuilder().setRollover(Rollover.newBuilder().setStream(stream)));
+    CommandResult result =
+        execute(Command.newBuilder().setRollover(Rollover.newBuilder().setStream(stream)));
+    IndexInfo previous = getIndex(result.getOldIndex());
+    Command.Builder finish = Command.newBuilder();
+    for (int shard = 0; shard < previous.getShardCount(); shard++) {
+      finish
+          .getRecordTimeRangesBuilder()
+          .addEntriesBuilder()
+          .setIndexUuid(previous.getUuid())
+          .setFinishedShard(shard);
+    }
+    execute(finish);
+    return result;
   }
 
   void deleteIndex(String index) {
@@ -275,10 +288,29 @@ public final class ControllerFixture {
     update(transaction -> Leadership.promote(transaction, epoch, Leadership.Handover.NONE));
   }
 
+  void enterEpochOf(ControllerFixture leader) {
+    update(
+        transaction ->
+            Leadership.followLeader(
+                transaction, leader.getState().cluster().getEpoch(), leader.name));
+  }
+
+  /** Boots from {@code backup}, which is an earlier result of {@link #getState}. */
+  void restoreState(ClusterState backup) {
+    deltas.subList((int) backup.version(), deltas.size()).clear();
+    states.subList((int) backup.version() + 1, states.size()).clear();
+    nowMillis += 10_000;
+    restartController();
+    update(transaction -> Incarnations.beginAbove(transaction, 0));
+  }
+
+  long getNowMillis() {
+    return nowMillis;
+  }
+
   /** Makes {@code source} follow this cluster, and adopts its indices. */
   void adopt(ControllerFixture source) {
-    source.update(
-        transaction -> Leadership.followLeader(transaction, getState().cluster().getEpoch(), name));
+    source.enterEpochOf(this);
     MetadataDelta snapshot = source.exportCatalog(0, name);
     update(transaction -> CatalogAdoption.apply(transaction, snapshot));
   }

@@ -3,53 +3,30 @@ package dev.convoy.server.metadata;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.protocol.controller.CatalogAdoption;
-import dev.convoy.protocol.controller.CatalogMirror;
-import dev.convoy.protocol.controller.ClusterSettings;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.protocol.catalog.CatalogPoll;
+import dev.convoy.protocol.catalog.CatalogPoller;
+import dev.convoy.protocol.catalog.FollowerCatalogs;
 import dev.convoy.protocol.controller.Controller;
-import dev.convoy.protocol.controller.Leadership;
-import dev.convoy.protocol.controller.RoleChanges;
-import dev.convoy.protocol.controller.Transaction;
-import dev.convoy.protocol.failover.WriteLease;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import java.io.Closeable;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.BiConsumer;
 
-/**
- * Long-polls other clusters' catalogs: the leader's on a follower, and on a new leader those of the
- * clusters whose tails it has yet to recover. Every failure is retried.
- */
-final class CatalogFetcher implements Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogFetcher.class);
-
+/** Connects a {@link CatalogPoller} and {@link FollowerCatalogs} to the loop and the network. */
+final class CatalogFetcher implements CatalogPoller.Effects, Closeable {
   /** Long enough for a snapshot. The failover messages notice a silent controller sooner. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
-
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long ERROR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /**
-   * While the catalog is unchanged, polls overlap at this interval. A rollover would otherwise wait
-   * up to a round trip for the next poll, and so would the new index's events.
-   */
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-
-  private static final int MAX_OVERLAPPING_POLLS = 4;
 
   private final CommitLoop loop;
   private final RemoteClusters remotes;
   private final Async decoder;
-  private final Map<String, Source> sources = new HashMap<>();
-  private volatile OptionalLong freshAtNanos = OptionalLong.empty();
+  private final CatalogPoller poller = new CatalogPoller(this);
+  private final FollowerCatalogs followers = new FollowerCatalogs();
 
   CatalogFetcher(CommitLoop loop, RemoteClusters remotes, NodeExecutors executors) {
     decoder = new Async(executors, "catalog-decoder");
@@ -59,21 +36,67 @@ final class CatalogFetcher implements Closeable {
 
   /** Returns a time up to which the committed state holds the leader's catalog changes. */
   OptionalLong getFreshAtNanos() {
-    return freshAtNanos;
+    return poller.getFreshAtNanos();
   }
 
   void tick(Controller controller) {
-    ClusterInfo cluster = controller.getState().cluster();
-    if (RoleChanges.isPending(cluster)) {
-      return;
+    controller.update(
+        getWallTimeMillis(), transaction -> followers.tick(transaction, getNanoTime()));
+    poller.tick(controller);
+  }
+
+  void recordPoll(CatalogPoll poll) {
+    if (followers.recordPoll(poll)) {
+      loop.wakeUp();
     }
-    if (Leadership.isLeader(cluster)) {
-      ClusterSettings.getRemoteSeeds(cluster).keySet().stream()
-          .filter(controller::isTailPending)
-          .forEach(name -> fetchIfDue(cluster, name));
-    } else if (!Leadership.isJoining(cluster)) {
-      fetchIfDue(cluster, cluster.getLeader());
-    }
+  }
+
+  /** Completes with the committed {@code result} once enough clusters hold its change. */
+  CompletableFuture<CommandResult> waitForMajority(ClusterInfo cluster, CommandResult result) {
+    CompletableFuture<CommandResult> future = loop.createResult();
+    followers.waitForMajority(
+        cluster,
+        result,
+        getNanoTime(),
+        () -> future.complete(result),
+        future::completeExceptionally);
+    return future;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void runAfterCommit(Runnable callback) {
+    loop.runAfterCommit(callback);
+  }
+
+  @Override
+  public void sendRequest(
+      String cluster,
+      CatalogRequest request,
+      BiConsumer<Controller, Optional<CatalogResponse>> handler) {
+    LeaderClient client = remotes.getClient(cluster);
+    loop.runOnCompletion(
+        MessageParts.fetchMessage(
+                fetchBytes(client, request),
+                part -> fetchBytes(client, request.toBuilder().setNextPart(part).build()))
+            .thenApplyAsync(
+                bytes -> MetadataCodec.decompress(bytes, CatalogResponse.newBuilder()).build(),
+                decoder),
+        handler);
+  }
+
+  @Override
+  public void scheduleTick(long delayNanos) {
+    decoder.schedule(Duration.ofNanos(delayNanos), loop::wakeUp);
   }
 
   @Override
@@ -81,154 +104,7 @@ final class CatalogFetcher implements Closeable {
     decoder.close();
   }
 
-  private void fetchIfDue(ClusterInfo cluster, String name) {
-    Position position = Position.of(cluster);
-    Source existing = sources.get(name);
-    Source source =
-        existing != null && existing.position.equals(position)
-            ? existing
-            : new Source(position, cluster.getCatalog().getAppliedVersionTag());
-    sources.put(name, source);
-    long nowNanos = System.nanoTime();
-    if (!source.isPollDue(nowNanos)) {
-      return;
-    }
-    source.inFlightCount++;
-    source.nextPollNanos = nowNanos + POLL_INTERVAL.toNanos();
-    if (source.isUnchanged) {
-      CompletableFuture.delayedExecutor(
-              POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-          .execute(loop::wakeUp);
-    }
-    long baseVersion = source.knownVersion;
-    CatalogRequest request =
-        CatalogRequest.newBuilder()
-            .setLineage(position.lineage())
-            .setEpoch(position.epoch())
-            .setKnownVersion(source.knownVersion)
-            .setKnownVersionTag(source.knownVersionTag)
-            .build();
-    loop.runAfterCommit(
-        () -> {
-          long sentAtNanos = System.nanoTime();
-          loop.runOnCompletion(
-              fetchResponse(remotes.getClient(name), request),
-              (controller, response) -> {
-                source.inFlightCount--;
-                if (response.isEmpty()) {
-                  source.isUnchanged = false;
-                  source.retryAtNanos = System.nanoTime() + RETRY_DELAY_NANOS;
-                } else if (source.equals(sources.get(name))
-                    && source.position.equals(Position.of(controller.getState().cluster()))
-                    && !source.isOvertaken(baseVersion, response.get())) {
-                  applyResponse(controller, name, source, response.get(), sentAtNanos);
-                }
-              });
-        });
-  }
-
-  private void applyResponse(
-      Controller controller,
-      String name,
-      Source source,
-      CatalogResponse response,
-      long sentAtNanos) {
-    boolean isLeader = Leadership.isLeader(controller.getState().cluster());
-    try {
-      controller.update(
-          System.currentTimeMillis(), transaction -> applyUpdate(transaction, response));
-    } catch (RuntimeException failure) {
-      LOGGER.warn(
-          "could not apply the catalog of [{}]",
-          response.getUpdate().getCluster().getName(),
-          failure);
-      source.retryAtNanos = System.nanoTime() + ERROR_DELAY_NANOS;
-      return;
-    }
-    source.isUnchanged = !isLeader && !response.getUpdate().hasCluster();
-    // A new source discards the overlapping polls, which would repeat this change.
-    Source next =
-        source.isUnchanged ? source : new Source(Position.of(controller.getState().cluster()), 0);
-    next.knownVersion = response.getUpdate().getVersion();
-    next.knownVersionTag = response.getVersionTag();
-    sources.put(name, next);
-    if (!isLeader && response.hasFreshOffsetNanos()) {
-      loop.runAfterCommit(
-          () ->
-              freshAtNanos =
-                  OptionalLong.of(
-                      sentAtNanos + WriteLease.discountClockDrift(response.getFreshOffsetNanos())));
-    }
-  }
-
-  private static void applyUpdate(Transaction transaction, CatalogResponse response) {
-    MetadataDelta update = response.getUpdate();
-    if (Leadership.isLeader(transaction.getCluster())) {
-      CatalogAdoption.apply(transaction, update);
-    } else if (update.hasCluster()) {
-      CatalogMirror.apply(transaction, update);
-      transaction.updateCluster(
-          cluster -> cluster.getCatalogBuilder().setAppliedVersionTag(response.getVersionTag()));
-    }
-  }
-
-  private CompletableFuture<CatalogResponse> fetchResponse(
-      LeaderClient client, CatalogRequest request) {
-    return MessageParts.fetchMessage(
-            sendRequest(client, request),
-            part -> sendRequest(client, CatalogRequest.newBuilder().setNextPart(part).build()))
-        .thenApplyAsync(
-            bytes -> MetadataCodec.decompress(bytes, CatalogResponse.newBuilder()).build(),
-            decoder);
-  }
-
-  private static CompletableFuture<byte[]> sendRequest(
-      LeaderClient client, CatalogRequest request) {
+  private static CompletableFuture<byte[]> fetchBytes(LeaderClient client, CatalogRequest request) {
     return client.request(Action.CATALOG_FETCH, request.toByteArray(), REQUEST_TIMEOUT);
-  }
-
-  /** The persisted state that a fetch continues from. If it changes, the response is discarded. */
-  private record Position(String lineage, long epoch, String leader, long appliedVersion) {
-    static Position of(ClusterInfo cluster) {
-      return new Position(
-          cluster.getCatalog().getLineage(),
-          cluster.getEpoch(),
-          cluster.getLeader(),
-          CatalogMirror.getAppliedVersion(cluster));
-    }
-  }
-
-  private static final class Source {
-    final Position position;
-
-    /** Runs ahead of the persisted version over updates that change nothing. */
-    long knownVersion;
-
-    long knownVersionTag;
-    long retryAtNanos = Long.MIN_VALUE;
-    long nextPollNanos;
-    int inFlightCount;
-
-    /** Whether the latest response changed nothing. */
-    boolean isUnchanged;
-
-    Source(Position position, long knownVersionTag) {
-      this.position = position;
-      this.knownVersion = position.appliedVersion();
-      this.knownVersionTag = knownVersionTag;
-    }
-
-    boolean isPollDue(long nowNanos) {
-      boolean mayOverlap =
-          isUnchanged && inFlightCount < MAX_OVERLAPPING_POLLS && nowNanos >= nextPollNanos;
-      return nowNanos >= retryAtNanos && (inFlightCount == 0 || mayOverlap);
-    }
-
-    /**
-     * Returns whether a later version was read after the poll from {@code baseVersion} was sent.
-     */
-    boolean isOvertaken(long baseVersion, CatalogResponse response) {
-      return baseVersion != knownVersion && response.getUpdate().getVersion() < knownVersion;
-    }
   }
 }

@@ -64,19 +64,27 @@ final class LeaderSession implements Closeable {
   private CompletableFuture<CommandResult> submitCommand(CommandRequest request) {
     Command command = request.getCommand();
     return loop.submit(
-        controller -> {
-          controller.setLeaseHeld(holdsLease(controller));
-          CommandResult result = loop.executeCommand(controller, request.getCommandId(), command);
-          if (command.hasRegisterNode()) {
-            context
-                .detector()
-                .recordHeartbeat(
-                    command.getRegisterNode().getNode().getName(),
-                    result.getSessionId(),
-                    System.nanoTime());
-          }
-          return result;
-        });
+            controller -> {
+              controller.setLeaseHeld(holdsLease(controller));
+              CommandResult result =
+                  loop.executeCommand(controller, request.getCommandId(), command);
+              if (command.hasRegisterNode()) {
+                context
+                    .detector()
+                    .recordHeartbeat(
+                        command.getRegisterNode().getNode().getName(),
+                        result.getSessionId(),
+                        System.nanoTime());
+              }
+              return result;
+            })
+        .thenCompose(
+            result ->
+                catalogFetcher.waitForMajority(context.history().getState().cluster(), result));
+  }
+
+  CatalogFetcher getCatalogFetcher() {
+    return catalogFetcher;
   }
 
   CompletableFuture<FailoverMessage> handleFailoverRequest(FailoverMessage request) {

@@ -93,6 +93,7 @@ public final class MetadataNode implements MetadataService, Closeable {
 
   /** Lets the controller survey this node's shards, for lifecycle policies and switchovers. */
   public void attachShards(ShardService shards) {
+    addListener(new DeletionChecker(config.nodeName(), this, shards, samplerThread));
     var sampler = new ShardSampler(config.nodeName(), shards, this);
     transport.registerRequestHandler(
         Action.SHARD_SURVEY,

@@ -1,15 +1,13 @@
 package dev.convoy.server.metadata;
 
 import com.google.protobuf.ByteString;
-import dev.convoy.model.ClusterState;
-import dev.convoy.model.ConvoyException;
-import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MessagePart;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataFetchRequest;
-import dev.convoy.protocol.controller.CatalogExport;
+import dev.convoy.protocol.catalog.CatalogPoll;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Peer;
 import java.io.Closeable;
@@ -22,9 +20,6 @@ import java.util.concurrent.Executor;
 /** Answers the long polls of this cluster's nodes and of other clusters' controllers. */
 final class StatePublisher implements Closeable {
   private static final Duration NODE_POLL_TIMEOUT = Duration.ofSeconds(3);
-
-  /** Short, because each response also renews the follower's catalog freshness. */
-  private static final Duration CATALOG_POLL_TIMEOUT = Duration.ofMillis(40);
 
   private final StateHistory history;
   private final PartCache partCache = new PartCache();
@@ -62,9 +57,9 @@ final class StatePublisher implements Closeable {
     if (request.hasNextPart()) {
       return fetchPart(request.getNextPart());
     }
-    String reader = sender.cluster();
-    long arrivalNanos = System.nanoTime();
-    checkReadable(history.getState(), reader, request);
+    var poll = new CatalogPoll(sender.cluster(), sender.followScope(), request, System.nanoTime());
+    session.getCatalogFetcher().recordPoll(poll);
+    poll.checkAnswerable(history.getState().cluster());
     long baseVersion =
         history.isRetained(request.getKnownVersion(), request.getKnownVersionTag())
             ? request.getKnownVersion()
@@ -74,24 +69,23 @@ final class StatePublisher implements Closeable {
     CompletableFuture<Boolean> readiness =
         history.getState().version() < request.getKnownVersion()
             ? session.confirmLeadership()
-            : history.getWaiters().waitUntil(baseVersion + 1, CATALOG_POLL_TIMEOUT);
+            : history.getWaiters().waitUntil(baseVersion + 1, CatalogPoll.TIMEOUT);
     return readiness.thenApplyAsync(
         _ -> {
           // Read before the state, which then holds everything acknowledged by this time.
           OptionalLong freshAtNanos = session.getCatalogFreshAtNanos();
           StateHistory.Step change = history.getChangeSince(baseVersion);
-          checkReadable(change.result(), reader, request);
-          MetadataDelta update =
-              CatalogExport.export(change.base(), change.result(), change.delta(), reader);
-          CatalogResponse.Builder response =
-              CatalogResponse.newBuilder()
-                  .setVersionTag(change.resultTag())
-                  .setUpdate(
-                      CatalogFilter.limitToScope(update, change.result(), sender.followScope()));
-          freshAtNanos.ifPresent(nanos -> response.setFreshOffsetNanos(nanos - arrivalNanos));
+          CatalogResponse response =
+              poll.createResponse(
+                  change.base(), change.result(), change.delta(), change.resultTag(), freshAtNanos);
+          // A new cluster can follow, and report to, a leader that has yet to be upgraded.
+          int featureLevel =
+              Math.min(
+                  change.result().cluster().getFeatureLevel(), request.getSupportedFeatureLevel());
           return partCache.publishParts(
               MessageParts.split(
-                  MetadataCodec.compress(response.build(), change.result().cluster())));
+                  MetadataCodec.compress(
+                      response, ClusterInfo.newBuilder().setFeatureLevel(featureLevel).build())));
         },
         selectThread(baseVersion));
   }
@@ -104,16 +98,6 @@ final class StatePublisher implements Closeable {
 
   private CompletableFuture<byte[]> fetchPart(MessagePart request) {
     return CompletableFuture.supplyAsync(() -> partCache.getPart(request), deltaThread);
-  }
-
-  private static void checkReadable(ClusterState state, String reader, CatalogRequest request) {
-    if (!CatalogExport.isReadable(
-        state.cluster(), reader, request.getLineage(), request.getEpoch())) {
-      throw new ConvoyException(
-          ErrorCode.CATALOG_NOT_READY,
-          "cluster [%s] has no catalog of epoch %d for [%s] yet"
-              .formatted(state.cluster().getName(), request.getEpoch(), reader));
-    }
   }
 
   private Executor selectThread(long knownVersion) {

@@ -1,4 +1,4 @@
-package dev.convoy.server.metadata;
+package dev.convoy.protocol.catalog;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.FollowScope;

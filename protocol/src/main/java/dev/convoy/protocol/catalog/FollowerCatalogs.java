@@ -1,0 +1,130 @@
+package dev.convoy.protocol.catalog;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.protocol.controller.CatalogMarks;
+import dev.convoy.protocol.controller.ClusterSettings;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.MemberReports;
+import dev.convoy.protocol.controller.Transaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * What the leader learns of its followers' catalogs from their polls: which changes a majority of
+ * the group holds, and who holds changes that the leader lacks. Thread-safe.
+ */
+public final class FollowerCatalogs {
+  private static final System.Logger LOGGER = System.getLogger(FollowerCatalogs.class.getName());
+
+  /** Shorter than the timeout of a node's command, so that the client learns the cause. */
+  private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(18);
+
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final Map<String, CatalogPoll> latestPolls = new TreeMap<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private long nextWarningNanos = Long.MIN_VALUE;
+
+  private record Waiter(
+      IndexOrigin origin,
+      long deadlineNanos,
+      Runnable onHeld,
+      Consumer<ConvoyException> onFailure) {}
+
+  /** Returns whether the reader's marks are new, in which case {@link #tick} should run soon. */
+  public synchronized boolean recordPoll(CatalogPoll poll) {
+    CatalogPoll previous = latestPolls.put(poll.reader(), poll);
+    return previous == null
+        || !previous.request().getSeenVersionsMap().equals(poll.request().getSeenVersionsMap());
+  }
+
+  /**
+   * Calls {@code onHeld} once the committed command of {@code result} may be acknowledged, or else
+   * {@code onFailure}. Neither may block.
+   */
+  public synchronized void waitForMajority(
+      ClusterInfo cluster,
+      CommandResult result,
+      long nowNanos,
+      Runnable onHeld,
+      Consumer<ConvoyException> onFailure) {
+    if (!result.hasCatalogOrigin() || isHeldByMajority(cluster, result.getCatalogOrigin())) {
+      onHeld.run();
+    } else {
+      waiters.add(
+          new Waiter(
+              result.getCatalogOrigin(), nowNanos + MAJORITY_TIMEOUT.toNanos(), onHeld, onFailure));
+    }
+  }
+
+  /** Completes the waits that have ended and requests reports. Call it in every batch. */
+  public synchronized void tick(Transaction transaction, long nowNanos) {
+    ClusterInfo cluster = transaction.getCluster();
+    waiters.removeIf(waiter -> completeWaiter(cluster, waiter, nowNanos));
+    if (!Leadership.isLeader(cluster)) {
+      return;
+    }
+    for (CatalogPoll poll : List.copyOf(latestPolls.values())) {
+      if (poll.revealsTail(cluster)) {
+        latestPolls.remove(poll.reader());
+        requestReport(transaction, poll.reader(), nowNanos);
+      }
+    }
+  }
+
+  private void requestReport(Transaction transaction, String follower, long nowNanos) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (ClusterSettings.getRemoteSeeds(cluster).containsKey(follower)) {
+      if (!cluster.getFailover().getUnadoptedClustersList().contains(follower)) {
+        MemberReports.requestReport(transaction, follower);
+      }
+    } else if (nowNanos >= nextWarningNanos) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "follower [{0}] holds catalog changes that this cluster lacks, and cannot follow until they are merged: set [cluster.remote.{0}.seeds]",
+          follower);
+    }
+  }
+
+  private boolean completeWaiter(ClusterInfo cluster, Waiter waiter, long nowNanos) {
+    if (isHeldByMajority(cluster, waiter.origin())) {
+      waiter.onHeld().run();
+      return true;
+    }
+    if (nowNanos - waiter.deadlineNanos() < 0) {
+      return false;
+    }
+    waiter
+        .onFailure()
+        .accept(
+            new ConvoyException(
+                ErrorCode.CATALOG_NOT_READY,
+                "cluster [%s] applied the change, but no majority of its failover group confirmed it within %d s; it may be missing after a failover"
+                    .formatted(cluster.getName(), MAJORITY_TIMEOUT.toSeconds())));
+    return true;
+  }
+
+  private boolean isHeldByMajority(ClusterInfo cluster, IndexOrigin origin) {
+    List<String> group = cluster.getFailover().getGroupList();
+    long otherHolderCount =
+        latestPolls.values().stream()
+            .filter(
+                poll ->
+                    group.contains(poll.reader())
+                        && !poll.reader().equals(cluster.getName())
+                        && !poll.scope().isLimited())
+            .filter(poll -> CatalogMarks.covers(poll.request().getSeenVersionsMap(), origin))
+            .count();
+    return otherHolderCount >= group.size() / 2;
+  }
+}

@@ -1,0 +1,288 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.PendingDeletion;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds to the leader's catalog the indices and mapped fields that only a member has. */
+final class IndexAdoption {
+  /** Acknowledged documents use the member's fields, so field limits must not refuse them. */
+  private static final Map<String, String> NO_MAPPING_LIMITS =
+      Map.of(
+          IndexSettings.FIELD_LIMIT, Integer.toString(Integer.MAX_VALUE),
+          IndexSettings.DEPTH_LIMIT, Integer.toString(Integer.MAX_VALUE));
+
+  private final Transaction transaction;
+  private final ClusterState source;
+  private final String member;
+
+  /** By UUID, as the member exported them apart from their pending deletions. */
+  private final Map<Long, IndexInfo> missingIndices = new LinkedHashMap<>();
+
+  /** Generations share mappings, so each distinct pair is merged once. */
+  private final Map<List<String>, String> mergedMappings = new HashMap<>();
+
+  IndexAdoption(Transaction transaction, ClusterState source) {
+    this.transaction = transaction;
+    this.source = source;
+    member = source.cluster().getName();
+    for (IndexInfo remote : source.indices().values()) {
+      if (!transaction.getState().indices().containsKey(remote.getUuid())) {
+        selectForAdoption(remote).ifPresent(index -> missingIndices.put(index.getUuid(), index));
+      }
+    }
+  }
+
+  /** Returns whether a missing index needs a name that a pending deletion may be about to free. */
+  boolean awaitsDeletion() {
+    ClusterState state = transaction.getState();
+    for (IndexInfo index : missingIndices.values()) {
+      String name = ClusterState.getAccessName(index);
+      StreamInfo stream = state.streams().get(name);
+      IndexInfo holder =
+          stream == null ? state.indicesByName().get(name) : transaction.getWriteIndex(stream);
+      if (holder != null
+          && holder.hasPendingDeletion()
+          && holder.getPendingDeletion().getAwaitedCluster().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void adoptIndices() {
+    for (IndexInfo remote : source.indices().values()) {
+      if (transaction.getState().indices().containsKey(remote.getUuid())) {
+        mergeMapping(remote.getUuid(), remote);
+        Generations.mergeTimeRanges(transaction, remote);
+      }
+    }
+    missingIndices.values().stream()
+        .filter(index -> index.getStream().isEmpty())
+        .sorted(Comparator.comparing(index -> !ClusterState.isVisible(index)))
+        .forEach(this::adoptPlainIndex);
+    for (StreamInfo stream : source.streams().values()) {
+      List<IndexInfo> generations =
+          stream.getIndexUuidsList().stream()
+              .flatMap(uuid -> Stream.ofNullable(missingIndices.get(uuid)))
+              .toList();
+      if (!generations.isEmpty()) {
+        adoptGenerations(stream, generations);
+      }
+    }
+  }
+
+  /** Returns nothing if {@code remote} is absent here because it was deleted. */
+  private Optional<IndexInfo> selectForAdoption(IndexInfo remote) {
+    Optional<IndexOrigin> tombstone =
+        isOffered(remote)
+            ? Optional.empty()
+            : PendingDeletions.findTombstone(transaction.getState(), remote);
+    if (tombstone.isEmpty()) {
+      return isKnown(remote) ? Optional.empty() : Optional.of(remote);
+    }
+    if (PendingDeletions.findTombstone(source, remote).equals(tombstone)
+        && !remote.hasPendingDeletion()) {
+      // An earlier leader found a later write in it.
+      return Optional.of(remote);
+    }
+    if (CatalogMarks.BRANCH_ORDER.compare(
+            source.cluster().getCatalog().getLatestBranch(), tombstone.get())
+        <= 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        remote.toBuilder()
+            .setPendingDeletion(
+                PendingDeletion.newBuilder().setOrigin(tombstone.get()).setAwaitedCluster(member))
+            .build());
+  }
+
+  /** Returns whether this cluster has had {@code remote}, or has chosen not to follow it. */
+  private boolean isKnown(IndexInfo remote) {
+    ClusterInfo cluster = transaction.getCluster();
+    return CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), remote.getOrigin())
+        && !(cluster.getCatalog().getPartial() && Leadership.hasGroup(cluster));
+  }
+
+  /** Returns whether the member created {@code remote} before it joined, and no leader lists it. */
+  private static boolean isOffered(IndexInfo remote) {
+    return remote.getFromJoiner() && remote.getOrigin().getIncarnation() == 0;
+  }
+
+  private void adoptPlainIndex(IndexInfo remote) {
+    IndexInfo.Builder index = convertIndex(remote);
+    IndexInfo target = transaction.getState().indicesByName().get(remote.getName());
+    if (target != null && IndexMerges.isMergeable(transaction.getState(), target, index.build())) {
+      addIndex(index.setMergedInto(target.getUuid()), remote, target);
+      transaction.putIndex(target.toBuilder().addMergedUuids(remote.getUuid()).build());
+      mergeMapping(target.getUuid(), remote);
+    } else {
+      addIndex(index.setName(selectFreeName(remote.getName(), remote)), remote, null);
+      Aliases.addAdoptedTarget(transaction, index.getName(), remote.getName());
+    }
+  }
+
+  private void adoptGenerations(StreamInfo remote, List<IndexInfo> generations) {
+    StreamInfo local = transaction.getState().streams().get(remote.getName());
+    String name =
+        local == null ? selectFreeName(remote.getName(), generations.getFirst()) : local.getName();
+    IndexInfo writeIndex = local == null ? null : transaction.getWriteIndex(local);
+    List<Long> uuids = new ArrayList<>(local == null ? List.of() : local.getIndexUuidsList());
+    for (IndexInfo generation : generations) {
+      IndexInfo.Builder index =
+          convertIndex(generation)
+              .setStream(name)
+              .setName(selectFreeName(generation.getName(), generation));
+      int position = uuids.size();
+      while (position > 0
+          && CatalogMarks.ORIGIN_ORDER.compare(
+                  transaction.getIndex(uuids.get(position - 1)).getOrigin(), index.getOrigin())
+              > 0) {
+        position--;
+      }
+      if (position < uuids.size()) {
+        markSucceeded(index, transaction.getIndex(uuids.get(position)));
+      } else if (!RunningTime.isRolledOver(generation)) {
+        IndexAges.markRolledOver(transaction, index);
+      }
+      addIndex(index, generation, writeIndex);
+      uuids.add(position, index.getUuid());
+    }
+    StreamInfo base = local == null ? remote : local;
+    StreamInfo stream =
+        base.toBuilder()
+            .setName(name)
+            .setGeneration(Math.max(base.getGeneration(), remote.getGeneration()))
+            .clearIndexUuids()
+            .addAllIndexUuids(uuids)
+            .build();
+    transaction.putStream(stream);
+    // An adopted generation takes no creates, because its tail has yet to arrive.
+    if (writeIndex == null) {
+      IndexInfo created = Streams.appendWriteIndex(transaction, stream);
+      Aliases.addAdoptedTarget(transaction, name, remote.getName());
+      if (generations.stream().allMatch(IndexInfo::hasPendingDeletion)) {
+        PendingDeletions.findTombstone(transaction.getState(), created)
+            .ifPresent(tombstone -> PendingDeletions.markIndex(transaction, created, tombstone));
+      }
+    } else if (writeIndex.getUuid() != uuids.getLast()) {
+      transaction.putIndex(IndexAges.markRolledOver(transaction, writeIndex.toBuilder()).build());
+      Streams.appendWriteIndex(transaction, stream);
+    }
+    Generations.enterAdopted(
+        transaction, name, generations.stream().map(IndexInfo::getUuid).toList());
+  }
+
+  /**
+   * Makes {@code index} count as rolled over when {@code successor} began, which is usually the
+   * promotion, unless its own leader rolled it over.
+   */
+  private static void markSucceeded(IndexInfo.Builder index, IndexInfo successor) {
+    if (!RunningTime.isRolledOver(index.build())) {
+      index
+          .setRolledOverRunningMillis(
+              Math.max(
+                  RunningTime.getCreatedMillis(successor),
+                  RunningTime.getCreatedMillis(index.build())))
+          .setRolledOverMillis(Math.max(1, successor.getCreatedMillis()));
+    }
+  }
+
+  /** Returns {@code remote} without the state that belongs to the member. */
+  private IndexInfo.Builder convertIndex(IndexInfo remote) {
+    IndexInfo.Builder index =
+        IndexAges.convertTimes(transaction, source.cluster(), remote).toBuilder()
+            .clearFollow()
+            .clearMergedInto()
+            .clearMergedUuids()
+            .clearMergePending();
+    if (isOffered(remote)) {
+      // It enters the catalog now, after every existing tombstone of its name.
+      index.setOrigin(transaction.createOrigin()).clearStreamOrigin();
+      transaction.updateCluster(
+          cluster ->
+              CatalogMarks.raiseMark(
+                  cluster.getCatalogBuilder(),
+                  CatalogMarks.formatKey(remote.getOrigin()),
+                  remote.getOrigin().getVersion()));
+    }
+    return index;
+  }
+
+  private String selectFreeName(String name, IndexInfo remote) {
+    ClusterState state = transaction.getState();
+    String candidate = name;
+    while (Names.isUsed(state, candidate)
+        || state.findResource(Resource.Kind.ALIAS, candidate) != null) {
+      candidate = Names.formatRecoveredName(candidate, remote.getOrigin());
+    }
+    return candidate;
+  }
+
+  /** The index takes the overrides of {@code neighbor}, and is placed next to it. */
+  private void addIndex(IndexInfo.Builder builder, IndexInfo remote, @Nullable IndexInfo neighbor) {
+    ClusterInfo cluster = transaction.getCluster();
+    // The members that have reported did not have this index. Any other may hold more of it.
+    List<String> holders = cluster.getFailover().getUnadoptedClustersList();
+    List<String> excluded =
+        Lists.copyWithout(cluster.getLeadership().getExcludedMembersList(), member);
+    TailSources.setIncomplete(
+        builder, holders.stream().filter(holder -> !excluded.contains(holder)).toList());
+    IndexInfo index =
+        (neighbor == null ? builder : LocalSettings.inherit(builder, neighbor)).build();
+    Following.addRemoteIndex(transaction, index, neighbor);
+    boolean isJoined = isOffered(remote) && ClusterState.isVisible(index);
+    for (ShardPlacement shard : transaction.listShards(index)) {
+      ShardPlacement.Builder updated = shard.toBuilder();
+      for (String holder : holders) {
+        updated
+            .addTailSourcesBuilder()
+            .setCluster(holder)
+            .setJoined(isJoined && holder.equals(member));
+      }
+      transaction.putShard(updated);
+    }
+  }
+
+  /** Adds the fields of {@code remote}. On a conflict the leader's definition stays. */
+  private void mergeMapping(long localUuid, IndexInfo remote) {
+    IndexInfo local = transaction.getIndex(localUuid);
+    String merged =
+        local.getMappingJson().equals(remote.getMappingJson())
+            ? local.getMappingJson()
+            : mergedMappings.computeIfAbsent(
+                List.of(local.getMappingJson(), remote.getMappingJson()),
+                pair ->
+                    transaction
+                        .getMappingMerger()
+                        .merge(pair.getFirst(), pair.getLast(), true, NO_MAPPING_LIMITS));
+    // Both clusters may have used the same version numbers since the fork.
+    long version =
+        Math.max(getNextMappingVersion(local, merged), getNextMappingVersion(remote, merged));
+    transaction.putIndex(
+        local.toBuilder().setMappingJson(merged).setMappingVersion(version).build());
+    if (!ClusterState.isVisible(local)) {
+      mergeMapping(local.getMergedInto(), remote);
+    }
+  }
+
+  private static long getNextMappingVersion(IndexInfo index, String mappingJson) {
+    return index.getMappingVersion() + (index.getMappingJson().equals(mappingJson) ? 0 : 1);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.ShardKey;
+import dev.convoy.model.proto.ShardPlacement;
+
+/**
+ * Merges two plain indices that two leaders created under one name. The adopted one is hidden, and
+ * otherwise remains an ordinary index: its tails are recovered and followers follow it. Each
+ * recovered tail makes it a tail source of the visible index, which joins its documents by id.
+ */
+final class IndexMerges {
+  private IndexMerges() {}
+
+  /** Returns whether {@code adopted} can be merged into {@code target}, which has its name. */
+  static boolean isMergeable(ClusterState state, IndexInfo target, IndexInfo adopted) {
+    // An index that outlived its deletion and its replacement can share a branch, and so origins.
+    return target.getStream().isEmpty()
+        && target.getShardCount() == adopted.getShardCount()
+        && PendingDeletions.findTombstone(state, target).isEmpty()
+        && PendingDeletions.findTombstone(state, adopted).isEmpty();
+  }
+
+  /** Call it after a tail source of the shard {@code key} was removed. */
+  static void onTailRecovered(Transaction transaction, ShardKey key) {
+    IndexInfo index = transaction.getIndex(key.getIndexUuid());
+    if (!ClusterState.isVisible(index)) {
+      addSource(transaction, index, key.getShard());
+    } else if (index.getMergePending()
+        && transaction.listShards(index).stream()
+            .flatMap(shard -> shard.getTailSourcesList().stream())
+            .allMatch(source -> source.getIndexUuid() == 0)) {
+      transaction.putIndex(index.toBuilder().clearMergePending().build());
+    }
+  }
+
+  /** Starts the merges into {@code target} again on a new leader, which may lack their results. */
+  static void restartMerges(Transaction transaction, IndexInfo target) {
+    for (long uuid : target.getMergedUuidsList()) {
+      for (int shard = 0; shard < target.getShardCount(); shard++) {
+        addSource(transaction, transaction.getIndex(uuid), shard);
+      }
+    }
+  }
+
+  private static void addSource(Transaction transaction, IndexInfo hidden, int shardIndex) {
+    ShardPlacement shard = transaction.getShard(new ShardId(hidden.getMergedInto(), shardIndex));
+    // The version in the name outdates the report of a merge that began before this call.
+    RemoteShard.Builder source =
+        RemoteShard.newBuilder()
+            .setCluster(
+                "_merge/"
+                    + ShardId.formatUuid(hidden.getUuid())
+                    + "/"
+                    + transaction.getPendingVersion())
+            .setIndexUuid(hidden.getUuid())
+            .setJoined(hidden.getFromJoiner());
+    transaction.putShard(
+        shard.toBuilder()
+            .clearTailSources()
+            .addAllTailSources(
+                shard.getTailSourcesList().stream()
+                    .filter(other -> other.getIndexUuid() != hidden.getUuid())
+                    .toList())
+            .addTailSources(source));
+    transaction.putIndex(
+        transaction.getIndex(hidden.getMergedInto()).toBuilder().setMergePending(true).build());
+  }
+}

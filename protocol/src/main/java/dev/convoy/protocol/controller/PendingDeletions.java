@@ -1,0 +1,145 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Applies deletions that another cluster made. A tombstone drops every earlier index of its name,
+ * unless a later branch has logged an operation there. Only primaries know that, so the index
+ * refuses writes from a new term on, and each primary of that term reports what it holds.
+ */
+public final class PendingDeletions {
+  private PendingDeletions() {}
+
+  /** Returns whether the primary of {@code shard} must send a {@link #createReport report}. */
+  public static boolean isCheckDue(ClusterState state, ShardPlacement shard) {
+    IndexInfo index = state.indices().get(shard.getKey().getIndexUuid());
+    return index != null
+        && index.hasPendingDeletion()
+        && !index.hasFollow()
+        && !index.getPendingDeletion().getCheckedShardsList().contains(shard.getKey().getShard())
+        && TailSources.findSource(shard, index.getPendingDeletion().getAwaitedCluster()) < 0;
+  }
+
+  /**
+   * Returns the report of a primary that has applied everything it inherited in the shard's term.
+   *
+   * @param lastBranch the latest branch that has logged an operation in the shard
+   */
+  public static ShardReport createReport(IndexInfo index, ShardPlacement shard, Branch lastBranch) {
+    IndexOrigin origin = index.getPendingDeletion().getOrigin();
+    return ShardReport.newBuilder()
+        .setKey(shard.getKey())
+        .setTerm(shard.getTerm())
+        .setWrittenAfterDeletion(
+            lastBranch.compareTo(new Branch(origin.getEpoch(), origin.getIncarnation())) > 0)
+        .build();
+  }
+
+  /** Returns the origin of the latest tombstone in {@code state} that follows {@code index}. */
+  static Optional<IndexOrigin> findTombstone(ClusterState state, IndexInfo index) {
+    return Stream.of(index.getName(), ClusterState.getAccessName(index))
+        .map(name -> CatalogChanges.getOrigin(state, ChangeKeys.forDeletion(name)))
+        .filter(origin -> precedes(index, origin))
+        .max(CatalogMarks.ORIGIN_ORDER);
+  }
+
+  /** Starts the deletion of what precedes {@code tombstone} in the stream or index {@code name}. */
+  static void markTarget(Transaction transaction, String name, IndexOrigin tombstone) {
+    StreamInfo stream = transaction.getState().streams().get(name);
+    Stream<IndexInfo> indices =
+        stream == null
+            ? Stream.ofNullable(transaction.getState().indicesByName().get(name))
+            : stream.getIndexUuidsList().stream().map(transaction::getIndex);
+    indices
+        .filter(index -> precedes(index, tombstone))
+        .forEach(index -> markIndex(transaction, index, tombstone));
+  }
+
+  /**
+   * Makes a new generation subject to the deletions of its stream that this cluster has yet to
+   * learn of. A rollover alone must not revive a stream.
+   */
+  static void inheritStreamOrigin(ClusterState state, IndexInfo.Builder index, IndexInfo previous) {
+    if (previous.hasPendingDeletion() || findTombstone(state, previous).isEmpty()) {
+      index.setStreamOrigin(getFirstOrigin(previous));
+    }
+  }
+
+  static void applyReport(Transaction transaction, ShardPlacement shard, boolean isWritten) {
+    if (!isCheckDue(transaction.getState(), shard)
+        || !Leadership.isLeader(transaction.getCluster())) {
+      return;
+    }
+    IndexInfo.Builder index = transaction.getIndex(shard.getKey().getIndexUuid()).toBuilder();
+    if (isWritten) {
+      index.clearPendingDeletion();
+    } else {
+      index.getPendingDeletionBuilder().addCheckedShards(shard.getKey().getShard());
+    }
+    transaction.putIndex(index.build());
+  }
+
+  /** Deletes the indices whose shards are all checked. Scans all indices while any is pending. */
+  public static void deleteChecked(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    if (state.cluster().getCatalog().getPendingIndexCount() == 0
+        || !Leadership.isLeader(state.cluster())) {
+      return;
+    }
+    transaction.runMerge(
+        () -> {
+          state.indicesByName().values().stream()
+              .filter(index -> index.getStream().isEmpty() && isChecked(index))
+              .forEach(index -> Indices.remove(transaction, index));
+          state.streams().values().forEach(stream -> deleteGenerations(transaction, stream));
+        });
+  }
+
+  /** Waits for all generations, because the stream needs a write index if any of them remains. */
+  private static void deleteGenerations(Transaction transaction, StreamInfo stream) {
+    List<IndexInfo> pending =
+        stream.getIndexUuidsList().stream()
+            .map(transaction::getIndex)
+            .filter(IndexInfo::hasPendingDeletion)
+            .toList();
+    if (!pending.stream().allMatch(PendingDeletions::isChecked)) {
+      return;
+    }
+    if (pending.size() == stream.getIndexUuidsCount()) {
+      Aliases.removeDeletedTarget(transaction, stream.getName());
+    } else if (transaction.getWriteIndex(stream).hasPendingDeletion()) {
+      Streams.appendWriteIndex(transaction, stream);
+    }
+    pending.forEach(index -> Indices.remove(transaction, index));
+  }
+
+  private static boolean isChecked(IndexInfo index) {
+    return index.getPendingDeletion().getCheckedShardsCount() == index.getShardCount();
+  }
+
+  private static boolean precedes(IndexInfo index, IndexOrigin tombstone) {
+    return CatalogMarks.ORIGIN_ORDER.compare(getFirstOrigin(index), tombstone) < 0;
+  }
+
+  private static IndexOrigin getFirstOrigin(IndexInfo index) {
+    return index.hasStreamOrigin() ? index.getStreamOrigin() : index.getOrigin();
+  }
+
+  static void markIndex(Transaction transaction, IndexInfo index, IndexOrigin origin) {
+    IndexInfo.Builder marked = index.toBuilder();
+    marked.getPendingDeletionBuilder().setOrigin(origin).clearCheckedShards();
+    transaction.putIndex(marked.build());
+    for (ShardPlacement shard : transaction.listShards(index)) {
+      transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary()));
+    }
+  }
+}

@@ -1,0 +1,458 @@
+package dev.convoy.protocol.controller;
+
+import static dev.convoy.model.proto.Resource.Kind.COMPONENT_TEMPLATE;
+import static dev.convoy.model.proto.Resource.Kind.CREDENTIAL;
+import static dev.convoy.model.proto.Resource.Kind.INDEX_TEMPLATE;
+import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.FollowScope;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.proto.CatalogInfo;
+import dev.convoy.model.proto.CatalogRequest;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.FailoverGroup;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.catalog.CatalogPoll;
+import dev.convoy.protocol.catalog.FollowerCatalogs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Catalog changes that a new or restored leader lacks. */
+class CatalogMergeTest {
+  private static final String WINDOW = "index.max_result_window";
+
+  private final ControllerFixture home = new ControllerFixture("home", 3, "east", "west");
+  private final ControllerFixture east = new ControllerFixture("east", 6, "home", "west");
+  private final ControllerFixture west = new ControllerFixture("west", 3, "home", "east");
+
+  @BeforeEach
+  void followHome() {
+    home.putResource(
+        INDEX_TEMPLATE,
+        "events",
+        "{'index_patterns':'events-*','data_stream':{},'template':{'aliases':{'all':{}}}}");
+    home.putResource(CREDENTIAL, "key", "1");
+    home.createStreams(1);
+    home.create("orders");
+    east.follow(home, "*");
+  }
+
+  @Test
+  void changesOfBothLeadersAreUnitedAndTheLaterOneWins() {
+    home.putResource(CREDENTIAL, "key", "2");
+    home.putResource(CREDENTIAL, "added", "3");
+    home.putIndexSetting("orders", WINDOW, "5");
+    home.putIndexSetting("orders", IndexSettings.FIELD_LIMIT, "50");
+    addAlias(home, "all", "orders");
+    east.promote(2);
+    deleteResource(east, CREDENTIAL, "key");
+    east.putIndexSetting("orders", WINDOW, "6");
+    east.create("events-east");
+
+    exchangeCatalogs(east, home);
+
+    for (ControllerFixture cluster : List.of(home, east)) {
+      assertThat(cluster.getState().listResources(CREDENTIAL))
+          .map(Resource::getName)
+          .containsExactly("added");
+      assertThat(cluster.getIndex("orders").getSettingsMap())
+          .isEqualTo(Map.of(WINDOW, "6", IndexSettings.FIELD_LIMIT, "50"));
+      assertThat(listTargets(cluster)).containsExactly("events-0", "events-east", "orders");
+    }
+  }
+
+  @Test
+  void restoredLeaderMergesItsFollowersChangesEvenAfterMakingItsOwn() {
+    ClusterState backup = home.getState();
+    deleteResource(home, CREDENTIAL, "key");
+    String lostIndex = home.rollOver("events-0").getNewIndex();
+    exchangeCatalogs(home, east);
+    home.restoreState(backup);
+    String newIndex = home.rollOver("events-0").getNewIndex();
+    IntStream.range(0, 5).forEach(number -> home.create("plain-" + number));
+
+    exchangeCatalogs(home, east);
+
+    for (ControllerFixture cluster : List.of(home, east)) {
+      assertThat(cluster.getState().listResources(CREDENTIAL)).isEmpty();
+      assertThat(cluster.listBackingIndices("events-0"))
+          .containsExactly(".ds-events-0-000001", lostIndex, newIndex);
+    }
+  }
+
+  @Test
+  void restoredLeaderRollsOverPastTheGenerationsThatItAdopts() {
+    ClusterState backup = home.getState();
+    String lostIndex = home.rollOver("events-0").getNewIndex();
+    exchangeCatalogs(home, east);
+    home.restoreState(backup);
+
+    exchangeCatalogs(home, east);
+
+    assertThat(home.listBackingIndices("events-0"))
+        .startsWith(".ds-events-0-000001", lostIndex)
+        .map(name -> RunningTime.isRolledOver(home.getIndex(name)))
+        .containsExactly(true, true, false);
+  }
+
+  @Test
+  void streamThatTheNewLeaderDeletedDoesNotReturn() {
+    home.rollOver("events-0");
+    home.deleteIndex("orders");
+    home.create("orders");
+    east.promote(2);
+    east.execute(Command.newBuilder().setDeleteStream("events-0"));
+    east.deleteIndex("orders");
+
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getState().indices()).isEmpty();
+    assertThat(home.getState().indices()).isEmpty();
+  }
+
+  @Test
+  void deletionInATailCoversTheGenerationsOfLaterPromotions() {
+    west.follow(home, "*");
+    home.execute(Command.newBuilder().setDeleteStream("events-0"));
+    east.promote(2);
+    west.promote(3);
+
+    exchangeCatalogs(west, home);
+    checkDeletions(west, _ -> false);
+    exchangeCatalogs(west, home, east);
+    recoverTails(west);
+    checkDeletions(west, _ -> false);
+    exchangeCatalogs(west, home, east);
+
+    for (ControllerFixture cluster : List.of(home, east, west)) {
+      assertThat(cluster.getState().streams()).isEmpty();
+      assertThat(listTargets(cluster)).isEmpty();
+      assertThat(cluster.getState().cluster().getCatalog().getPendingIndexCount()).isZero();
+    }
+  }
+
+  @Test
+  void deletionInATailSparesWhatALaterBranchWrote() {
+    home.execute(Command.newBuilder().setDeleteStream("events-0"));
+    east.promote(2);
+    String writeIndex = east.listBackingIndices("events-0").getLast();
+    long term = east.getShard(writeIndex).getTerm();
+
+    exchangeCatalogs(east, home);
+    assertThat(east.getShard(writeIndex).getTerm()).isGreaterThan(term);
+    checkDeletions(east, index -> index.getName().equals(writeIndex));
+    exchangeCatalogs(east, home);
+
+    assertThat(home.listBackingIndices("events-0")).containsExactly(writeIndex);
+    assertThat(east.getIndex(writeIndex).hasPendingDeletion()).isFalse();
+  }
+
+  @Test
+  void deletedIndexReturnsIfAnotherMemberWroteToItLater() {
+    home.deleteIndex("orders");
+    west.follow(home, "*");
+    east.promote(2);
+    west.promote(3);
+
+    exchangeCatalogs(west, east);
+    assertThat(PendingDeletions.isCheckDue(west.getState(), west.getShard("orders"))).isFalse();
+    recoverTails(west);
+    checkDeletions(west, _ -> true);
+    exchangeCatalogs(west, home, east);
+
+    assertThat(home.getIndex("orders").hasPendingDeletion()).isFalse();
+  }
+
+  @Test
+  void recreatedIndexTakesTheNameOnceTheDeletedOneIsGone() {
+    home.deleteIndex("orders");
+    home.create("orders");
+    long recreatedUuid = home.getIndex("orders").getUuid();
+    east.promote(2);
+
+    exchangeCatalogs(east, home);
+    checkDeletions(east, _ -> false);
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getIndex("orders").getUuid()).isEqualTo(recreatedUuid);
+  }
+
+  @Test
+  void adoptedStreamJoinsItsAliasAndAGenerationEndsAtThePromotion() {
+    home.create("events-late");
+    String adopted = home.rollOver("events-0").getNewIndex();
+    east.advance(Duration.ofMinutes(5));
+    east.promote(2);
+    IndexInfo first = east.getIndex(east.listBackingIndices("events-0").getLast());
+    east.advance(Duration.ofMinutes(60));
+    home.advance(Duration.ofMinutes(65));
+
+    exchangeCatalogs(east, home);
+
+    assertThat(listTargets(east)).containsExactly("events-0", "events-late");
+    assertThat(east.listBackingIndices("events-0")).endsWith(adopted, first.getName());
+    assertThat(RunningTime.getRolledOverMillis(east.getIndex(adopted)))
+        .isEqualTo(RunningTime.getCreatedMillis(first));
+  }
+
+  @Test
+  void plainIndicesOfOneNameAreMergedAndDeletedTogether() {
+    home.create("hourly");
+    long hiddenUuid = home.getIndex("hourly").getUuid();
+    east.promote(2);
+    east.create("hourly");
+
+    exchangeCatalogs(east, home);
+    recoverTails(east);
+    assertThat(east.getShard("hourly").getTailSourcesList())
+        .map(RemoteShard::getIndexUuid)
+        .contains(hiddenUuid);
+    assertThat(east.getState().cluster().getCatalog().getPendingIndexCount()).isOne();
+    recoverTails(east);
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getState().cluster().getCatalog().getPendingIndexCount()).isZero();
+    assertThat(home.getIndex("hourly").getMergedUuidsList()).containsExactly(hiddenUuid);
+    assertThat(home.getState().indices()).containsKey(hiddenUuid);
+    assertThat(home.getState().indicesByName().values())
+        .map(IndexInfo::getUuid)
+        .doesNotContain(hiddenUuid);
+
+    east.deleteIndex("hourly");
+    exchangeCatalogs(east, home);
+    assertThat(home.getState().indices()).doesNotContainKey(hiddenUuid);
+  }
+
+  @Test
+  void mappingsAreUnitedAndTheLeaderKeepsItsType() {
+    putMapping(home, "{'properties':{'weight':{'type':'float'},'depot':{'type':'keyword'}}}");
+    east.promote(2);
+    putMapping(east, "{'properties':{'weight':{'type':'long'}}}");
+
+    exchangeCatalogs(east, home);
+
+    assertThat(home.getIndex("orders").getMappingJson())
+        .contains("long", "depot")
+        .doesNotContain("float");
+    assertThat(home.getIndex("orders").getMappingVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void componentThatOnlyOneLeaderStillUsesIsKept() {
+    home.putResource(COMPONENT_TEMPLATE, "base", "{'template':{}}");
+    exchangeCatalogs(home, east);
+    deleteResource(home, COMPONENT_TEMPLATE, "base");
+    east.promote(2);
+    east.putResource(
+        INDEX_TEMPLATE,
+        "events",
+        "{'index_patterns':'events-*','data_stream':{},'composed_of':['base']}");
+
+    exchangeCatalogs(east, home);
+
+    assertThat(east.rollOver("events-0").getNewIndex()).isNotEmpty();
+    assertThat(home.getState().findResource(COMPONENT_TEMPLATE, "base")).isNotNull();
+  }
+
+  @Test
+  void leaderAdoptsAJoinersIndicesButNotItsChanges() {
+    home.deleteIndex("orders");
+    west.advance(Duration.ofMinutes(1));
+    west.restoreState(west.getState());
+    west.putStreamTemplate("{}");
+    west.putResource(CREDENTIAL, "key", "2");
+    west.create("events-0");
+    west.execute(Command.newBuilder().setDeleteStream("events-0"));
+    west.create("events-0");
+    west.create("orders");
+    Set<Long> expectedUuids = new HashSet<>(west.getState().indices().keySet());
+    expectedUuids.addAll(home.getState().indices().keySet());
+    west.follow(home, "*");
+    west.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster ->
+                    cluster
+                        .getFailoverBuilder()
+                        .addAllGroup(List.of("home", "east", "west"))
+                        .setGroupConfirmed(true)));
+
+    exchangeCatalogs(home, west);
+
+    assertThat(home.getState().indices().keySet()).containsAll(expectedUuids);
+    assertThat(home.getState().indices().values()).noneMatch(IndexInfo::hasPendingDeletion);
+    assertThat(home.getShard("orders").getTailSourcesList()).anyMatch(RemoteShard::getJoined);
+    assertThat(west.getState().streams()).isEqualTo(home.getState().streams());
+    assertThat(west.getState().cluster().getCatalog().getPartial()).isFalse();
+    assertThat(west.getState().findResource(CREDENTIAL, "key").getJson()).isEqualTo("1");
+  }
+
+  @Test
+  void skippedStreamIsFollowedOnceTheLocalOneIsDeleted() {
+    west.putStreamTemplate("{}");
+    west.create("events-0");
+    west.follow(home, "*");
+    assertThat(west.getState().streams()).isNotEqualTo(home.getState().streams());
+
+    west.execute(Command.newBuilder().setDeleteStream("events-0"));
+    west.mirror(home);
+
+    assertThat(west.getState().streams()).isEqualTo(home.getState().streams());
+  }
+
+  @Test
+  void partialFollowerNeitherBlocksNorHidesAnAdoption() {
+    home.create("invoices");
+    west.follow(home, "events-*");
+    east.promote(2);
+
+    exchangeCatalogs(east, west);
+    assertThat(west.getState().streams()).isEqualTo(east.getState().streams());
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getIndex("invoices")).isNotNull();
+  }
+
+  @Test
+  void overridesStayLocalAcrossASwitchoverAndBack() {
+    home.putIndexSetting("orders", IndexSettings.REPLICA_COUNT, "2");
+    exchangeCatalogs(home, east);
+    east.putIndexSetting("orders", IndexSettings.REPLICA_COUNT, "0");
+    east.putIndexSetting(".ds-events-0-000001", IndexSettings.SEARCH_REPLICA_COUNT, "3");
+
+    east.promote(2);
+    exchangeCatalogs(east, home);
+    home.promote(3);
+    exchangeCatalogs(home, east);
+
+    assertThat(home.getIndex("orders").getSettingsMap())
+        .containsEntry(IndexSettings.REPLICA_COUNT, "2");
+    assertThat(east.getIndex("orders").getSettingsMap())
+        .containsEntry(IndexSettings.REPLICA_COUNT, "0");
+    assertThat(listSearchReplicaCounts(home)).containsExactly(0, 0, 0);
+    assertThat(listSearchReplicaCounts(east)).containsExactly(3, 3, 3);
+
+    Command.Builder reset = Command.newBuilder();
+    reset
+        .getUpdateIndexSettingsBuilder()
+        .addIndexUuids(east.getIndex("orders").getUuid())
+        .getChangeBuilder()
+        .addRemoved(IndexSettings.REPLICA_COUNT);
+    east.execute(reset);
+    assertThat(east.getIndex("orders").getSettingsMap())
+        .containsEntry(IndexSettings.REPLICA_COUNT, "2");
+  }
+
+  @Test
+  void groupAcknowledgesADeletionOnlyOnceAMajorityHoldsIt() {
+    assertThat(home.rollOver("events-0").hasCatalogOrigin()).isFalse();
+    assertThat(home.execute(Command.newBuilder().setAutoCreate("events-1")).hasCatalogOrigin())
+        .isFalse();
+    CommandResult held = home.execute(Command.newBuilder().setDeleteStream("events-0"));
+    east.mirror(home);
+    CommandResult unheld = home.execute(Command.newBuilder().setDeleteStream("events-1"));
+    home.execute(
+        Command.newBuilder()
+            .setSetFailoverGroup(
+                FailoverGroup.newBuilder().addAllClusters(List.of("home", "east", "west"))));
+    var followers = new FollowerCatalogs();
+    List<Object> outcomes = new ArrayList<>();
+    for (CommandResult result : List.of(held, unheld)) {
+      followers.waitForMajority(
+          home.getState().cluster(),
+          result,
+          0,
+          () -> outcomes.add(result),
+          failure -> outcomes.add(failure.getStatus()));
+    }
+
+    followers.recordPoll(createPoll("outsider", home));
+    home.update(transaction -> followers.tick(transaction, 0));
+    assertThat(outcomes).isEmpty();
+    followers.recordPoll(createPoll("east", east));
+    home.update(transaction -> followers.tick(transaction, 0));
+    assertThat(outcomes).containsExactly(held);
+    home.update(transaction -> followers.tick(transaction, TimeUnit.MINUTES.toNanos(1)));
+    assertThat(outcomes).containsExactly(held, 503);
+  }
+
+  private static CatalogPoll createPoll(String reader, ControllerFixture holder) {
+    CatalogInfo catalog = holder.getState().cluster().getCatalog();
+    return new CatalogPoll(
+        reader,
+        FollowScope.UNLIMITED,
+        CatalogRequest.newBuilder().putAllSeenVersions(catalog.getSeenVersionsMap()).build(),
+        0);
+  }
+
+  private static void checkDeletions(ControllerFixture leader, Predicate<IndexInfo> isWritten) {
+    ClusterState state = leader.getState();
+    var currentBranch = new Branch(state.cluster().getEpoch(), state.cluster().getIncarnation());
+    for (ShardPlacement shard : state.shards().values()) {
+      IndexInfo index = state.indices().get(shard.getKey().getIndexUuid());
+      leader.report(
+          shard,
+          PendingDeletions.createReport(
+              index, shard, isWritten.test(index) ? currentBranch : Branch.NONE)
+              .toBuilder());
+    }
+  }
+
+  private static void recoverTails(ControllerFixture leader) {
+    for (ShardPlacement shard : leader.getState().shards().values()) {
+      shard
+          .getTailSourcesList()
+          .forEach(
+              source ->
+                  leader.report(
+                      shard, ShardReport.newBuilder().setTailRecovered(source.getCluster())));
+    }
+  }
+
+  private static List<String> listTargets(ControllerFixture cluster) {
+    return CatalogChanges.listAliasTargets(cluster.getState(), "all");
+  }
+
+  private static List<Integer> listSearchReplicaCounts(ControllerFixture cluster) {
+    return cluster.listBackingIndices("events-0").stream()
+        .map(name -> IndexSettings.getSearchReplicaCount(cluster.getIndex(name)))
+        .toList();
+  }
+
+  private static void deleteResource(ControllerFixture cluster, Resource.Kind kind, String name) {
+    cluster.execute(
+        Command.newBuilder().setDeleteResource(Resource.newBuilder().setKind(kind).setName(name)));
+  }
+
+  private static void addAlias(ControllerFixture cluster, String alias, String target) {
+    Command.Builder command = Command.newBuilder();
+    command.getUpdateAliasesBuilder().addChangesBuilder().setAlias(alias).setTarget(target);
+    cluster.execute(command);
+  }
+
+  private static void putMapping(ControllerFixture cluster, String json) {
+    Command.Builder command = Command.newBuilder();
+    command
+        .getPutMappingBuilder()
+        .addIndexUuids(cluster.getIndex("orders").getUuid())
+        .setMappingJson(json.replace('\'', '"'));
+    cluster.execute(command);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.convoy.simulation;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.controller.Leadership;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks that an acknowledged catalog change is replaced only by a later one. Changes order by the
+ * branch of the leader that made them, and within a branch by time.
+ */
+final class CatalogChangeChecker {
+  private static final Comparator<AppliedChange> CHANGE_ORDER =
+      Comparator.comparing(AppliedChange::getBranch)
+          .thenComparingInt(AppliedChange::sequenceNumber);
+
+  private final List<AppliedChange> appliedChanges = new ArrayList<>();
+  private final List<AppliedChange> acknowledgedChanges = new ArrayList<>();
+
+  private final Map<String, ClusterInfo> latestClusters = new HashMap<>();
+  private String lineage = "";
+
+  /** Whether a region has forgotten changes, or one was made without a failover group. */
+  private boolean mayLeaderLackChanges;
+
+  /** {@code leader} is the cluster directly after the change. */
+  private record AppliedChange(
+      int sequenceNumber, CatalogWorkload.Change change, ClusterInfo leader) {
+    Branch getBranch() {
+      return new Branch(leader.getEpoch(), leader.getIncarnation());
+    }
+  }
+
+  /** Returns false for a cluster that booted empty and has yet to join, whose changes are void. */
+  boolean isChecked(ClusterInfo cluster) {
+    return cluster.getCatalog().getLineage().equals(lineage);
+  }
+
+  /** Records a change that {@code process} has just applied, and returns its acknowledgement. */
+  Runnable recordChange(ControllerProcess process, CatalogWorkload.Change change) {
+    ClusterState state = process.controller.getState();
+    var applied = new AppliedChange(appliedChanges.size(), change, state.cluster());
+    appliedChanges.add(applied);
+    List<AppliedChange> earlierChanges =
+        acknowledgedChanges.stream()
+            .filter(other -> CHANGE_ORDER.compare(other, applied) < 0)
+            .toList();
+    return () -> {
+      process.region.world.countEvent("acknowledged catalog changes");
+      acknowledgedChanges.add(applied);
+      mayLeaderLackChanges |= !Leadership.hasGroup(process.controller.getState().cluster());
+      if (!mayLeaderLackChanges) {
+        earlierChanges.forEach(earlier -> checkChange(state, earlier));
+      }
+    };
+  }
+
+  void recordCommit(ClusterInfo cluster) {
+    latestClusters.put(cluster.getName(), cluster);
+    if (lineage.isEmpty() && cluster.getName().equals(World.REGION_NAMES.getFirst())) {
+      lineage = cluster.getCatalog().getLineage();
+    }
+  }
+
+  /** Call it when a controller starts. A change is lost once no region's disks hold it. */
+  void recordStart(String region, ClusterInfo cluster) {
+    ClusterInfo previous = latestClusters.put(region, cluster);
+    if (previous != null && !previous.equals(cluster)) {
+      mayLeaderLackChanges = true;
+      acknowledgedChanges.removeIf(
+          applied ->
+              latestClusters.values().stream().noneMatch(holder -> holdsChange(holder, applied)));
+    }
+  }
+
+  /** Checks a region's state once all regions have converged. */
+  void checkAllChanges(ClusterState state) {
+    acknowledgedChanges.forEach(applied -> checkChange(state, applied));
+  }
+
+  private static boolean holdsChange(ClusterInfo holder, AppliedChange applied) {
+    return applied.leader().getCatalog().getSeenVersionsMap().entrySet().stream()
+        .allMatch(
+            mark ->
+                holder.getCatalog().getSeenVersionsOrDefault(mark.getKey(), 0) >= mark.getValue());
+  }
+
+  private void checkChange(ClusterState state, AppliedChange acknowledged) {
+    CatalogWorkload.Change change = acknowledged.change();
+    String actual = change.readValue().apply(state);
+    Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY.check(
+        appliedChanges.stream()
+            .filter(other -> other.change().key().equals(change.key()))
+            .anyMatch(
+                other ->
+                    other.change().value().equals(actual)
+                        && CHANGE_ORDER.compare(other, acknowledged) >= 0),
+        () ->
+            "%s acknowledged %s = [%s], but %s has [%s]"
+                .formatted(
+                    acknowledged.leader().getName(),
+                    change.key(),
+                    change.value(),
+                    state.cluster().getName(),
+                    actual));
+  }
+}
