@@ -72,8 +72,8 @@ final class MetadataCodec {
    * @throws dev.convoy.model.format.UnsupportedFormatException if the version is unknown
    */
   static <B extends Message.Builder> B decompress(ByteString bytes, B builder) {
-    if (bytes.isEmpty()) {
-      throw new CorruptDataException("corrupt metadata: the input is empty");
+    if (bytes.size() <= 1) {
+      throw new CorruptDataException("corrupt metadata: the frame is missing");
     }
     VERSIONS.checkVersion(Byte.toUnsignedInt(bytes.byteAt(0)));
     try (var stream =

@@ -70,7 +70,7 @@ class MetadataSizeTest {
     assertThatThrownBy(
             () ->
                 MetadataCodec.decompress(
-                    ByteString.copyFrom(new byte[] {3}), MetadataEntry.newBuilder()))
+                    ByteString.copyFrom(new byte[] {3, 0}), MetadataEntry.newBuilder()))
         .isInstanceOf(UnsupportedFormatException.class);
   }
 
