@@ -25,6 +25,7 @@ import dev.convoy.server.rest.AliasEndpoints;
 import dev.convoy.server.rest.CatalogEndpoints;
 import dev.convoy.server.rest.FailoverEndpoints;
 import dev.convoy.server.rest.MaintenanceEndpoints;
+import dev.convoy.server.rest.RepairEndpoint;
 import dev.convoy.server.rest.ResourceEndpoints;
 import dev.convoy.server.rest.RootEndpoint;
 import dev.convoy.server.runtime.HeapBudgets;
@@ -123,7 +124,7 @@ public final class Node implements Closeable {
     DataNode shards =
         addComponent(
             DataNode.start(
-                config, transport, metadata, store.getCommitStore(), budgets, executors));
+                config, transport, metadata, store.getCommitStore(), budgets, executors, monitor));
     store.attachShards(shards);
     store.registerMonitors(monitor);
     metadata.attachShards(shards);
@@ -132,7 +133,8 @@ public final class Node implements Closeable {
         new NodeStatisticsService.Sources(
             () -> listTraffic(transport, store),
             () -> listRecoveries(store),
-            addComponent(new DiskMonitor(config, metadata, executors)),
+            addComponent(
+                new DiskMonitor(config, metadata, shards.getDiskSpace(), executors, monitor)),
             monitor::listProblems);
     AdminModule admin =
         new AdminModule(config, monitor, transport, metadata, shards, sources, executors);
@@ -150,6 +152,7 @@ public final class Node implements Closeable {
     new ResourceEndpoints(metadata).registerRoutes(router);
     new FailoverEndpoints(metadata, monitor).registerRoutes(router);
     new MaintenanceEndpoints(metadata).registerRoutes(router);
+    new RepairEndpoint(metadata).registerRoutes(router);
     admin.registerRoutes(router);
     addComponent(new LifecycleModule(config, transport, metadata, monitor, executors))
         .registerRoutes(router);

@@ -1,31 +1,65 @@
 package dev.convoy.simulation;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.BootRecord;
+import dev.convoy.protocol.replication.DiskContents;
 import dev.convoy.protocol.replication.LogReplay;
+import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.replication.SavedLog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** What a data node has made durable. */
 final class Disk {
-  final List<byte[]> logFrames = new ArrayList<>();
-  private final Map<Long, FlushedCopy> flushedCopies = new TreeMap<>();
+  final NavigableMap<Long, List<byte[]>> logSegments = new TreeMap<>();
 
-  // The boot record. It lists log ends only after a clean shutdown.
+  /** Copies whose files fail their checks, wherever they are. */
+  final Set<Long> corruptCopyIds = new TreeSet<>();
+
+  /** Whether replay fails after the frames that are left. */
+  boolean isLogCorrupt;
+
+  /** That of the boot record. */
   long sessionId;
-  Map<Long, Long> reliableLogEnds = Map.of();
+
+  private final Map<Long, FlushedCopy> flushedCopies = new TreeMap<>();
+  private final List<SetAsideCopy> setAsideCopies = new ArrayList<>();
+  private final Map<ShardId, LostLog> lostLogs = new TreeMap<>();
+  private BootRecord bootRecord = BootRecord.NONE;
 
   private record FlushedCopy(ShardId shardId, History history) {}
 
+  record SetAsideCopy(ShardId shardId, long copyId, History flushed, SavedLog log) {}
+
   Disk createSnapshot() {
     var snapshot = new Disk();
-    snapshot.logFrames.addAll(logFrames);
+    logSegments.forEach(
+        (segment, frames) -> snapshot.logSegments.put(segment, new ArrayList<>(frames)));
+    snapshot.corruptCopyIds.addAll(corruptCopyIds);
+    snapshot.isLogCorrupt = isLogCorrupt;
     snapshot.flushedCopies.putAll(flushedCopies);
-    snapshot.sessionId = sessionId;
-    snapshot.reliableLogEnds = reliableLogEnds;
+    snapshot.setAsideCopies.addAll(setAsideCopies);
+    snapshot.lostLogs.putAll(lostLogs);
+    snapshot.writeBootRecord(bootRecord);
     return snapshot;
+  }
+
+  BootRecord getBootRecord() {
+    return bootRecord;
+  }
+
+  void writeBootRecord(BootRecord record) {
+    bootRecord = record;
+    sessionId = record.sessionId();
   }
 
   History readCopy(long copyId) {
@@ -34,6 +68,13 @@ final class Disk {
   }
 
   void writeCopy(long copyId, ShardId shardId, History history) {
+    // An empty copy has no files.
+    if (history.getEnd() > 0) {
+      installCopy(copyId, shardId, history);
+    }
+  }
+
+  void installCopy(long copyId, ShardId shardId, History history) {
     flushedCopies.put(copyId, new FlushedCopy(shardId, history));
   }
 
@@ -41,7 +82,10 @@ final class Disk {
     flushedCopies.remove(copyId);
   }
 
-  /** Replays the log, and deletes the files of copies that a newer one has replaced. */
+  void retainCopies(List<RecoveredCopy> copies) {
+    flushedCopies.keySet().retainAll(copies.stream().map(RecoveredCopy::getCopyId).toList());
+  }
+
   List<RecoveredCopy> recoverCopies() {
     var replay = new LogReplay();
     flushedCopies.forEach(
@@ -49,9 +93,49 @@ final class Disk {
             replay.addFlushedCopy(
                 new RecoveredCopy(
                     copy.shardId, copyId, copy.history.getEnd(), copy.history.digest)));
-    logFrames.forEach(replay::replay);
-    List<RecoveredCopy> copies = replay.listCopies();
-    flushedCopies.keySet().retainAll(copies.stream().map(RecoveredCopy::getCopyId).toList());
-    return copies;
+    replayLog(replay);
+    return replay.listCopies();
+  }
+
+  DiskContents readContents() {
+    return new DiskContents(
+        bootRecord,
+        recoverCopies(),
+        corruptCopyIds.stream()
+            .collect(Collectors.toMap(copyId -> copyId, _ -> "checksum mismatch")),
+        setAsideCopies.stream().map(SetAsideCopy::copyId).collect(Collectors.toSet()),
+        isLogCorrupt);
+  }
+
+  Map<ShardId, LostLog> getLostLogs() {
+    return lostLogs;
+  }
+
+  LostLog recordLoss(ShardId shardId, LostLog lostLog) {
+    return lostLogs.merge(shardId, lostLog, LostLog::combineWith);
+  }
+
+  LostLog setAside(ShardId shardId, long copyId, long flushedEnd) {
+    var records = new RecoveredCopy(shardId, copyId, flushedEnd, 0);
+    replayLog(new LogReplay(List.of(records)));
+    SavedLog log = SavedLog.decode(SavedLog.encode(records));
+    setAsideCopies.add(new SetAsideCopy(shardId, copyId, readCopy(copyId), log));
+    deleteCopy(copyId);
+    return recordLoss(shardId, log.getBound());
+  }
+
+  Optional<SetAsideCopy> findNewestSetAsideCopy(ShardId shardId) {
+    return setAsideCopies.stream()
+        .filter(copy -> copy.shardId.equals(shardId))
+        .max(Comparator.comparing(copy -> copy.log.getBound(), LostLog.BY_RECENCY));
+  }
+
+  void deleteSetAside(ShardId shardId) {
+    setAsideCopies.removeIf(copy -> copy.shardId.equals(shardId));
+    lostLogs.remove(shardId);
+  }
+
+  private void replayLog(LogReplay replay) {
+    logSegments.values().forEach(frames -> frames.forEach(replay::replay));
   }
 }

@@ -3,7 +3,6 @@ package dev.convoy.simulation;
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
-import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.SetNodeDraining;
 import dev.convoy.model.proto.ShardPlacement;
@@ -11,12 +10,9 @@ import dev.convoy.simulation.Network.Disruption;
 import dev.convoy.simulation.Network.Effect;
 import dev.convoy.simulation.Scenario.Fault;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Injects a scenario's faults at random times. Faults overlap, and each ends after a random time.
@@ -27,13 +23,14 @@ final class FaultInjector {
   private final SplittableRandom random;
   private final Operator operator;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
-  private final Set<Region> regionsWithPendingRemoval = new HashSet<>();
+  private final DiskFaultInjector diskFaults;
 
   FaultInjector(World world, Operator operator) {
     this.world = world;
     this.operator = operator;
     scheduler = world.scheduler;
     random = scheduler.random;
+    diskFaults = new DiskFaultInjector(world, this::scheduleRepair);
   }
 
   /** Runs the fault phase, and then ends every fault. */
@@ -133,8 +130,14 @@ final class FaultInjector {
         machine.diskDelayNanos = scheduler.sampleNanos(20 * MILLISECOND, 2 * SECOND);
         scheduleRepair(durationNanos, () -> machine.diskDelayNanos = 0);
       }
-      case OLD_DISK, EMPTY_DISK, CORRUPT_COPY, NODE_REMOVAL ->
-          destroyData(fault, machine, durationNanos);
+      case OLD_DISK,
+          EMPTY_DISK,
+          CORRUPT_COPY,
+          CORRUPT_LOG,
+          UNREADABLE_COPIES,
+          FULL_DISK,
+          NODE_REMOVAL ->
+          diskFaults.injectFault(fault, machine, durationNanos);
       case STORE_OUTAGE -> {
         region.store.available = false;
         scheduleRepair(durationNanos, () -> region.store.available = true);
@@ -181,49 +184,6 @@ final class FaultInjector {
   private void crashMachine(Machine machine, long durationNanos) {
     machine.stopProcess(false);
     scheduleRepair(durationNanos, machine::startProcess);
-  }
-
-  /** Losing a second disk before the first is replaced could destroy every copy of a write. */
-  private void destroyData(Fault fault, Machine machine, long durationNanos) {
-    Region region = machine.region;
-    if (regionsWithPendingRemoval.contains(region) || !hasOnlyReliableVoters(region)) {
-      return;
-    }
-    world.countEvent("data losses");
-    scheduler.trace(machine, () -> "loses data");
-    NodeProcess process = machine.getProcess();
-    if (fault == Fault.CORRUPT_COPY && process != null && !process.copies.isEmpty()) {
-      ShardId shardId = scheduler.sampleElement(List.copyOf(process.copies.keySet()));
-      process.callReplication(replication -> replication.onCopyLost(shardId));
-      return;
-    }
-    crashMachine(machine, fault == Fault.NODE_REMOVAL ? durationNanos + 2 * SECOND : durationNanos);
-    machine.disk = fault == Fault.OLD_DISK ? machine.backup.createSnapshot() : new Disk();
-    if (fault == Fault.NODE_REMOVAL) {
-      regionsWithPendingRemoval.add(region);
-      scheduleRepair(
-          1500 * MILLISECOND,
-          () -> {
-            regionsWithPendingRemoval.remove(region);
-            region.submitCommand(Command.newBuilder().setRemoveNode(machine.host.name));
-          });
-    }
-  }
-
-  private static boolean hasOnlyReliableVoters(Region region) {
-    return region.getState().shards().entrySet().stream()
-        .allMatch(
-            shard ->
-                Stream.concat(
-                        shard.getValue().getVotersList().stream(),
-                        shard.getValue().getOutgoingVotersList().stream())
-                    .allMatch(
-                        voter -> {
-                          SimulatedCopy copy = region.findCopy(voter, shard.getKey());
-                          return shard.getValue().getVotersCount() > 1
-                              && copy != null
-                              && copy.node.isReliable(copy);
-                        }));
   }
 
   private void partitionHosts(Predicate<Host> side, long durationNanos) {

@@ -12,7 +12,14 @@ final class Machine {
   Disk disk = new Disk();
   Disk backup = new Disk();
   long diskDelayNanos;
+  DiskSpace diskSpace = DiskSpace.SUFFICIENT;
   private @Nullable NodeProcess process;
+
+  enum DiskSpace {
+    SUFFICIENT,
+    BELOW_WATERMARK,
+    NONE
+  }
 
   Machine(Region region, int index) {
     this.region = region;

@@ -2,6 +2,7 @@ package dev.convoy.simulation;
 
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.FollowScope;
@@ -11,12 +12,18 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
-import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.replication.BootValidator;
+import dev.convoy.protocol.replication.DamagedCopy;
+import dev.convoy.protocol.replication.LogRetention;
+import dev.convoy.protocol.replication.LostLog;
+import dev.convoy.protocol.replication.RebuildHost;
+import dev.convoy.protocol.replication.ReplicationEvent;
 import dev.convoy.protocol.replication.ReplicationHost;
 import dev.convoy.protocol.replication.ReplicationNode;
 import dev.convoy.protocol.replication.Sender;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** One boot of a data node: the simulated host of a real {@link ReplicationNode}. */
 final class NodeProcess implements ReplicationHost {
   private static final long HANDOVER_TIMEOUT_NANOS = SECOND;
+  private static final long LOG_SEGMENT_BYTES = 500;
 
   final Machine machine;
   final World world;
@@ -32,11 +40,9 @@ final class NodeProcess implements ReplicationHost {
   final Map<ShardId, SimulatedCopy> copies = new LinkedHashMap<>();
   private final SimulatedLog log;
   private @Nullable ReplicationNode replication;
-  private @Nullable Checkpoint checkpoint;
+
   private long lastCopyId;
   private boolean flushScheduled;
-
-  private record Checkpoint(long ticket, Map<Long, Long> requiredEnds) {}
 
   NodeProcess(Machine machine) {
     this.machine = machine;
@@ -62,21 +68,27 @@ final class NodeProcess implements ReplicationHost {
     replication = node;
     lastCopyId = registration.getSessionId() << 24;
     Disk disk = machine.disk;
-    for (RecoveredCopy recovered : disk.recoverCopies()) {
-      boolean reliable =
-          registration.getDiskIsCurrent()
-              && disk.reliableLogEnds.getOrDefault(recovered.getCopyId(), -1L)
-                  == recovered.getEnd();
-      SimulatedCopy copy = openCopy(recovered.getShardId(), recovered.getCopyId());
-      world.scheduler.trace(
-          copy, () -> "restored with log end " + recovered.getEnd() + ", reliable " + reliable);
-      node.restoreCopy(recovered, copy, reliable);
+    var validator =
+        new BootValidator(
+            disk.readContents(),
+            getState(),
+            machine.host.name,
+            registration.getSessionId(),
+            registration.getDiskIsCurrent());
+    disk.retainCopies(validator.listCurrentCopies());
+    validator
+        .listShardsWithUnknownLoss()
+        .forEach(shardId -> disk.recordLoss(shardId, LostLog.UNKNOWN));
+    if (disk.isLogCorrupt) {
+      disk.logSegments.clear();
+      disk.isLogCorrupt = false;
     }
-    disk.sessionId = registration.getSessionId();
-    disk.reliableLogEnds = Map.of();
-    writeCheckpoint(node);
+    disk.writeBootRecord(validator.getBootRecord());
+    validator.restoreCopies(
+        node, disk.getLostLogs(), copy -> openCopy(copy.getShardId(), copy.getCopyId()));
+    var retention = new LogRetention(node, log, LOG_SEGMENT_BYTES, Long.MAX_VALUE);
     loop.scheduleRepeatedly(
-        ReplicationNode.TICK_INTERVAL.toNanos(), () -> callReplication(this::tick));
+        ReplicationNode.TICK_INTERVAL.toNanos(), () -> callReplication(_ -> tick(node, retention)));
   }
 
   /** Delivers an event. Like a busy server, the node may handle several before it flushes. */
@@ -122,15 +134,26 @@ final class NodeProcess implements ReplicationHost {
     world.scheduler.trace(machine, () -> clean ? "shut down" : "crashed");
     if (clean && replication != null) {
       replication.flush();
-      machine.disk.reliableLogEnds = replication.listReliableCopies();
+      machine.disk.writeBootRecord(machine.disk.getBootRecord().recordShutdown(replication));
     }
     loop.kill();
     log.close(clean);
   }
 
-  SimulatedCopy installCopy(ShardId shardId, History history) {
-    machine.disk.writeCopy(++lastCopyId, shardId, history);
-    return openCopy(shardId, lastCopyId);
+  List<DamagedCopy> listDamagedCopies() {
+    return replication == null ? List.of() : replication.listDamagedCopies();
+  }
+
+  /** Returns the duration of a few file operations. */
+  long sampleDiskNanos() {
+    return world.scheduler.sampleNanos(MILLISECOND, 200 * MILLISECOND) + machine.diskDelayNanos;
+  }
+
+  /** The result is not the shard's current copy if a newer one exists. */
+  SimulatedCopy openCopy(ShardId shardId, long copyId) {
+    var copy = new SimulatedCopy(this, shardId, copyId);
+    copies.merge(shardId, copy, (current, _) -> current.getCopyId() > copyId ? current : copy);
+    return copy;
   }
 
   @Override
@@ -176,7 +199,43 @@ final class NodeProcess implements ReplicationHost {
 
   @Override
   public SimulatedCopy createCopy(ShardId shardId) {
-    return installCopy(shardId, History.EMPTY);
+    return openCopy(shardId, ++lastCopyId);
+  }
+
+  @Override
+  public RebuildHost createRebuildHost(ShardId shardId) {
+    return new SimulatedRebuild(requireNonNull(copies.get(shardId)), ++lastCopyId);
+  }
+
+  @Override
+  public void setAside(ShardId shardId, long copyId, long flushedEnd, Consumer<LostLog> callback) {
+    copies.remove(shardId);
+    loop.schedule(
+        5 * sampleDiskNanos(),
+        () ->
+            log.runWhenDurable(
+                () -> {
+                  LostLog lostLog = machine.disk.setAside(shardId, copyId, flushedEnd);
+                  callReplication(_ -> callback.accept(lostLog));
+                }));
+  }
+
+  @Override
+  public void deleteSetAside(ShardId shardId) {
+    machine.disk.deleteSetAside(shardId);
+  }
+
+  @Override
+  public void onEvent(ReplicationEvent event) {
+    world.countEvent(event.type().name().toLowerCase(Locale.ROOT) + " events");
+    world.scheduler.trace(machine, event::toString);
+    Invariant.NO_EXCEPTION.check(
+        event.type() != ReplicationEvent.Type.INVARIANT_VIOLATION, event::toString);
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return machine.diskSpace != Machine.DiskSpace.SUFFICIENT;
   }
 
   @Override
@@ -186,7 +245,7 @@ final class NodeProcess implements ReplicationHost {
 
   @Override
   public boolean isCongested() {
-    return log.getLastTicket() - log.getDurableTicket() > 20;
+    return log.getUnsyncedFrameCount() > 20;
   }
 
   @Override
@@ -194,42 +253,15 @@ final class NodeProcess implements ReplicationHost {
     return world.scenario.retentionLeaseMillis();
   }
 
-  private SimulatedCopy openCopy(ShardId shardId, long copyId) {
-    var copy = new SimulatedCopy(this, shardId, copyId);
-    copies.put(shardId, copy);
-    return copy;
-  }
-
-  private void tick(ReplicationNode node) {
+  private void tick(ReplicationNode node, LogRetention retention) {
     node.tick();
+    retention.startSegmentIfDue();
+    retention.deleteObsoleteSegments();
     copies.values().forEach(SimulatedCopy::tick);
     if (world.scheduler.sampleBoolean(0.05)) {
-      trimLog(node);
+
       world.histories.checkCatalogFreshness(
           getState(), loop.toTrueNanos(metadata.getCatalogFreshAtNanos()));
-    }
-  }
-
-  private void trimLog(ReplicationNode node) {
-    Checkpoint pending = checkpoint;
-    if (pending == null) {
-      writeCheckpoint(node);
-    } else if (pending.ticket <= log.getDurableTicket()
-        && copies.values().stream()
-            .allMatch(
-                copy ->
-                    copy.getFlushed().getEnd()
-                        >= pending.requiredEnds.getOrDefault(copy.getCopyId(), 0L))) {
-      log.deleteBefore(pending.ticket);
-      checkpoint = null;
-    }
-  }
-
-  private void writeCheckpoint(ReplicationNode node) {
-    if (!copies.isEmpty()) {
-      node.flush();
-      Map<Long, Long> requiredEnds = node.writeCheckpoint();
-      checkpoint = new Checkpoint(log.getLastTicket(), requiredEnds);
     }
   }
 }

@@ -47,6 +47,9 @@ record Scenario(
     OLD_DISK,
     EMPTY_DISK,
     CORRUPT_COPY,
+    CORRUPT_LOG,
+    UNREADABLE_COPIES,
+    FULL_DISK,
     NODE_REMOVAL,
     STORE_OUTAGE,
     STORE_DATA_LOSS,
@@ -106,6 +109,8 @@ record Scenario(
                 Fault.OLD_DISK,
                 Fault.EMPTY_DISK,
                 Fault.CORRUPT_COPY,
+                Fault.CORRUPT_LOG,
+                Fault.UNREADABLE_COPIES,
                 Fault.DRAIN,
                 Fault.REPLICA_COUNT_CHANGE));
     faults.retainAll(candidates);

@@ -10,7 +10,6 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.CopyStatus;
-import dev.convoy.protocol.replication.RebuildRequest;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -166,13 +165,8 @@ final class SimulatedCopy implements CopyHost {
   }
 
   @Override
-  public void startRebuild(RebuildRequest request) {
-    store.startRebuild(request);
-  }
-
-  @Override
-  public void cancelRebuild() {
-    store.cancelRebuild();
+  public long getFlushedEnd() {
+    return getFlushed().getEnd();
   }
 
   @Override

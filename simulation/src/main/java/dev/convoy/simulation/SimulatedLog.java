@@ -2,48 +2,75 @@ package dev.convoy.simulation;
 
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 
+import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.LogRetention;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
 /** A write-ahead log with group commit. Frames reach the {@link Disk} when an fsync completes. */
-final class SimulatedLog {
+final class SimulatedLog implements LogRetention.Host {
   private final Scheduler scheduler;
   private final Machine machine;
   private final EventLoop loop;
   private final LongConsumer durableListener;
-  private final List<byte[]> unsyncedFrames = new ArrayList<>();
-  private long lastTicket;
-  private long durableTicket;
+  private final List<Frame> unsyncedFrames = new ArrayList<>();
+  private final NavigableMap<Long, List<Runnable>> actionsByTicket = new TreeMap<>();
+  private long currentSegment;
+
+  private record Frame(long segment, long ticket, byte[] bytes) {}
 
   SimulatedLog(Scheduler scheduler, Machine machine, EventLoop loop, LongConsumer durableListener) {
     this.scheduler = scheduler;
     this.machine = machine;
     this.loop = loop;
     this.durableListener = durableListener;
+    currentSegment =
+        machine.disk.logSegments.isEmpty() ? 1 : machine.disk.logSegments.lastKey() + 1;
   }
 
-  long getLastTicket() {
-    return lastTicket;
+  int getUnsyncedFrameCount() {
+    return unsyncedFrames.size();
   }
 
-  long getDurableTicket() {
-    return durableTicket;
+  /** Runs {@code action} once the frames appended so far are durable. */
+  void runWhenDurable(Runnable action) {
+    if (unsyncedFrames.isEmpty()) {
+      action.run();
+    } else {
+      actionsByTicket
+          .computeIfAbsent(unsyncedFrames.getLast().ticket, _ -> new ArrayList<>())
+          .add(action);
+    }
   }
 
   void append(byte[] frame, long ticket) {
-    lastTicket = ticket;
-    unsyncedFrames.add(frame);
+    unsyncedFrames.add(new Frame(currentSegment, ticket, frame));
     if (unsyncedFrames.size() == 1) {
       startSync();
     }
   }
 
-  /** Deletes the frames before a durable one. Tickets are consecutive. */
-  void deleteBefore(long ticket) {
-    List<byte[]> frames = machine.disk.logFrames;
-    frames.subList(0, frames.size() - 1 - (int) (durableTicket - ticket)).clear();
+  @Override
+  public void startSegment() {
+    currentSegment++;
   }
+
+  @Override
+  public long getCurrentSegment() {
+    return currentSegment;
+  }
+
+  @Override
+  public void deleteSegmentsBefore(long segment) {
+    machine.disk.logSegments.headMap(segment).clear();
+  }
+
+  /** Simulated copies flush at random times anyway. */
+  @Override
+  public void startFlush(ShardId shardId) {}
 
   /** Unless the shutdown is clean, a random suffix of the unsynced frames is lost. */
   void close(boolean clean) {
@@ -58,21 +85,34 @@ final class SimulatedLog {
 
   private void startSync() {
     int frameCount = unsyncedFrames.size();
-    long ticket = lastTicket;
+    long ticket = unsyncedFrames.getLast().ticket;
     loop.schedule(
         scheduler.sampleNanos(MILLISECOND / 2, 20 * MILLISECOND) + machine.diskDelayNanos,
         () -> {
+          if (machine.diskSpace == Machine.DiskSpace.NONE) {
+            loop.schedule(200 * MILLISECOND, this::startSync);
+            return;
+          }
           persistFrames(frameCount);
-          durableTicket = ticket;
           if (!unsyncedFrames.isEmpty()) {
             startSync();
           }
           durableListener.accept(ticket);
+          while (!actionsByTicket.isEmpty() && actionsByTicket.firstKey() <= ticket) {
+            actionsByTicket.pollFirstEntry().getValue().forEach(Runnable::run);
+          }
         });
   }
 
   private void persistFrames(int frameCount) {
-    machine.disk.logFrames.addAll(unsyncedFrames.subList(0, frameCount));
-    unsyncedFrames.subList(0, frameCount).clear();
+    List<Frame> frames = unsyncedFrames.subList(0, frameCount);
+    frames.forEach(
+        frame ->
+            machine
+                .disk
+                .logSegments
+                .computeIfAbsent(frame.segment, _ -> new ArrayList<>())
+                .add(frame.bytes));
+    frames.clear();
   }
 }

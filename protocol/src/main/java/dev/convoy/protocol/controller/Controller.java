@@ -173,6 +173,7 @@ public final class Controller {
       case CHANGE_CONTROLLERS ->
           ControllerMembership.change(transaction, command.getChangeControllers());
       case SET_NODE_DRAINING -> Nodes.setDraining(transaction, command.getSetNodeDraining());
+      case REPAIR_SHARDS -> ShardRepairs.startRepairs(transaction, command.getRepairShards());
       case SET_DISK_LEVEL -> Nodes.setDiskLevel(transaction, command.getSetDiskLevel());
       case STORE -> Reports.applyStoreCommand(transaction, command.getStore());
       case REMOVE_NODE -> Nodes.remove(transaction, command.getRemoveNode());

@@ -22,6 +22,8 @@ final class Reports {
       case LEARNER_CAUGHT_UP -> promoteLearner(transaction, shard, report.getLearnerCaughtUp());
       case VOTER_CHANGE_COMMITTED ->
           ShardReconciler.reconcile(transaction, shard.clearOutgoingVoters());
+      case REPAIR_FINISHED ->
+          ShardReconciler.reconcile(transaction, shard.clearRepairTerm().clearAcceptsDataLoss());
       case LEASES ->
           transaction.putShard(
               shard.clearLeases().addAllLeases(report.getLeases().getLeasesList()));

@@ -1,27 +1,23 @@
 package dev.convoy.protocol.replication;
 
-import dev.convoy.model.ShardId;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Divides a node's copies into active ones, which ticks and probes visit, and {@link IdleGroup}s.
  *
- * <p>A copy is idle while a visit would change nothing but its freshness. Every event that concerns
- * it must call {@link ShardCopy#activate} before its group's freshness next advances.
+ * <p>A copy is idle while a visit would change nothing but its freshness. {@link
+ * ShardCopy#handleEvent} activates it before its group's freshness next advances.
  */
 final class CopyActivity {
   final Set<ShardCopy> activeCopies = new LinkedHashSet<>();
 
-  private final Map<Object, IdleGroup> groups = new LinkedHashMap<>();
-  private final NavigableMap<Long, Set<ShardId>> leaseExpiries = new TreeMap<>();
+  private final Map<IdleGroup.Key, IdleGroup> groups = new LinkedHashMap<>();
 
   /** Makes {@code copy} idle unless its group's freshness would overstate its own. */
-  void tryDeactivate(ShardCopy copy, Object groupKey) {
+  void tryDeactivate(ShardCopy copy, IdleGroup.Key groupKey) {
     long freshAtNanos = copy.status.getFreshAtNanos(copy.log.getEnd());
     if (freshAtNanos == CopyStatus.NEVER) {
       return;
@@ -43,24 +39,8 @@ final class CopyActivity {
     }
   }
 
-  /** Notes the wall time at which a retention lease of {@code shardId} expires. */
-  void addLeaseExpiry(ShardId shardId, long wallTimeMillis) {
-    leaseExpiries.computeIfAbsent(wallTimeMillis, _ -> new LinkedHashSet<>()).add(shardId);
-  }
-
-  void activateExpiredLeases(long wallTimeMillis, Map<ShardId, ShardCopy> copies) {
-    while (!leaseExpiries.isEmpty() && leaseExpiries.firstKey() <= wallTimeMillis) {
-      for (ShardId shardId : leaseExpiries.pollFirstEntry().getValue()) {
-        ShardCopy copy = copies.get(shardId);
-        if (copy != null) {
-          copy.activate();
-        }
-      }
-    }
-  }
-
   void onVouch(ReceiverSession session, long freshAtNanos) {
-    IdleGroup group = groups.get(session);
+    IdleGroup group = groups.get(new IdleGroup.Source(session));
     if (group != null) {
       group.recordFreshness(freshAtNanos);
     }

@@ -21,6 +21,9 @@ public interface CopyHost {
 
   long getAppliedEnd();
 
+  /** Returns the end of what the copy's own files hold durably. */
+  long getFlushedEnd();
+
   /** Returns whether this copy can be left out of {@link ReplicationNode#listActiveShards}. */
   boolean isIdle();
 
@@ -38,15 +41,6 @@ public interface CopyHost {
 
   /** Between {@link #startWrites} and {@link #stopWrites}: a majority has fsynced up to here. */
   void acknowledgeWrites(long committedEnd);
-
-  /**
-   * Builds a replacement beside this copy, then calls {@link ReplicationNode#onRebuilt} or {@link
-   * ReplicationNode#onRebuildAborted}.
-   */
-  void startRebuild(RebuildRequest request);
-
-  /** The replacement must not be installed, and neither callback may follow. */
-  void cancelRebuild();
 
   /** Deletes this copy's data: it was replaced, or the placement no longer lists it. */
   void delete();

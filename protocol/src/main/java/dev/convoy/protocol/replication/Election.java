@@ -4,24 +4,47 @@ import dev.convoy.model.proto.ShardPlacement;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** Decides from the votes of one term which voter's log holds every committed operation. */
+/**
+ * Decides from the votes of one term which voter's log holds every committed operation.
+ *
+ * <p>A committed operation is on a majority, and a voter acknowledges nothing in an earlier term
+ * once it has voted. Any majority of reliable votes therefore includes a holder, and a log that is
+ * at least as recent as the holder's, by last term and then by end, has the operation too.
+ *
+ * <p>Without such a majority every voter must answer, so that any holder that remains is among the
+ * votes. None need remain if a majority was removed or has lost its log. Such an election is
+ * refused, except that a lost log counts as present if the best log is known to be as recent.
+ */
 final class Election {
   private Election() {}
 
+  sealed interface Outcome {}
+
+  /** The placement's primary if it may lead, and otherwise a voter with a better log. */
+  record Winner(String voter) implements Outcome {}
+
+  enum NoWinner implements Outcome {
+    TOO_FEW_VOTES,
+    /** Every voter has answered, and the best log may lack committed operations. */
+    POSSIBLE_LOSS
+  }
+
   /**
-   * Returns the placement's primary if it may lead, a voter with a better log if it may not, or
-   * null if more votes are needed.
+   * Counts {@code votes}, which include that of the placement's primary.
    *
    * @param isRemoved whether an operator has declared a node lost for good
+   * @param allowsLoss whether to elect the best log in place of {@link NoWinner#POSSIBLE_LOSS}
    */
-  static @Nullable String findWinner(
-      ShardPlacement placement, Map<String, LogSummary> votes, Predicate<String> isRemoved) {
+  static Outcome countVotes(
+      ShardPlacement placement,
+      Map<String, LogSummary> votes,
+      Predicate<String> isRemoved,
+      boolean allowsLoss) {
     Predicate<String> hasReliableVote = matchVote(votes, vote -> !vote.abstaining());
-    if (!Quorum.hasMajority(placement, hasReliableVote)
-        && !Quorum.isUnanimous(placement, isRemoved.or(votes::containsKey))) {
-      return null;
+    boolean hasReliableMajority = Quorum.hasMajority(placement, hasReliableVote);
+    if (!hasReliableMajority && !Quorum.isUnanimous(placement, isRemoved.or(votes::containsKey))) {
+      return NoWinner.TOO_FEW_VOTES;
     }
     // A bootstrapped copy knows no terms, so recency alone could prefer a shorter log to it.
     long committedEnd =
@@ -31,14 +54,27 @@ final class Election {
             .filter(vote -> vote.end() >= committedEnd)
             .max(LogSummary.BY_RECENCY)
             .orElseThrow();
+    if (!hasReliableMajority && !allowsLoss && mayLackOperations(placement, votes, best)) {
+      return NoWinner.POSSIBLE_LOSS;
+    }
     LogSummary own = Objects.requireNonNull(votes.get(placement.getPrimary()));
     Predicate<LogSummary> isCovered = vote -> LogSummary.BY_RECENCY.compare(own, vote) >= 0;
     if (own.end() >= committedEnd
         && (isCovered.test(best)
             || Quorum.hasMajority(placement, hasReliableVote.and(matchVote(votes, isCovered))))) {
-      return placement.getPrimary();
+      return new Winner(placement.getPrimary());
     }
-    return votes.keySet().stream().filter(matchVote(votes, best::equals)).findFirst().orElseThrow();
+    return new Winner(
+        votes.keySet().stream().filter(matchVote(votes, best::equals)).findFirst().orElseThrow());
+  }
+
+  private static boolean mayLackOperations(
+      ShardPlacement placement, Map<String, LogSummary> votes, LogSummary best) {
+    Predicate<String> isAccountedFor =
+        matchVote(votes, vote -> vote.lostLog() == null || vote.lostLog().isCoveredBy(best));
+    return Quorum.couldHaveCommitted(placement, isAccountedFor.negate())
+        || votes.values().stream()
+            .anyMatch(vote -> vote.lostLog() != null && vote.lostLog().provesLossIn(best));
   }
 
   private static Predicate<String> matchVote(

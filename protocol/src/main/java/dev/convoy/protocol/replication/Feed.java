@@ -67,6 +67,15 @@ final class Feed {
     return acknowledgedEnd;
   }
 
+  String getSubscriber() {
+    return session.receiver.node();
+  }
+
+  /** Returns whether the subscriber is a backup or learner in {@code expectedTerm}. */
+  boolean isVoterOf(long expectedTerm) {
+    return mode == Wire.Mode.VOTER && term == expectedTerm;
+  }
+
   /** Starts or refuses a waiting feed if {@code copy} is in a position to decide. */
   void attachIfReady(ShardCopy copy) {
     if (state != State.WAITING || !FeedAdmission.canServe(copy, this)) {
@@ -103,19 +112,17 @@ final class Feed {
         && sentCommittedEnd == sentEnd;
   }
 
-  void activateCopy() {
-    if (source != null) {
-      source.activate();
-    }
+  /** Makes probes visit this feed, because its idle group's freshness no longer holds for it. */
+  void leaveIdleGroup() {
+    getSource().handleEvent(() -> {});
   }
 
   void close() {
-    activateCopy();
-    state = State.CLOSED;
-    finishHistoryRead();
-    session.removeFeed(handle);
-    node.getFeeds(shardId).remove(this);
-    node.releaseUnusedFeedList(shardId);
+    if (source == null) {
+      unregister();
+    } else {
+      source.handleEvent(this::unregister);
+    }
   }
 
   /** Queues this feed in its session if it has records to send. */
@@ -154,9 +161,12 @@ final class Feed {
 
   void onAcknowledged(long end) {
     if (state == State.STARTED) {
-      activateCopy();
-      setAcknowledgedEnd(end);
-      getSource().updateCommittedEnd();
+      getSource()
+          .handleEvent(
+              () -> {
+                setAcknowledgedEnd(end);
+                getSource().updateCommittedEnd();
+              });
     }
   }
 
@@ -194,6 +204,14 @@ final class Feed {
       Wire.writeTag(session.output, Wire.SourceMessage.COVERAGE, handle);
       Wire.writeEnum(session.output, coverage);
     }
+  }
+
+  private void unregister() {
+    state = State.CLOSED;
+    finishHistoryRead();
+    session.removeFeed(handle);
+    node.getFeeds(shardId).remove(this);
+    node.releaseUnusedFeedList(shardId);
   }
 
   private void setAcknowledgedEnd(long end) {

@@ -52,9 +52,7 @@ final class FeedAdmission {
             ? LeaseKeeper.isRetained(copy.getPlacement(), feed.session.clusterUuid, start)
                 || (start > 0 && precedesPromotion)
             : start > 0 && missingCount <= Math.max(node.settings.maxReplayOperations(), start / 2);
-    return missingCount <= 0
-            || retained
-            || !copy.grantBootstrapAttempt(feed.session.receiver.node())
+    return missingCount <= 0 || retained || !copy.grantBootstrapAttempt(feed.getSubscriber())
         ? null
         : Wire.Refusal.HISTORY_GONE;
   }

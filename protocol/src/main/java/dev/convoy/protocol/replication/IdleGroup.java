@@ -2,17 +2,26 @@ package dev.convoy.protocol.replication;
 
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /** Idle copies that depend on the same sessions for their freshness, and so share one value. */
 final class IdleGroup {
-  /** The source's {@link ReceiverSession}, or the set of the other voters' sessions. */
-  final Object key;
+  /** The sessions on which a group's freshness depends. */
+  sealed interface Key {}
+
+  /** The key of subscribers. */
+  record Source(ReceiverSession session) implements Key {}
+
+  /** The key of a leader's primaries: the sessions of their other voters. */
+  record VoterSessions(Set<SourceSession> sessions) implements Key {}
+
+  final Key key;
 
   final SequencedSet<ShardCopy> copies = new LinkedHashSet<>();
 
   private volatile long freshAtNanos;
 
-  IdleGroup(Object key, long freshAtNanos) {
+  IdleGroup(Key key, long freshAtNanos) {
     this.key = key;
     this.freshAtNanos = freshAtNanos;
   }

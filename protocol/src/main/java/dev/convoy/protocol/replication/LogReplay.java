@@ -4,6 +4,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,6 +12,18 @@ import java.util.TreeMap;
 /** Rebuilds the copies of a node from their flushed prefixes and the frames of its log. */
 public final class LogReplay {
   private final Map<Long, RecoveredCopy> copiesById = new TreeMap<>();
+  private final boolean discoversCopies;
+
+  /** Creates a replay of every copy that the log mentions. */
+  public LogReplay() {
+    discoversCopies = true;
+  }
+
+  /** Creates a replay into {@code copies} alone, which ignores the entries of all others. */
+  public LogReplay(Collection<RecoveredCopy> copies) {
+    discoversCopies = false;
+    copies.forEach(this::addFlushedCopy);
+  }
 
   /** Declares a copy that has flushed files. Call it before {@link #replay}. */
   public void addFlushedCopy(RecoveredCopy copy) {
@@ -20,10 +33,7 @@ public final class LogReplay {
   /** Replays the next frame that was given to {@link ReplicationHost#writeLog}. */
   public void replay(byte[] frame) {
     var input = new ByteReader(frame);
-    int version = input.readByte();
-    if (version != LogWriter.FORMAT_VERSION) {
-      throw new IllegalStateException("unsupported log frame version " + version);
-    }
+    LogWriter.READABLE_VERSIONS.checkVersion(input.readByte());
     while (input.remaining() > 0) {
       int type = input.readByte();
       long copyId = input.readVarLong();
@@ -39,9 +49,13 @@ public final class LogReplay {
         }
         case LogWriter.RESET -> {
           ShardId shardId = input.readShardId();
-          copiesById
-              .computeIfAbsent(copyId, _ -> new RecoveredCopy(shardId, copyId, 0, 0))
-              .replayReset(input.readVarLong(), TermHistory.read(input));
+          long end = input.readVarLong();
+          TermHistory history = TermHistory.read(input);
+          if (discoversCopies || copiesById.containsKey(copyId)) {
+            copiesById
+                .computeIfAbsent(copyId, _ -> new RecoveredCopy(shardId, copyId, 0, 0))
+                .replayReset(end, history);
+          }
         }
         default -> throw new CorruptDataException("unknown log entry type " + type);
       }

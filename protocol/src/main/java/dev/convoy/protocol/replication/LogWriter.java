@@ -3,12 +3,15 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.VersionRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** Collects the log entries of all copies into frames, which {@link LogReplay} reads. */
 final class LogWriter {
   static final int FORMAT_VERSION = 1;
+  static final VersionRange READABLE_VERSIONS =
+      new VersionRange("a frame of the write-ahead log", 1, FORMAT_VERSION);
   static final int APPEND = 0;
   static final int RESET = 1;
 
@@ -16,6 +19,8 @@ final class LogWriter {
   private final ByteWriter frame = new ByteWriter(1024);
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private long nextTicket = 1;
+  private long durableTicket;
+  private long writtenBytes;
 
   private record Waiter(long ticket, Runnable action) {}
 
@@ -50,12 +55,26 @@ final class LogWriter {
 
   void flush() {
     if (frame.length() > 0) {
+      writtenBytes += frame.length();
       host.writeLog(frame.toByteArray(), nextTicket++);
       frame.truncate(0);
     }
   }
 
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  long getLastTicket() {
+    return nextTicket - 1;
+  }
+
+  long getDurableTicket() {
+    return durableTicket;
+  }
+
   void onDurable(long ticket) {
+    durableTicket = ticket;
     while (!waiters.isEmpty() && waiters.getFirst().ticket <= ticket) {
       waiters.removeFirst().action.run();
     }

@@ -15,12 +15,14 @@ final class NodeContext {
   final ReplicationHost host;
   final LogWriter logWriter;
   final Confirmations confirmations;
+  final DamagedShards damagedShards;
   final CopyActivity activity = new CopyActivity();
   final Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   final Map<String, ReceiverSession> receiverSessions = new LinkedHashMap<>();
   final Map<String, SourceSession> sourceSessions = new LinkedHashMap<>();
   ClusterState state = ClusterState.EMPTY;
   boolean shuttingDown;
+  long removedCopyCount;
 
   // A subscription can arrive before the placement that creates its copy, and outlive the copy.
   private final Map<ShardId, List<Feed>> feedsByShard = new HashMap<>();
@@ -32,6 +34,7 @@ final class NodeContext {
     this.host = host;
     this.logWriter = new LogWriter(host);
     this.confirmations = new Confirmations(host);
+    this.damagedShards = new DamagedShards(host);
     this.lastSessionId = bootId << Integer.SIZE;
   }
 
@@ -47,6 +50,26 @@ final class NodeContext {
   void releaseUnusedFeedList(ShardId shardId) {
     if (!copies.containsKey(shardId) && getFeeds(shardId).isEmpty()) {
       feedsByShard.remove(shardId);
+    }
+  }
+
+  void removeCopy(ShardCopy copy) {
+    copies.remove(copy.shardId);
+    activity.activeCopies.remove(copy);
+    damagedShards.clearDegradation(copy.shardId);
+    removedCopyCount++;
+  }
+
+  /**
+   * Runs an outermost event. Returns false if it ended early, because a copy failed an invariant.
+   */
+  boolean runGuarded(Runnable event) {
+    try {
+      event.run();
+      return true;
+    } catch (CopyInvariantException violation) {
+      CopyFailures.handleViolation(this, violation);
+      return false;
     }
   }
 }

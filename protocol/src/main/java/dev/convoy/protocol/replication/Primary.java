@@ -8,51 +8,50 @@ import dev.convoy.model.proto.StoredCommit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The primary's part in one term: the election, the global checkpoint and the reports. */
-final class Primary {
+/** The winner of a term's election: it advances the global checkpoint, reports and hands over. */
+final class Primary implements CopyRole {
   private final NodeContext node;
   private final ShardCopy copy;
   private final long term;
   private final LeaseKeeper leaseKeeper = new LeaseKeeper();
   private final ToLongFunction<String> durableEndOfVoter = this::findDurableEnd;
   private final Set<String> bootstrappedVoters = new HashSet<>();
-  private Phase phase = Phase.CANDIDATE;
-  private long termStart;
+  private final long termStart;
+  private boolean active;
   private boolean termDurable;
   private long previousLogEnd;
   private @Nullable String nominee;
   private boolean reportDue;
-  private boolean restoreAttempted;
-  private boolean discardsCommit;
+
   private boolean pausedForHandover;
 
-  private enum Phase {
-    CANDIDATE,
-    /** Has the best log, but inherited records are not committed until a majority joins. */
-    ELECTED,
-    ACTIVE,
-    RESIGNED
-  }
+  /**
+   * The last stored commit that was compared with the log, and the last that was no prefix of it.
+   */
+  private @Nullable StoredCommit comparedCommit;
+
+  private @Nullable StoredCommit foreignCommit;
 
   Primary(NodeContext node, ShardCopy copy) {
     this.node = node;
     this.copy = copy;
     this.term = copy.getPlacement().getTerm();
+    this.termStart = copy.log.getEnd();
+    this.previousLogEnd = termStart;
   }
 
-  boolean isElected() {
-    return phase == Phase.ELECTED || phase == Phase.ACTIVE;
+  @Override
+  public Kind getKind() {
+    return active ? Kind.ACTIVE_PRIMARY : Kind.ELECTED_PRIMARY;
   }
 
   boolean isActive() {
-    return phase == Phase.ACTIVE;
+    return active;
   }
 
   /** Returns whether all voters are subscribed, and no handover is pending. */
@@ -79,40 +78,18 @@ final class Primary {
     return sessions;
   }
 
-  void countVotes() {
-    if (phase != Phase.CANDIDATE || copy.isRebuilding()) {
-      return;
-    }
-    ShardPlacement placement = copy.getPlacement();
-    // Nothing precedes the first term, and its primary has not restarted.
-    String winner =
-        term == 1
-            ? node.nodeName
-            : Election.findWinner(
-                placement, collectVotes(), voter -> !node.state.nodes().containsKey(voter));
-    if (!node.nodeName.equals(winner)) {
-      nominate(winner);
-    } else if (copy.log.getEnd() < placement.getCommit().getEnd()) {
-      restoreOrDiscardCommit();
-    } else {
-      startTerm(copy.log.getHistory());
-    }
-  }
-
+  /** Logs the start of the term, as the successor of the terms in {@code history}. */
   void startTerm(TermHistory history) {
-    phase = Phase.ELECTED;
-    nominee = null;
-    termStart = copy.log.getEnd();
-    previousLogEnd = termStart;
-
     copy.log.reset(
         termStart,
         history.startTerm(term, termStart),
-        () -> {
-          termDurable = true;
-          copy.stopAbstaining();
-          updateCommittedEnd();
-        });
+        () ->
+            copy.handleEvent(
+                () -> {
+                  termDurable = true;
+                  copy.stopAbstaining();
+                  updateCommittedEnd();
+                }));
   }
 
   /**
@@ -125,13 +102,7 @@ final class Primary {
         || bootstrappedVoters.add(voter);
   }
 
-  /** Gives up the term for good and asks the controller for a new one. */
-  void resign() {
-    phase = Phase.RESIGNED;
-    nominate(node.nodeName);
-  }
-
-  /** Returns whether the log is frozen, so that a successor can draw level. */
+  /** Returns whether the log is frozen, so that a successor can catch up. */
   boolean isHandingOver() {
     return node.shuttingDown ? copy.getPlacement().getVotersCount() > 1 : pausedForHandover;
   }
@@ -161,18 +132,17 @@ final class Primary {
   }
 
   void updateCommittedEnd() {
-    if (!isElected()) {
-      return;
-    }
+
     long end = Quorum.findMajorityValue(copy.getPlacement(), durableEndOfVoter);
     // Below termStart a voter's last term is still an old one, and a later election could lose it.
     if (end >= termStart) {
       copy.commit(end);
-      if (phase == Phase.ELECTED) {
-        phase = Phase.ACTIVE;
+      if (!active) {
+        active = true;
         reportDue = true;
         copy.status.allowReadsFrom(termStart);
-        copy.advance();
+        copy.setRole(this, false);
+        copy.reconcileRole();
       }
     }
   }
@@ -189,45 +159,45 @@ final class Primary {
 
   void requestConfirmation(long number) {
     for (Feed feed : copy.feeds) {
-      if (isOfThisTerm(feed)) {
+      if (feed.isVoterOf(term)) {
         feed.session.requestConfirmation(number);
       }
     }
   }
 
-  /** Adds what the controller has yet to record: when it is new, and again if {@code repeat}. */
-  void collectReports(boolean repeat, List<ShardReport> reports) {
+  @Override
+  public void collectReports(boolean repeat, List<ShardReport> reports) {
     if (!repeat && !reportDue) {
       return;
     }
     reportDue = false;
     if (nominee != null) {
-      reports.add(createReport().setNominatePrimary(nominee).build());
+      reports.add(copy.createReport().setNominatePrimary(nominee).build());
     }
-    // A diverged voter cannot join until it has rebuilt, and only an active primary uploads again.
-    boolean blockedByDamage =
-        repeat && phase == Phase.ELECTED && copy.getPlacement().getDamagedObjectsCount() > 0;
-    if (blockedByDamage || (discardsCommit && phase == Phase.CANDIDATE)) {
-      reports.add(createReport().setCommit(StoredCommit.getDefaultInstance()).build());
+    if (repeat && !active && isBlockedByStoredCommit()) {
+      reports.add(copy.createReport().setCommit(StoredCommit.getDefaultInstance()).build());
     }
     if (!isActive()) {
       return;
     }
     ShardPlacement placement = copy.getPlacement();
+    if (placement.getRepairTerm() > 0) {
+      reports.add(copy.createReport().setRepairFinished(true).build());
+    }
     if (placement.getOutgoingVotersCount() > 0) {
-      reports.add(createReport().setVoterChangeCommitted(true).build());
+      reports.add(copy.createReport().setVoterChangeCommitted(true).build());
     }
     for (String learner : placement.getLearnersList()) {
-      // Under load a learner is never level, so it only has to reach the end of the last check.
+      // Under load a learner always lags, so it only has to reach the end of the last check.
       if (findDurableEnd(learner) >= previousLogEnd) {
-        reports.add(createReport().setLearnerCaughtUp(learner).build());
+        reports.add(copy.createReport().setLearnerCaughtUp(learner).build());
       }
     }
     previousLogEnd = copy.log.getEnd();
     List<RetentionLease> leases = leaseKeeper.computeLeases(copy, node.host);
     if (!leases.equals(placement.getLeasesList())) {
       reports.add(
-          createReport().setLeases(RetentionLeases.newBuilder().addAllLeases(leases)).build());
+          copy.createReport().setLeases(RetentionLeases.newBuilder().addAllLeases(leases)).build());
     }
   }
 
@@ -237,39 +207,24 @@ final class Primary {
   }
 
   /**
-   * A stored commit beyond every log was imported and never installed, so no copy here can upload
-   * it again. After a failed download it is discarded if another region has its operations.
+   * A diverged voter cannot join until it has rebuilt, and only an active primary uploads again. So
+   * the stored commit must be discarded if it is damaged, or if it is not a prefix of this log, as
+   * after a predecessor's unfinished rollback. The voter then replays this copy's history.
    */
-  private void restoreOrDiscardCommit() {
-    ShardPlacement placement = copy.getPlacement();
-    if (restoreAttempted && (copy.getIndex().hasFollow() || placement.getTailSourcesCount() > 0)) {
-      reportDue |= !discardsCommit;
-      discardsCommit = true;
-    } else {
-      restoreAttempted = true;
-      copy.startRebuild(new RebuildRequest(term, false, "", null, placement.getCommit()));
+  private boolean isBlockedByStoredCommit() {
+    StoredCommit commit = copy.getPlacement().getCommit();
+    if (commit.getEnd() > 0 && !commit.equals(comparedCommit)) {
+      comparedCommit = commit;
+      copy.log.readDigest(
+          commit.getEnd(),
+          digest -> foreignCommit = digest != null && digest == commit.getDigest() ? null : commit);
     }
+    return copy.getPlacement().getDamagedObjectsCount() > 0 || commit.equals(foreignCommit);
   }
 
-  private void nominate(@Nullable String voter) {
+  private void nominate(String voter) {
     reportDue |= !Objects.equals(nominee, voter);
     nominee = voter;
-  }
-
-  private ShardReport.Builder createReport() {
-    return ShardReport.newBuilder().setKey(copy.shardId.toKey()).setTerm(term);
-  }
-
-  private Map<String, LogSummary> collectVotes() {
-    Map<String, LogSummary> votes = new TreeMap<>();
-    for (Feed feed : copy.feeds) {
-      String voter = feed.session.receiver.node();
-      if (isOfThisTerm(feed) && Quorum.isVoter(copy.getPlacement(), voter)) {
-        votes.put(voter, feed.subscriberLog);
-      }
-    }
-    votes.put(node.nodeName, copy.summarizeLog());
-    return votes;
   }
 
   private long findMajoritySessionValue(long ownValue, ToLongFunction<SourceSession> getValue) {
@@ -296,14 +251,10 @@ final class Primary {
     // The newest feed counts: one from the voter's previous address may not have timed out yet.
     for (int index = copy.feeds.size() - 1; index >= 0; index--) {
       Feed feed = copy.feeds.get(index);
-      if (isOfThisTerm(feed) && feed.session.receiver.node().equals(voter)) {
+      if (feed.isVoterOf(term) && feed.getSubscriber().equals(voter)) {
         return feed;
       }
     }
     return null;
-  }
-
-  private boolean isOfThisTerm(Feed feed) {
-    return feed.mode == Wire.Mode.VOTER && feed.term == term;
   }
 }

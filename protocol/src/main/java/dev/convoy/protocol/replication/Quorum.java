@@ -15,8 +15,35 @@ final class Quorum {
         || placement.getOutgoingVotersList().contains(node);
   }
 
+  /** Returns whether {@code node} takes uncommitted records. */
+  static boolean isVoterOrLearner(ShardPlacement placement, String node) {
+    return isVoter(placement, node) || placement.getLearnersList().contains(node);
+  }
+
+  static boolean holdsCopy(ShardPlacement placement, String node) {
+    return isVoterOrLearner(placement, node) || placement.getSearchReplicasList().contains(node);
+  }
+
   static boolean hasMajority(ShardPlacement placement, Predicate<String> condition) {
     return findMajorityValue(placement, voter -> condition.test(voter) ? 1 : 0) == 1;
+  }
+
+  /**
+   * Returns whether the voters that satisfy {@code condition} can be the only holders of a
+   * committed operation. Both before and during a change, a commit needs a majority of the original
+   * set. That is the outgoing one, unless the controller has reversed a removal and so brought the
+   * leaving voter back.
+   */
+  static boolean couldHaveCommitted(ShardPlacement placement, Predicate<String> condition) {
+    List<String> voters = placement.getVotersList();
+    List<String> outgoing = placement.getOutgoingVotersList();
+    boolean isReversed =
+        voters.contains(placement.getLeavingVoter())
+            && !outgoing.contains(placement.getLeavingVoter());
+    return findMedian(
+            outgoing.isEmpty() || isReversed ? voters : outgoing,
+            voter -> condition.test(voter) ? 1 : 0)
+        == 1;
   }
 
   static boolean isUnanimous(ShardPlacement placement, Predicate<String> condition) {

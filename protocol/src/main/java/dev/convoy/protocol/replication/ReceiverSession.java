@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** This node's subscriptions at one source node. The counterpart is {@link SourceSession}. */
 final class ReceiverSession {
@@ -30,6 +31,7 @@ final class ReceiverSession {
   private long sentFrameCount;
   private long receivedFrameCount;
   private long unreportedBytes;
+  private boolean isWindowRevoked;
   private long lastVouchNanos = CopyStatus.NEVER;
 
   private record PulledBatch(long handle, long end, int byteCount, long receivedNanos) {}
@@ -89,9 +91,13 @@ final class ReceiverSession {
     if (output.length() == 0) {
       return;
     }
+    if (node.host.isDiskFull() != isWindowRevoked) {
+      isWindowRevoked = !isWindowRevoked;
+      int windowBytes = node.settings.sessionWindowBytes();
+      grantCredit(isWindowRevoked ? -windowBytes : windowBytes);
+    }
     if (unreportedBytes > 0 && !node.host.isCongested()) {
-      Wire.writeTag(output, Wire.ReceiverMessage.CONSUMED, 0);
-      output.writeVarLong(unreportedBytes);
+      grantCredit(unreportedBytes);
       unreportedBytes = 0;
     }
     var header = new Wire.Header(Wire.FrameType.FROM_RECEIVER, id, sourceId, sentFrameCount++);
@@ -135,6 +141,12 @@ final class ReceiverSession {
     return true;
   }
 
+  /** Negative credit stops the records of all feeds. Votes and freshness continue to flow. */
+  private void grantCredit(long byteCount) {
+    Wire.writeTag(output, Wire.ReceiverMessage.CONSUMED, 0);
+    output.writeVarLong(byteCount);
+  }
+
   private void acknowledge(long frameNumber) {
     Wire.writeTag(output, Wire.ReceiverMessage.DURABLE, 0);
     output.writeVarLong(frameNumber);
@@ -147,11 +159,15 @@ final class ReceiverSession {
 
   private void readMessage(ByteReader input) {
     long tag = input.readVarLong();
-    long handle = Wire.decodeHandle(tag);
-    Subscription subscription = subscriptions.get(handle);
-    if (subscription != null) {
-      subscription.activateCopy();
+    Subscription subscription = subscriptions.get(Wire.decodeHandle(tag));
+    if (subscription == null) {
+      handleMessage(tag, null, input);
+    } else {
+      subscription.handleEvent(() -> handleMessage(tag, subscription, input));
     }
+  }
+
+  private void handleMessage(long tag, @Nullable Subscription subscription, ByteReader input) {
     switch (Wire.decodeType(tag, Wire.SOURCE_MESSAGES)) {
       case START -> {
         FeedStart start = FeedStart.read(input);
@@ -169,7 +185,10 @@ final class ReceiverSession {
         if (subscription != null && crossCluster) {
           uncommittedBatches.add(
               new PulledBatch(
-                  handle, subscription.getLogEnd(), records.length, node.host.getNanoTime()));
+                  Wire.decodeHandle(tag),
+                  subscription.getLogEnd(),
+                  records.length,
+                  node.host.getNanoTime()));
         } else {
           unreportedBytes += records.length;
         }

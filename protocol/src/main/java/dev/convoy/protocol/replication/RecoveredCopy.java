@@ -7,16 +7,23 @@ import dev.convoy.model.ShardId;
 public final class RecoveredCopy {
   private final ShardId shardId;
   private final long copyId;
-  final LogWindow window;
+  private final long flushedEnd;
+  private final long flushedDigest;
+
+  /** Starts at the flushed end, unless files are missing. */
+  LogWindow window;
+
   TermHistory history = TermHistory.EMPTY;
   long committedEnd;
 
-  // Only the last reset counts: an earlier one may cover records that were truncated afterwards.
-  private long lastResetEnd;
+  /** False if the window must be written to the write-ahead log before it counts as durable. */
+  boolean isLogged = true;
 
   public RecoveredCopy(ShardId shardId, long copyId, long flushedEnd, long flushedDigest) {
     this.shardId = shardId;
     this.copyId = copyId;
+    this.flushedEnd = flushedEnd;
+    this.flushedDigest = flushedDigest;
     this.window = new LogWindow(flushedEnd, flushedDigest);
   }
 
@@ -28,18 +35,35 @@ public final class RecoveredCopy {
     return copyId;
   }
 
+  public long getFlushedEnd() {
+    return flushedEnd;
+  }
+
   public long getEnd() {
     return window.getEnd();
   }
 
   /** Returns whether the log proves that the disk has lost committed operations of this copy. */
-  public boolean hasLostOperations() {
-    return Math.max(committedEnd, lastResetEnd) > window.getEnd();
+  boolean hasLostOperations() {
+    return window.getStart() > flushedEnd || committedEnd > window.getEnd();
+  }
+
+  LogSummary summarizeLog() {
+    return new LogSummary(
+        history.limitTo(getEnd()),
+        getEnd(),
+        Math.max(committedEnd, window.getStart()),
+        true,
+        null,
+        0);
   }
 
   void replayAppend(RecordBatch batch, long loggedCommittedEnd) {
     committedEnd = Math.max(committedEnd, loggedCommittedEnd);
-    // Any other batch is flushed already, or is truncated by a later entry, or follows lost files.
+    // A batch after a gap either follows lost files or is truncated by a later entry.
+    if (batch.firstSeqNo() > window.getEnd()) {
+      restartWindow(batch.firstSeqNo());
+    }
     long end = window.getEnd();
     if (batch.end() > end && batch.findOffset(end) >= 0) {
       window.append(batch.slice(end, batch.end()));
@@ -47,8 +71,28 @@ public final class RecoveredCopy {
   }
 
   void replayReset(long end, TermHistory loggedHistory) {
-    lastResetEnd = end;
-    window.truncate(Math.max(end, window.getStart()));
+    if (end < window.getStart() || end > window.getEnd()) {
+      restartWindow(Math.max(end, flushedEnd));
+    } else {
+      window.truncate(end);
+    }
     history = loggedHistory;
+  }
+
+  /**
+   * Ends a replay that stopped at damage. The files may be newer than the replayed entries, so
+   * those count only if they show that the flushed prefix was committed, and hence that they
+   * continue it.
+   */
+  void detachFromDamagedLog() {
+    isLogged = false;
+    if (committedEnd < flushedEnd || hasLostOperations()) {
+      replayReset(flushedEnd, TermHistory.EMPTY);
+      committedEnd = flushedEnd;
+    }
+  }
+
+  private void restartWindow(long start) {
+    window = new LogWindow(start, flushedDigest);
   }
 }

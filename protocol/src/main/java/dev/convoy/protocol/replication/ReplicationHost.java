@@ -4,6 +4,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardReport;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The clock and node-wide effects of a {@link ReplicationNode}. No method blocks or reenters it.
@@ -24,8 +25,30 @@ public interface ReplicationHost {
   /** Submits reports to the controller. They are repeated for as long as they are needed. */
   void report(List<ShardReport> reports);
 
-  /** Creates an empty copy. */
+  /** Creates an empty copy, which has no files until it flushes. */
   CopyHost createCopy(ShardId shardId);
+
+  /** Prepares to replace the current copy of {@code shardId}. */
+  RebuildHost createRebuildHost(ShardId shardId);
+
+  /**
+   * Stops a copy, and atomically moves its files and a {@link SavedLog} of its entries from {@code
+   * flushedEnd} on, including those of the next {@link ReplicationNode#flush}, out of use. Retries
+   * until that is durable. {@code callback} then gets a bound on all the logs that the disk records
+   * as lost for the shard.
+   */
+  void setAside(ShardId shardId, long copyId, long flushedEnd, Consumer<LostLog> callback);
+
+  /**
+   * Deletes all that was set aside for {@code shardId}, before any later {@link #setAside} of it.
+   */
+  void deleteSetAside(ShardId shardId);
+
+  /** Logs and counts an event. */
+  void onEvent(ReplicationEvent event);
+
+  /** Returns whether the disk is too full for more records from other nodes. */
+  boolean isDiskFull();
 
   boolean hasWriteLease();
 

@@ -34,11 +34,12 @@ public final class ReplicationNode {
 
   private static final int TICKS_PER_MAINTENANCE = 10;
 
-  private final NodeContext node;
+  final NodeContext node;
   private long tickCount;
 
   /**
-   * Creates a node. Restore its copies, then give it a state before any other event.
+   * Creates a node. Restore its copies with a {@link BootValidator}, then give it a state before
+   * any other event.
    *
    * @param sessionId the controller's id for this boot
    */
@@ -47,14 +48,22 @@ public final class ReplicationNode {
     this.node = new NodeContext(nodeName, sessionId, settings, host);
   }
 
-  /**
-   * Adds a copy from the disk.
-   *
-   * @param reliable whether the node's latest boot shut down cleanly on this disk and listed the
-   *     copy in {@link #listReliableCopies} with the log end that it has now
-   */
-  public void restoreCopy(RecoveredCopy recovered, CopyHost host, boolean reliable) {
-    node.copies.put(recovered.getShardId(), new ShardCopy(node, recovered, host, !reliable));
+  ShardCopy restoreCopy(RecoveredCopy recovered, CopyHost host, boolean mayVote) {
+    return new ShardCopy(node, recovered, host, !mayVote);
+  }
+
+  void restoreFailedCopy(CopyFailure failure, long flushedEnd) {
+    node.host.onEvent(
+        new ReplicationEvent(
+            ReplicationEvent.Type.DAMAGE,
+            failure.shardId(),
+            0,
+            "setting the copy aside: " + failure.cause()));
+    CopyFailures.setAside(node, failure, flushedEnd);
+  }
+
+  void restoreDamage(ShardId shardId, LostLog lostLog) {
+    node.damagedShards.restoreDamage(shardId, lostLog);
   }
 
   /**
@@ -70,27 +79,19 @@ public final class ReplicationNode {
     ClusterState previous = node.state;
     node.state = state;
     for (ShardId shardId : listAffectedShards(previous, delta)) {
-      ShardPlacement placement = state.shards().get(shardId);
-      IndexInfo index = state.indices().get(shardId.indexUuid());
-      ShardCopy copy = node.copies.get(shardId);
-      if (placement != null && index != null && holdsCopy(placement)) {
-        if (copy == null) {
-          long freshAtNanos =
-              isNewIndex(previous, index) ? previousStateFreshAtNanos : CopyStatus.NEVER;
-          copy = createCopy(shardId, placement, previous, freshAtNanos);
-        }
-        copy.updatePlacement(placement, index);
-      } else if (copy != null) {
-        copy.close();
-        node.copies.remove(shardId);
-        node.releaseUnusedFeedList(shardId);
-        copy.host.delete();
-      }
+      node.runGuarded(() -> updateShard(shardId, previous, previousStateFreshAtNanos));
     }
   }
 
-  /** Handles a frame from {@link ReplicationHost#send}. A malformed one ends only its session. */
+  /**
+   * Handles a frame from {@link ReplicationHost#send}. A malformed one, or one of an unknown
+   * version, throws and ends only its session.
+   */
   public void onFrame(Sender sender, byte[] frame) {
+    node.runGuarded(() -> handleFrame(sender, frame));
+  }
+
+  private void handleFrame(Sender sender, byte[] frame) {
     var input = new ByteReader(frame);
     Wire.Header header = Wire.Header.read(input);
     if (header.type() == Wire.FrameType.FROM_RECEIVER) {
@@ -109,7 +110,7 @@ public final class ReplicationNode {
     if (!copy.isWritable()) {
       throw new IllegalStateException("shard " + shardId + " does not take writes on this node");
     }
-    copy.append(records);
+    node.runGuarded(() -> copy.handleEvent(() -> copy.append(records)));
   }
 
   /**
@@ -129,24 +130,19 @@ public final class ReplicationNode {
 
   /** Every log frame up to the one with {@code ticket} has been fsynced. */
   public void onDurable(long ticket) {
-    node.logWriter.onDurable(ticket);
+    boolean isComplete;
+    do {
+      isComplete = node.runGuarded(() -> node.logWriter.onDurable(ticket));
+    } while (!isComplete);
   }
 
-  /** Replaces a copy with the durable result of {@link CopyHost#startRebuild}. */
-  public void onRebuilt(RecoveredCopy replacement, CopyHost host) {
-    getCopy(replacement.getShardId()).finishRebuild();
-    replaceCopy(replacement, host, true);
+  /** Applies the {@link CopyFailurePolicy}. A repeated or outdated report changes nothing. */
+  public void onCopyFailed(CopyFailure failure) {
+    CopyFailures.handleFailure(node, failure);
   }
 
-  /** Keeps a copy as it is. It subscribes again within a second. */
-  public void onRebuildAborted(ShardId shardId) {
-    getCopy(shardId).finishRebuild();
-  }
-
-  /** Replaces a corrupt copy with an empty one, which abstains until it has caught up. */
-  public void onCopyLost(ShardId shardId) {
-    CopyHost host = node.host.createCopy(shardId);
-    replaceCopy(new RecoveredCopy(shardId, host.getCopyId(), 0, 0), host, false);
+  public List<DamagedCopy> listDamagedCopies() {
+    return node.damagedShards.listCopies(node.activity.activeCopies);
   }
 
   public void tick() {
@@ -160,12 +156,12 @@ public final class ReplicationNode {
     }
     node.confirmations.completeRequests();
     List<ShardReport> reports = new ArrayList<>();
-    node.activity.activateExpiredLeases(node.host.getWallTimeMillis(), node.copies);
+
     if (hasWriteLease) {
       node.activity.confirmIdlePrimaries(nowNanos);
     }
     for (ShardCopy copy : List.copyOf(node.activity.activeCopies)) {
-      copy.tick(nowNanos, hasWriteLease, maintenance, reports);
+      node.runGuarded(() -> copy.tick(nowNanos, hasWriteLease, maintenance, reports));
     }
     if (!reports.isEmpty()) {
       node.host.report(reports);
@@ -189,27 +185,26 @@ public final class ReplicationNode {
   }
 
   /**
-   * Writes one log frame that supersedes all earlier ones, once it is durable and each copy has
-   * been deleted or has flushed up to the end returned for it. Call it directly after {@link
-   * #flush}.
-   *
-   * @return the required flushed end by copy id
+   * Writes the checkpoint of {@link LogRetention}, and returns the end that each copy must flush.
    */
-  public Map<Long, Long> writeCheckpoint() {
-    Map<Long, Long> requiredEnds = new LinkedHashMap<>();
+  Map<ShardCopy, Long> writeCheckpoint() {
+    Map<ShardCopy, Long> requiredEnds = new LinkedHashMap<>();
     for (ShardCopy copy : node.copies.values()) {
-      requiredEnds.put(copy.host.getCopyId(), copy.log.writeCheckpoint());
+      if (!node.damagedShards.isSettingAside(copy.shardId)) {
+        requiredEnds.put(copy, copy.log.writeCheckpoint());
+      }
     }
     node.logWriter.flush();
     return requiredEnds;
   }
 
-  /** Stops writes and pulls on this node's primaries and passes each to a level voter. */
+  /**
+   * Stops writes and pulls on this node's primaries and passes each to a voter that has caught up.
+   */
   public void startHandover() {
     node.shuttingDown = true;
-    for (ShardCopy copy : node.copies.values()) {
-      copy.activate();
-      copy.advance();
+    for (ShardCopy copy : List.copyOf(node.copies.values())) {
+      node.runGuarded(() -> copy.handleEvent(copy::reconcileRole));
     }
   }
 
@@ -257,6 +252,7 @@ public final class ReplicationNode {
     Set<ShardId> shardIds = new LinkedHashSet<>();
     if (previous.version() == 0) {
       shardIds.addAll(node.state.shards().keySet());
+      shardIds.addAll(node.damagedShards.getShardIds());
     }
     if (previous.version() == 0 || delta.getNodesCount() + delta.getRemovedNodesCount() > 0) {
       shardIds.addAll(node.copies.keySet());
@@ -271,10 +267,33 @@ public final class ReplicationNode {
     return shardIds;
   }
 
-  private boolean holdsCopy(ShardPlacement placement) {
-    return Quorum.isVoter(placement, node.nodeName)
-        || placement.getLearnersList().contains(node.nodeName)
-        || placement.getSearchReplicasList().contains(node.nodeName);
+  private void updateShard(ShardId shardId, ClusterState previous, long previousStateFreshAtNanos) {
+    ShardPlacement placement = node.state.shards().get(shardId);
+    IndexInfo index = node.state.indices().get(shardId.indexUuid());
+    ShardCopy existing = node.copies.get(shardId);
+    if (placement == null || index == null || !Quorum.holdsCopy(placement, node.nodeName)) {
+      if (existing != null) {
+        existing.handleEvent(existing::close);
+        node.releaseUnusedFeedList(shardId);
+        existing.host.delete();
+      }
+      // A voter leaves the placement only after the remaining ones have committed without it.
+      node.damagedShards.deleteDamage(shardId);
+      return;
+    }
+    ShardCopy copy =
+        existing != null
+            ? existing
+            : createCopy(
+                shardId,
+                placement,
+                previous,
+                isNewIndex(previous, index) ? previousStateFreshAtNanos : CopyStatus.NEVER);
+    copy.handleEvent(() -> copy.updatePlacement(placement, index));
+    CopyFailure degradation = node.damagedShards.findDegradation(shardId);
+    if (degradation != null) {
+      onCopyFailed(degradation);
+    }
   }
 
   /** Returns whether the leader created {@code index} after {@code previous} was last fresh. */
@@ -300,21 +319,14 @@ public final class ReplicationNode {
             && !previous.shards().containsKey(shardId)
             && Quorum.isVoter(placement, node.nodeName);
     CopyHost host = node.host.createCopy(shardId);
-    restoreCopy(new RecoveredCopy(shardId, host.getCopyId(), 0, 0), host, isFoundingVoter);
+    ShardCopy copy =
+        restoreCopy(new RecoveredCopy(shardId, host.getCopyId(), 0, 0), host, isFoundingVoter);
     // Readers see the copy at once, so its first mark precedes the permission to read it.
     host.getStatus().recordFreshness(freshAtNanos, 0, 0);
     if (isFoundingVoter) {
       host.getStatus().allowReadsFrom(0);
     }
-    return getCopy(shardId);
-  }
-
-  private void replaceCopy(RecoveredCopy replacement, CopyHost host, boolean rebuilt) {
-    ShardCopy previous = getCopy(replacement.getShardId());
-    previous.close();
-    restoreCopy(replacement, host, false);
-    getCopy(replacement.getShardId()).succeed(previous, rebuilt);
-    previous.host.delete();
+    return copy;
   }
 
   private ShardCopy getCopy(ShardId shardId) {

@@ -3,15 +3,20 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One copy of a shard on this node: reconciles its role, source and feeds with its placement. */
+/**
+ * One copy of a shard on this node: reconciles its {@link CopyRole}, source and feeds with its
+ * placement. Every event but a tick enters through {@link #handleEvent}.
+ */
 final class ShardCopy {
   private static final long UNKNOWN_END = Long.MAX_VALUE;
+  private static final long MIN_REBUILD_BACKOFF_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MAX_REBUILD_BACKOFF_NANOS = Duration.ofSeconds(8).toNanos();
 
   final ShardId shardId;
   final CopyHost host;
@@ -23,20 +28,31 @@ final class ShardCopy {
   private final Runnable durableListener = this::onDurable;
   private ShardPlacement placement = ShardPlacement.getDefaultInstance();
   private IndexInfo index = IndexInfo.getDefaultInstance();
-  private @Nullable Primary primary;
+  private CopyRole role = CopyRole.Passive.UNASSIGNED;
+
+  /** The kind of {@link #role} at the last {@link #setRole}. */
+  private CopyRole.Kind roleKind = role.getKind();
+
   private @Nullable Subscription subscription;
-  private @Nullable RebuildRequest rebuild;
-  // The copy may have lost what it acknowledged, until its log is durable up to catchUpEnd.
+  private @Nullable Rebuild rebuild;
+  private long rebuildBackoffNanos;
+
+  /** Whether the copy may have lost what it acknowledged. A search replica always abstains. */
   private boolean abstaining;
+
+  /** The end of the source's log when it accepted the subscription. */
   private long catchUpEnd = UNKNOWN_END;
+
   private boolean writable;
   private boolean preferOwnZone = true;
   private @Nullable IdleGroup idleGroup;
   private boolean hadRecentEvent = true;
+  private int eventDepth;
 
   // The epoch whose leader lists the index as complete, or 0.
   private long completeEpoch;
 
+  /** Creates a copy and registers it with the node, in place of any closed one. */
   ShardCopy(NodeContext node, RecoveredCopy recovered, CopyHost host, boolean abstaining) {
     this.node = node;
     this.shardId = recovered.getShardId();
@@ -46,7 +62,28 @@ final class ShardCopy {
     this.feeds = node.getFeeds(shardId);
     this.abstaining = abstaining;
     status.setKnownCommittedEnd(log.getCommittedEnd());
+    node.copies.put(shardId, this);
     node.activity.activeCopies.add(this);
+  }
+
+  /**
+   * Runs {@code event} on an active copy, keeps the copy active for at least one maintenance
+   * interval, and checks its invariants. Calls may nest.
+   */
+  void handleEvent(Runnable event) {
+    hadRecentEvent = true;
+    if (idleGroup != null) {
+      node.activity.activate(this, idleGroup);
+    }
+    eventDepth++;
+    try {
+      event.run();
+    } finally {
+      eventDepth--;
+    }
+    if (eventDepth == 0) {
+      checkInvariants();
+    }
   }
 
   ShardPlacement getPlacement() {
@@ -58,23 +95,23 @@ final class ShardCopy {
   }
 
   boolean isElected() {
-    return primary != null && primary.isElected();
+    return role instanceof Primary;
+  }
+
+  boolean isClosed() {
+    return role == CopyRole.Passive.CLOSED;
+  }
+
+  boolean isQuarantined() {
+    return role instanceof Candidate candidate && candidate.isBlockedByLoss();
   }
 
   @Nullable Primary findActivePrimary() {
-    return status.isActivePrimary() ? primary : null;
+    return role instanceof Primary primary && primary.isActive() ? primary : null;
   }
 
   @Nullable Primary findLeaderPrimary() {
     return index.hasFollow() ? null : findActivePrimary();
-  }
-
-  /** Keeps this copy active for at least one maintenance interval. */
-  void activate() {
-    hadRecentEvent = true;
-    if (idleGroup != null) {
-      node.activity.activate(this, idleGroup);
-    }
   }
 
   void setIdleGroup(@Nullable IdleGroup group) {
@@ -89,7 +126,7 @@ final class ShardCopy {
   }
 
   boolean grantBootstrapAttempt(String subscriber) {
-    return primary == null || primary.grantBootstrapAttempt(subscriber);
+    return !(role instanceof Primary primary) || primary.grantBootstrapAttempt(subscriber);
   }
 
   boolean isWritable() {
@@ -100,86 +137,108 @@ final class ShardCopy {
     return rebuild != null;
   }
 
+  boolean isBeingReplaced() {
+    return rebuild != null && rebuild.isInstalling();
+  }
+
+  /** Returns whether the log is durable up to where its source's was when it subscribed. */
+  boolean hasCaughtUp() {
+    return log.getDurableEnd() >= catchUpEnd;
+  }
+
   LogSummary summarizeLog() {
-    return log.summarize(abstaining);
+    return log.summarize(abstaining, node.damagedShards.findLostLog(shardId));
   }
 
   void stopAbstaining() {
     abstaining = false;
   }
 
+  ShardReport.Builder createReport() {
+    return ShardReport.newBuilder().setKey(shardId.toKey()).setTerm(placement.getTerm());
+  }
+
+  void emitEvent(ReplicationEvent.Type type, String detail) {
+    node.host.onEvent(new ReplicationEvent(type, shardId, placement.getTerm(), detail));
+  }
+
+  /** The only assignment of the role. */
+  void setRole(CopyRole next, boolean isNewTerm) {
+    if (!roleKind.canBecome(next.getKind(), isNewTerm)) {
+      throw new CopyInvariantException(
+          shardId,
+          "role %s cannot become %s in term %d"
+              .formatted(roleKind, next.getKind(), placement.getTerm()));
+    }
+    role = next;
+    roleKind = next.getKind();
+    if (roleKind == CopyRole.Kind.ACTIVE_PRIMARY) {
+      status.recordActivation(placement.getTerm(), log.getEnd());
+    } else {
+      setWritable(false);
+    }
+    status.setActivePrimary(roleKind == CopyRole.Kind.ACTIVE_PRIMARY);
+  }
+
   void updatePlacement(ShardPlacement newPlacement, IndexInfo newIndex) {
-    activate();
-    boolean termChanged = newPlacement.getTerm() != placement.getTerm();
+    boolean isNewTerm = newPlacement.getTerm() != placement.getTerm();
     placement = newPlacement;
     index = newIndex;
     updateCompleteEpoch();
-    if (termChanged) {
-      detachFeeds();
-      setWritable(false);
+    if (isNewTerm) {
+      enterTerm();
+    } else if (role instanceof CopyRole.Passive passive && passive != getPassiveRole()) {
+      setRole(getPassiveRole(), false);
       catchUpEnd = UNKNOWN_END;
-      preferOwnZone = true;
-      boolean isPrimary = placement.getPrimary().equals(node.nodeName);
-      // A backup's download stays useful under another primary.
-      if (isPrimary || primary != null || (rebuild != null && rebuild.diverged())) {
-        cancelRebuild();
-      }
-      primary = isPrimary ? new Primary(node, this) : null;
-    } else if (primary != null && isRebuildingFromFormerUpstream()) {
+    } else if (isElected() && rebuild != null && rebuild.isFromFormerUpstream()) {
       // The import may still record a stored commit. A new term fences that report.
       cancelRebuild();
-      primary.resign();
-      detachFeeds();
+      resign("the upstream changed during a rebuild");
     }
-    advance();
+    reconcileRole();
   }
 
-  /** Continues where {@code previous}, which this copy replaces, stopped. */
-  void succeed(ShardCopy previous, boolean rebuilt) {
-    placement = previous.placement;
-    index = previous.index;
-    updateCompleteEpoch();
-    if (rebuilt
-        && previous.status.isReadable(previous.log.getCommittedEnd())
-        && (index.hasFollow() || log.getEnd() >= previous.log.getCommittedEnd())) {
-      status.setStale(true);
-      status.allowReadsFrom(0);
-    }
-    if (previous.primary != null) {
-      primary = new Primary(node, this);
-      if (!rebuilt) {
-        primary.resign();
-      } else if (previous.isElected()) {
-        // An election would prefer the backups' logs, which the upstream has just refused.
-        primary.startTerm(previous.log.getHistory());
-      }
-    }
-    advance();
+  /**
+   * Closes this copy and continues with {@code replacement}, which abstains until it has caught up.
+   *
+   * @param rebuilt false if this copy failed
+   */
+  void replaceWith(RecoveredCopy replacement, CopyHost replacementHost, boolean rebuilt) {
+    CopyRole previousRole = role;
+    close();
+    var successor = new ShardCopy(node, replacement, replacementHost, true);
+    successor.handleEvent(() -> successor.inheritStateFrom(this, previousRole, rebuilt));
   }
 
   /** Takes every step that the current placement, votes and checkpoints allow. Idempotent. */
-  void advance() {
-    if (primary != null) {
-      primary.countVotes();
+  void reconcileRole() {
+    if (rebuild == null
+        && !isElected()
+        && node.damagedShards.isSalvageDue(shardId, placement, node.nodeName)) {
+      closeSubscription();
+      scheduleRebuild(null);
     }
-    boolean active = primary != null && primary.isActive();
-    status.setActivePrimary(active);
-    if (active) {
-      status.recordActivation(placement.getTerm(), log.getEnd());
+    if (role instanceof Candidate candidate && candidate.countVotes()) {
+      becomePrimary(log.getHistory());
     }
-    if (active && !index.hasFollow()) {
+    boolean leads = findLeaderPrimary() != null;
+    if (leads) {
       status.setStale(false);
     }
+    finishRepairIfDue();
     updateSubscription();
-    setWritable(active && !index.hasFollow() && !isHandoverPending());
-    attachFeeds();
+    setWritable(leads && !isHandoverPending());
+    // Backwards, because a refused feed removes itself.
+    for (int position = feeds.size() - 1; position >= 0; position--) {
+      feeds.get(position).attachIfReady(this);
+    }
   }
 
   void onFeedAdded(Feed feed) {
-    if (primary != null && feed.mode == Wire.Mode.FOLLOWER) {
+    if (role instanceof Primary primary && feed.mode == Wire.Mode.FOLLOWER) {
       primary.requestReport();
     }
-    advance();
+    reconcileRole();
   }
 
   void updateSubscription() {
@@ -194,7 +253,7 @@ final class ShardCopy {
 
   /** Unless the caller reopens it, the subscription is retried in the next maintenance tick. */
   void closeSubscription() {
-    activate();
+    checkActive();
     if (subscription != null) {
       subscription.close();
       subscription = null;
@@ -207,18 +266,32 @@ final class ShardCopy {
     closeSubscription();
   }
 
-  void adoptSourceLog(FeedStart start, boolean votes) {
-    // Where the source knows no terms, truncation cannot tell committed records from others.
-    boolean truncatesBlindly =
-        start.fromSeqNo() < log.getEnd() && start.history().findTerm(start.fromSeqNo()) == 0;
-    abstaining |= !votes || truncatesBlindly;
-    catchUpEnd = votes ? start.catchUpEnd() : UNKNOWN_END;
+  /** A follower's primary keeps its own terms, and its log is already known to be a prefix. */
+  void adoptUpstreamLog(FeedStart start) {
+    catchUpEnd = start.catchUpEnd();
+    status.recordUpstreamMatch(placement.getTerm());
+  }
+
+  void adoptSourceLog(FeedStart start) {
+    if (start.fromSeqNo() < log.getEnd()) {
+      emitEvent(
+          ReplicationEvent.Type.TRUNCATION,
+          "from end " + log.getEnd() + " to " + start.fromSeqNo());
+      // Where the source knows no terms, truncation cannot tell committed records from others.
+      if (start.history().findTerm(start.fromSeqNo()) == 0 && !abstaining) {
+        abstaining = true;
+        emitEvent(
+            ReplicationEvent.Type.ABSTENTION, "the truncated records may have been committed");
+      }
+    }
+    abstaining |= role == CopyRole.Passive.SEARCH_REPLICA;
+    catchUpEnd = start.catchUpEnd();
     status.allowReadsFrom(start.catchUpEnd());
     log.reset(start.fromSeqNo(), start.history(), durableListener);
   }
 
   void append(RecordBatch batch) {
-    activate();
+    checkActive();
     log.append(batch, durableListener);
     for (Feed feed : feeds) {
       // Other feeds are pulled by their probes, which batches them.
@@ -229,12 +302,13 @@ final class ShardCopy {
   }
 
   void updateCommittedEnd() {
-    if (primary != null) {
+    if (role instanceof Primary primary) {
       primary.updateCommittedEnd();
     }
   }
 
   void commit(long end) {
+    checkActive();
     if (log.commit(end)) {
       raiseKnownCommittedEnd(end);
       if (writable) {
@@ -257,44 +331,53 @@ final class ShardCopy {
   }
 
   void startRebuild(RebuildRequest request) {
-    rebuild = request;
     status.setStale(true);
     // A follower's extra operations were acknowledged by a former leader, so they stay readable.
     if (request.diverged() && !index.hasFollow()) {
       status.refuseReads();
     }
-    host.startRebuild(request);
+    scheduleRebuild(request);
   }
 
-  /** Ends a rebuild that the host has finished or aborted. */
-  void finishRebuild() {
+  /** Unless it is replaced, the copy subscribes again within a second. */
+  void finishRebuild(boolean failed) {
     rebuild = null;
+    rebuildBackoffNanos =
+        failed
+            ? Math.clamp(
+                2 * rebuildBackoffNanos, MIN_REBUILD_BACKOFF_NANOS, MAX_REBUILD_BACKOFF_NANOS)
+            : 0;
     closeSubscription();
   }
 
   boolean isHandoverPending() {
-    return primary != null && primary.isActive() && primary.isHandingOver();
+    Primary primary = findActivePrimary();
+    return primary != null && primary.isHandingOver();
   }
 
+  /** Visits an active copy. This is no event, so it does not keep the copy active. */
   void tick(long nowNanos, boolean hasWriteLease, boolean maintenance, List<ShardReport> reports) {
-    evictAppliedRecords();
-    if (primary != null) {
+    log.evictAppliedRecords(feeds, node.settings.retainedBytes());
+    if (rebuild != null) {
+      rebuild.startIfDue();
+    }
+    if (role instanceof Primary primary) {
       primary.advanceHandover(maintenance);
     }
     if (maintenance) {
-      advance();
+      reconcileRole();
       if (subscription != null) {
         subscription.reportProgress();
       }
     }
-    int reportCount = reports.size();
-    if (primary != null) {
-      if (findLeaderPrimary() != null && hasWriteLease) {
-        status.recordFreshness(
-            primary.findConfirmedAtNanos(nowNanos), log.getCommittedEnd(), host.getAppliedEnd());
-      }
-      primary.collectReports(maintenance, reports);
+    Primary primary = findLeaderPrimary();
+    if (primary != null && hasWriteLease) {
+      status.recordFreshness(
+          primary.findConfirmedAtNanos(nowNanos), log.getCommittedEnd(), host.getAppliedEnd());
     }
+    int reportCount = reports.size();
+    role.collectReports(maintenance, reports);
+    checkInvariants();
     if (maintenance) {
       // A report is repeated until the controller has recorded it.
       if (!hadRecentEvent && reports.size() == reportCount) {
@@ -306,14 +389,99 @@ final class ShardCopy {
 
   /** Withdraws this copy from the protocol. */
   void close() {
-    activate();
-    node.activity.activeCopies.remove(this);
+    setRole(CopyRole.Passive.CLOSED, false);
     cancelRebuild();
     closeSubscription();
     detachFeeds();
-    setWritable(false);
-    status.setActivePrimary(false);
     log.close();
+    node.removeCopy(this);
+  }
+
+  private void checkActive() {
+    if (idleGroup != null) {
+      throw new CopyInvariantException(shardId, "an idle copy changed outside handleEvent");
+    }
+  }
+
+  private void checkInvariants() {
+    if (isClosed()) {
+      return;
+    }
+    log.checkInvariants();
+    boolean isConsistent =
+        role.getKind() == roleKind
+            && (role instanceof CopyRole.Passive) != placement.getPrimary().equals(node.nodeName)
+            && (!writable
+                || (findLeaderPrimary() != null && subscription == null && rebuild == null));
+    if (!isConsistent) {
+      throw new CopyInvariantException(
+          shardId,
+          "role %s contradicts primary [%s], writable %b, subscribed %b, rebuilding %b"
+              .formatted(
+                  role.getKind(),
+                  placement.getPrimary(),
+                  writable,
+                  subscription != null,
+                  rebuild != null));
+    }
+  }
+
+  private CopyRole.Passive getPassiveRole() {
+    return Quorum.isVoterOrLearner(placement, node.nodeName)
+        ? CopyRole.Passive.BACKUP
+        : CopyRole.Passive.SEARCH_REPLICA;
+  }
+
+  private void enterTerm() {
+    boolean wasPassive = role instanceof CopyRole.Passive;
+    boolean isPrimary = placement.getPrimary().equals(node.nodeName);
+    if (role == CopyRole.Passive.UNASSIGNED
+        && abstaining
+        && Quorum.isVoter(placement, node.nodeName)) {
+      emitEvent(
+          ReplicationEvent.Type.ABSTENTION,
+          "the log, with end " + log.getEnd() + ", may lack acknowledged records");
+    }
+    detachFeeds();
+    setRole(isPrimary ? new Candidate(node, this) : getPassiveRole(), true);
+    catchUpEnd = UNKNOWN_END;
+    preferOwnZone = true;
+    rebuildBackoffNanos = 0;
+    if (isPrimary || !wasPassive || (rebuild != null && !rebuild.isUsefulInNextTerm())) {
+      cancelRebuild();
+    }
+  }
+
+  private void inheritStateFrom(ShardCopy previous, CopyRole previousRole, boolean rebuilt) {
+    placement = previous.placement;
+    index = previous.index;
+    updateCompleteEpoch();
+    enterTerm();
+    if (rebuilt
+        && previous.status.isReadable(previous.log.getCommittedEnd())
+        && (index.hasFollow() || log.getEnd() >= previous.log.getCommittedEnd())) {
+      status.setStale(true);
+      status.allowReadsFrom(0);
+    }
+    if (role instanceof Candidate && (!rebuilt || previousRole instanceof ResignedPrimary)) {
+      resign("the copy was replaced");
+    } else if (previousRole instanceof Primary) {
+      // An election would prefer the backups' logs, which the upstream has just refused.
+      becomePrimary(previous.log.getHistory());
+    }
+    reconcileRole();
+  }
+
+  private void becomePrimary(TermHistory history) {
+    var primary = new Primary(node, this);
+    setRole(primary, false);
+    primary.startTerm(history);
+  }
+
+  private void resign(String reason) {
+    setRole(new ResignedPrimary(this), false);
+    detachFeeds();
+    emitEvent(ReplicationEvent.Type.RESIGNATION, reason);
   }
 
   /** A mark from before a former leader's tail was recovered does not cover that tail. */
@@ -332,43 +500,51 @@ final class ShardCopy {
     if (rebuild != null
         || log.getWindow().getByteCount() > 0
         || !feeds.stream().allMatch(Feed::isIdle)
-        || (primary != null && !primary.isIdle())
+        || !(role instanceof CopyRole.Passive
+            || (role instanceof Primary primary && primary.isIdle()))
         || !host.isIdle()) {
       return;
     }
-    for (RetentionLease lease : placement.getLeasesList()) {
-      if (primary != null && lease.getIdleSinceMillis() != 0) {
-        node.activity.addLeaseExpiry(
-            shardId, lease.getIdleSinceMillis() + node.host.getLeasePeriodMillis(index));
-      }
-    }
     Primary leaderPrimary = findLeaderPrimary();
     if (leaderPrimary != null) {
-      node.activity.tryDeactivate(this, leaderPrimary.listVoterSessions());
+      node.activity.tryDeactivate(
+          this, new IdleGroup.VoterSessions(leaderPrimary.listVoterSessions()));
     } else if (subscription != null && subscription.isIdle()) {
-      node.activity.tryDeactivate(this, subscription.getSession());
+      node.activity.tryDeactivate(this, new IdleGroup.Source(subscription.getSession()));
     }
   }
 
   private @Nullable SourceTarget findTarget() {
-    if (primary == null) {
+    if (isClosed() || node.damagedShards.isSettingAside(shardId)) {
+      return null;
+    }
+    if (role instanceof CopyRole.Passive) {
       return SourceTarget.findInCluster(node.state, placement, node.nodeName, preferOwnZone);
     }
     boolean hasCapacity = log.getWindow().getByteCount() <= node.settings.maxBufferedBytes();
-    return primary.isActive() && !primary.isHandingOver() && hasCapacity
+    return findActivePrimary() != null && !isHandoverPending() && hasCapacity
         ? SourceTarget.findUpstream(index, placement)
         : null;
   }
 
-  private boolean isRebuildingFromFormerUpstream() {
-    String remoteCluster = rebuild == null ? null : rebuild.remoteCluster();
-    return remoteCluster != null && !remoteCluster.equals(index.getFollow().getRemoteCluster());
+  private void scheduleRebuild(@Nullable RebuildRequest request) {
+    rebuild = new Rebuild(node, this, request, node.host.getNanoTime() + rebuildBackoffNanos);
+    rebuild.startIfDue();
   }
 
   private void cancelRebuild() {
-    if (rebuild != null) {
-      finishRebuild();
-      host.cancelRebuild();
+    if (rebuild != null && rebuild.tryCancel()) {
+      finishRebuild(false);
+    }
+  }
+
+  private void finishRepairIfDue() {
+    LostLog lostLog = node.damagedShards.findLostLog(shardId);
+    if (lostLog != null && CopyFailurePolicy.isRepaired(this, lostLog)) {
+      node.damagedShards.deleteDamage(shardId);
+      emitEvent(
+          ReplicationEvent.Type.REPAIR,
+          "a log with end " + log.getEnd() + " replaces one with " + lostLog);
     }
   }
 
@@ -385,38 +561,21 @@ final class ShardCopy {
   }
 
   private void onDurable() {
-    if (log.getDurableEnd() >= catchUpEnd) {
+    handleEvent(this::processDurableEnd);
+  }
+
+  private void processDurableEnd() {
+    if (abstaining && role == CopyRole.Passive.BACKUP && hasCaughtUp()) {
       abstaining = false;
+      finishRepairIfDue();
     }
     updateCommittedEnd();
   }
 
-  // Both loops run backwards because a refused feed removes itself.
-  private void attachFeeds() {
-    for (int position = feeds.size() - 1; position >= 0; position--) {
-      feeds.get(position).attachIfReady(this);
-    }
-  }
-
   private void detachFeeds() {
+    // Backwards, because a refused feed removes itself.
     for (int position = feeds.size() - 1; position >= 0; position--) {
       feeds.get(position).detach();
-    }
-  }
-
-  private void evictAppliedRecords() {
-    LogWindow window = log.getWindow();
-    if (window.getByteCount() == 0) {
-      return;
-    }
-    long appliedEnd = host.getAppliedEnd();
-    long retainedFrom = appliedEnd;
-    for (Feed feed : feeds) {
-      retainedFrom = Math.min(retainedFrom, feed.getRetainedFrom());
-    }
-    window.evictBefore(retainedFrom);
-    if (window.getByteCount() > node.settings.retainedBytes()) {
-      window.evictBefore(appliedEnd);
     }
   }
 }

@@ -2,10 +2,16 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One copy's log and its checkpoints. Every change goes to the write-ahead log, and records reach
  * the index once they are both committed and locally durable.
+ *
+ * <p>Invariant: {@code window.start <= deliveredEnd == min(committedEnd, durableEnd)}, and neither
+ * checkpoint exceeds the end.
  */
 final class ShardLog {
   /** The host checks its memory budget between batches, so a replayed log must not be one batch. */
@@ -28,9 +34,24 @@ final class ShardLog {
     this.writer = writer;
     this.window = recovered.window;
     this.history = recovered.history;
-    this.durableEnd = window.getEnd();
+    this.durableEnd = recovered.isLogged ? window.getEnd() : window.getStart();
     this.deliveredEnd = window.getStart();
-    commit(Math.clamp(recovered.committedEnd, deliveredEnd, durableEnd));
+    commit(Math.clamp(recovered.committedEnd, deliveredEnd, getEnd()));
+    if (!recovered.isLogged) {
+      writeCheckpoint();
+      awaitDurable(() -> {});
+    }
+  }
+
+  void checkInvariants() {
+    if (window.getStart() > deliveredEnd
+        || deliveredEnd != Math.min(committedEnd, durableEnd)
+        || Math.max(committedEnd, durableEnd) > getEnd()) {
+      throw new CopyInvariantException(
+          shardId,
+          "the log window [%d, %d) has delivered end %d, committed end %d and durable end %d"
+              .formatted(window.getStart(), getEnd(), deliveredEnd, committedEnd, durableEnd));
+    }
   }
 
   LogWindow getWindow() {
@@ -53,11 +74,22 @@ final class ShardLog {
     return durableEnd;
   }
 
-  LogSummary summarize(boolean abstaining) {
-    return new LogSummary(history.limitTo(getEnd()), getEnd(), committedEnd, abstaining, 0);
+  LogSummary summarize(boolean abstaining, @Nullable LostLog lostLog) {
+    return new LogSummary(
+        history.limitTo(getEnd()),
+        getEnd(),
+        committedEnd,
+        abstaining || lostLog != null,
+        lostLog,
+        0);
   }
 
   void append(RecordBatch batch, Runnable onDurable) {
+    if (batch.firstSeqNo() != getEnd()) {
+      throw new CopyInvariantException(
+          shardId,
+          "a batch starts at %d, but the log ends at %d".formatted(batch.firstSeqNo(), getEnd()));
+    }
     window.append(batch);
     writer.writeAppend(host.getCopyId(), batch, committedEnd);
     awaitDurable(onDurable);
@@ -66,9 +98,8 @@ final class ShardLog {
   /** Atomically discards the uncommitted records from {@code end} on and adopts a history. */
   void reset(long end, TermHistory newHistory, Runnable onDurable) {
     if (end < committedEnd) {
-      throw new IllegalStateException(
-          "shard %s: truncation to %d is below committed end %d"
-              .formatted(shardId, end, committedEnd));
+      throw new CopyInvariantException(
+          shardId, "truncation to %d is below committed end %d".formatted(end, committedEnd));
     }
     window.truncate(end);
     history = newHistory;
@@ -99,6 +130,34 @@ final class ShardLog {
       writer.writeAppend(host.getCopyId(), rest, committedEnd);
     }
     return deliveredEnd;
+  }
+
+  /**
+   * Releases applied records, but keeps up to {@code retainedBytes} that {@code feeds} still need.
+   */
+  void evictAppliedRecords(List<Feed> feeds, int retainedBytes) {
+    if (window.getByteCount() == 0) {
+      return;
+    }
+    long appliedEnd = host.getAppliedEnd();
+    long retainedFrom = appliedEnd;
+    for (Feed feed : feeds) {
+      retainedFrom = Math.min(retainedFrom, feed.getRetainedFrom());
+    }
+    window.evictBefore(retainedFrom);
+    if (window.getByteCount() > retainedBytes) {
+      window.evictBefore(appliedEnd);
+    }
+  }
+
+  /** Yields, now or later, the digest before {@code seqNo}, or null if no record starts there. */
+  void readDigest(long seqNo, Consumer<@Nullable Long> callback) {
+    if (seqNo >= window.getStart()) {
+      callback.accept(window.findDigest(seqNo));
+    } else {
+      host.readHistory(
+          seqNo, 0, slice -> callback.accept(slice == null ? null : slice.digestBefore()));
+    }
   }
 
   private void awaitDurable(Runnable onDurable) {

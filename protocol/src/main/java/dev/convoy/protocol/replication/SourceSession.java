@@ -218,14 +218,20 @@ final class SourceSession {
     var feed =
         new Feed(node, this, handle, shardId, mode, input.readVarLong(), LogSummary.read(input));
     ShardCopy copy = node.copies.get(shardId);
-    if (copy != null) {
-      copy.activate();
-    }
-    feeds.put(handle, feed);
-    activeFeeds.add(feed);
-    node.getFeeds(shardId).add(feed);
-    if (copy != null) {
-      copy.onFeedAdded(feed);
+    Runnable addFeed =
+        () -> {
+          feeds.put(handle, feed);
+          activeFeeds.add(feed);
+          node.getFeeds(shardId).add(feed);
+        };
+    if (copy == null) {
+      addFeed.run();
+    } else {
+      copy.handleEvent(
+          () -> {
+            addFeed.run();
+            copy.onFeedAdded(feed);
+          });
     }
   }
 
@@ -244,7 +250,7 @@ final class SourceSession {
       if (canVouch(group.getFreshAtNanos(), newestNanos)) {
         oldestNanos = Math.min(oldestNanos, group.getFreshAtNanos());
       } else {
-        List.copyOf(idleFeeds.getOrDefault(group, Set.of())).forEach(Feed::activateCopy);
+        List.copyOf(idleFeeds.getOrDefault(group, Set.of())).forEach(Feed::leaveIdleGroup);
       }
     }
     for (Feed feed : activeFeeds) {

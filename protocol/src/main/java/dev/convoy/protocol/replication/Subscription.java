@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.StoredCommit;
 
 /** One copy's intake of history from its source. The counterpart is {@link Feed}. */
@@ -32,6 +33,9 @@ final class Subscription {
       summary =
           summary.withEndDigest(requireNonNull(copy.log.getWindow().findDigest(summary.end())));
     }
+    if (target.mode() != Wire.Mode.VOTER || !FeatureLevel.BRANCHES.isActive(node.state.cluster())) {
+      summary = summary.withoutLostLog();
+    }
     this.handle = session.subscribe(this, copy.shardId, target, summary);
   }
 
@@ -52,8 +56,8 @@ final class Subscription {
     session.setIdle(this, idle);
   }
 
-  void activateCopy() {
-    copy.activate();
+  void handleEvent(Runnable event) {
+    copy.handleEvent(event);
   }
 
   long getLogEnd() {
@@ -71,8 +75,11 @@ final class Subscription {
   }
 
   void restart() {
-    copy.closeSubscription();
-    copy.updateSubscription();
+    copy.handleEvent(
+        () -> {
+          copy.closeSubscription();
+          copy.updateSubscription();
+        });
   }
 
   void onStart(FeedStart start) {
@@ -84,9 +91,9 @@ final class Subscription {
     started = true;
     copy.status.setStale(false);
     if (isFollower()) {
-      copy.status.recordUpstreamMatch(target.term());
+      copy.adoptUpstreamLog(start);
     } else {
-      copy.adoptSourceLog(start, target.mode() == Wire.Mode.VOTER);
+      copy.adoptSourceLog(start);
     }
   }
 

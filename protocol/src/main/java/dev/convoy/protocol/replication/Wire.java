@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.VersionRange;
 import dev.convoy.model.proto.StoredCommit;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.List;
  */
 final class Wire {
   private static final int FORMAT_VERSION = 2;
+  private static final VersionRange READABLE_VERSIONS =
+      new VersionRange("a replication frame", 2, FORMAT_VERSION);
   private static final int TYPE_BITS = 3;
 
   static final List<ReceiverMessage> RECEIVER_MESSAGES = List.of(ReceiverMessage.values());
@@ -35,7 +38,7 @@ final class Wire {
     PROGRESS,
     /** Everything up to a source frame is fsynced, for every subscription that is still open. */
     DURABLE,
-    /** Returns flow control credit. */
+    /** Returns flow control credit, or takes it back if negative. */
     CONSUMED,
     /** Pulls committed history and asks for a VOUCH. Echoes the time of the previous one. */
     PROBE,
@@ -84,10 +87,7 @@ final class Wire {
    */
   record Header(FrameType type, long receiverId, long sourceId, long frameNumber) {
     static Header read(ByteReader input) {
-      int version = input.readByte();
-      if (version != FORMAT_VERSION) {
-        throw new CorruptDataException("unsupported replication frame version " + version);
-      }
+      READABLE_VERSIONS.checkVersion(input.readByte());
       return new Header(
           readEnum(input, FrameType.values()),
           input.readVarLong(),

@@ -163,7 +163,7 @@ class FollowerCreditTest {
         case "getNanoTime" -> nowNanos;
         case "getWallTimeMillis", "getLeasePeriodMillis", "getCopyId", "getAppliedEnd" -> 0L;
         case "hasWriteLease" -> true;
-        case "isCongested", "isIdle" -> false;
+        case "isCongested", "isIdle", "isDiskFull" -> false;
         case "getStatus" -> status;
         case "createCopy" -> createHost(CopyHost.class);
         case "apply" -> appliedCount += ((RecordBatch) arguments[0]).operationCount();
@@ -177,7 +177,7 @@ class FollowerCreditTest {
           ReplicationNode receiver = nodes.get((String) arguments[0]).replication;
           yield deliveries.add(() -> receiver.onFrame(sender, (byte[]) arguments[2]));
         }
-        case "report", "startWrites", "acknowledgeWrites" -> null;
+        case "report", "onEvent", "startWrites", "acknowledgeWrites" -> null;
         default -> throw new UnsupportedOperationException(method.getName());
       };
     }

@@ -151,12 +151,14 @@ public final class ConfigParser {
     var limits =
         new Limits(
             section.getByteSize("max_body_size", "100mb"),
-            section.getByteSize("low_free_disk", "2gb"),
-            section.getByteSize("min_free_disk", "512mb"));
+            section.findByteSize("low_free_disk"),
+            section.findByteSize("min_free_disk"));
     if (limits.maxBodySize() == 0 || limits.maxBodySize() > MAX_BODY_LIMIT_BYTES) {
       throw section.createError("max_body_size", "must be from 1b to 200mb");
     }
-    if (limits.minFreeDisk() > limits.lowFreeDisk()) {
+    if (limits.minFreeDisk() != null
+        && limits.lowFreeDisk() != null
+        && limits.minFreeDisk() > limits.lowFreeDisk()) {
       throw section.createError("min_free_disk", "must not exceed low_free_disk");
     }
     return limits;

@@ -116,6 +116,10 @@ final class ConfigSection {
     return address;
   }
 
+  @Nullable Long findByteSize(String key) {
+    return getString(key, "").isEmpty() ? null : getByteSize(key, "");
+  }
+
   long getByteSize(String key, String defaultValue) {
     try {
       return Quantities.parseByteSize(prefix + key, getString(key, defaultValue));

@@ -32,10 +32,10 @@ public record NodeConfig(
   /**
    * Resource limits in bytes.
    *
-   * @param lowFreeDisk below this much free space, the node receives no new copies
-   * @param minFreeDisk below this much free space, the node's primaries refuse writes
+   * @param lowFreeDisk see {@link DiskWatermarks}; null for the default
+   * @param minFreeDisk see {@link DiskWatermarks}; null for the default
    */
-  public record Limits(long maxBodySize, long lowFreeDisk, long minFreeDisk) {}
+  public record Limits(long maxBodySize, @Nullable Long lowFreeDisk, @Nullable Long minFreeDisk) {}
 
   /** What {@code _traffic} charges per 10^9 bytes, in any one currency. */
   public record Prices(double crossZonePerGb, double crossRegionPerGb, double objectStorePerGb) {}

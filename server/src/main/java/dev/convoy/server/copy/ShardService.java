@@ -53,6 +53,7 @@ public interface ShardService {
     /**
      * Returns whether this copy has not been fresh since it was created or opened, so that readers
      * should prefer another. Ends 30 s after the first call, because the leader may be unreachable.
+     * Also true while the copy lags because its disk is exhausted.
      */
     boolean isSettling();
 
@@ -85,7 +86,7 @@ public interface ShardService {
 
     CompletableFuture<@Nullable Void> forceMerge(int maxSegmentCount);
 
-    /** Reports a failed read of the index. If its files are corrupt, the copy is rebuilt. */
+    /** Reports a failed read of the index. If its files are corrupt, the copy counts as damaged. */
     void reportFailure(Throwable failure);
   }
 

@@ -2,7 +2,10 @@ package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.server.copy.ShardService;
 import java.io.IOException;
@@ -13,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +41,7 @@ final class CopyMaintenance {
   private static final long MAX_INITIAL_LAG = 20_000;
 
   private final ShardContext context;
-  private final ShardService.LocalCopy copy;
+  private final HostedCopy copy;
   // Randomized, because a rollover makes hundreds of shards idle at once.
   private final long idleNanos =
       ThreadLocalRandom.current().nextLong(MAX_IDLE_NANOS / 4, MAX_IDLE_NANOS);
@@ -61,13 +65,14 @@ final class CopyMaintenance {
     void run() throws IOException;
   }
 
-  CopyMaintenance(ShardContext context, ShardService.LocalCopy copy) {
+  CopyMaintenance(ShardContext context, HostedCopy copy) {
     this.context = context;
     this.copy = copy;
   }
 
   /** Starts whatever is due. Called on the protocol loop. */
   void poll(long nowNanos) {
+    context.loop.checkCurrentThread();
     ShardIndex index = copy.getIndex();
     if (index.pollSearched()) {
       searchIdleAtNanos = nowNanos + SEARCH_IDLE_NANOS;
@@ -87,7 +92,7 @@ final class CopyMaintenance {
     }
 
     Long dueNanos = mergeAtNanos;
-    if (dueNanos != null && nowNanos - dueNanos >= 0) {
+    if (dueNanos != null && nowNanos - dueNanos >= 0 && hasSpaceForMerge()) {
       startExclusively(
           merging,
           () -> {
@@ -141,17 +146,25 @@ final class CopyMaintenance {
     return isWarmingUp;
   }
 
+  /** Leaves the last of the disk space to the logs. */
   void startFlush() {
-    if (copy.getIndex().getFlushedEnd() < copy.getIndex().getAppliedEnd()) {
+    if (!context.diskSpace.isExhausted()
+        && copy.getIndex().getFlushedEnd() < copy.getIndex().getAppliedEnd()) {
       startExclusively(flushing, this::flush);
     }
   }
 
   CompletableFuture<@Nullable Void> flushAndUpload() {
+    if (context.diskSpace.isExhausted()) {
+      return refuseOnFullDisk();
+    }
     return flush().thenCompose(_ -> uploadOnRequest());
   }
 
   CompletableFuture<@Nullable Void> forceMergeAndUpload(int maxSegmentCount) {
+    if (!hasSpaceForMerge()) {
+      return refuseOnFullDisk();
+    }
     return runAsync(() -> copy.getIndex().forceMerge(maxSegmentCount), context.mergers)
         .thenCompose(_ -> uploadOnRequest());
   }
@@ -165,12 +178,30 @@ final class CopyMaintenance {
   }
 
   private CompletableFuture<?> flush() {
-    return runAsync(copy.getIndex()::flush, context.flushers).thenRun(this::scheduleMerge);
+    return runAsync(
+            copy.getIndex()::flush,
+            context.flushers,
+            failure -> copy.failures.reportStepFailure(CopyFailureReporter.Step.FLUSH, failure))
+        .thenRun(
+            () -> {
+              copy.failures.reportStepSuccess(CopyFailureReporter.Step.FLUSH);
+              scheduleMerge();
+            });
   }
 
-  /**
-   * All copies of a shard fill up together. A majority hides a busy disk only if they take turns.
-   */
+  private boolean hasSpaceForMerge() {
+    NodeInfo self = context.metadata.getState().nodes().get(context.nodeName);
+    return !context.diskSpace.isExhausted()
+        && (self == null || self.getDiskLevel() != NodeInfo.DiskLevel.FULL);
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> refuseOnFullDisk() {
+    return CompletableFuture.failedFuture(
+        ConvoyException.overloaded(
+            "the disk of node [" + context.nodeName + "] is below [limits.min_free_disk]"));
+  }
+
+  /** Delays the merge by a random time, so that a shard's copies do not merge simultaneously. */
   private void scheduleMerge() {
     if (mergeAtNanos == null) {
       mergeAtNanos =
@@ -225,9 +256,20 @@ final class CopyMaintenance {
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                LOGGER.warn("upload of shard {} failed: {}", copy.getShardId(), failure.toString());
+                handleUploadFailure(failure);
               }
             });
+  }
+
+  private void handleUploadFailure(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof ShardReadException localFailure) {
+        copy.reportFailure(localFailure.getFailure());
+        return;
+      }
+    }
+    // The store's client logs an outage once, and shows it in health.
+    LOGGER.debug("upload of shard {} failed: {}", copy.getShardId(), failure.toString());
   }
 
   private @Nullable ShardPlacement findPlacement() {
@@ -235,12 +277,17 @@ final class CopyMaintenance {
   }
 
   private CompletableFuture<?> runAsync(IndexOperation operation, Executor executor) {
+    return runAsync(operation, executor, copy::reportFailure);
+  }
+
+  private static CompletableFuture<?> runAsync(
+      IndexOperation operation, Executor executor, Consumer<Throwable> failureHandler) {
     return CompletableFuture.runAsync(
         () -> {
           try {
             operation.run();
-          } catch (IOException | RuntimeException failure) {
-            copy.reportFailure(failure);
+          } catch (IOException | RuntimeException | InternalError failure) {
+            failureHandler.accept(failure);
             throw new CompletionException(failure);
           }
         },

@@ -1,151 +1,288 @@
 package dev.convoy.server.shard;
 
+import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.ShardIndex;
-import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.index.engine.segment.CommitVerifier;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.replication.CopyHost;
+import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.replication.SavedLog;
+import dev.convoy.server.copy.FailStop;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.reconcile.PrefixRollback;
 import dev.convoy.server.store.CommitStore;
+import dev.convoy.storage.DurableFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Downloads a stored commit beside a copy, then swaps the two atomically. */
-final class CopyRebuild {
+/**
+ * The store and disk I/O of one rebuild. The protocol loop starts each step, and none runs on it.
+ */
+final class CopyRebuild implements RebuildHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyRebuild.class);
 
   private final ShardContext context;
+  private final HostedCopy previous;
   private final ShardId shardId;
-  private final Path directory;
-  // Confined to the protocol loop, like every step below.
-  private CompletableFuture<?> currentStep = CompletableFuture.completedFuture(false);
-  private boolean cancelled;
+  private final long copyId;
+  private final Path salvageDirectory;
 
-  private CopyRebuild(ShardContext context, ShardId shardId) {
+  // Confined to the protocol loop.
+  private Path stagingDirectory;
+  private CompletableFuture<?> storeRequest = CompletableFuture.completedFuture(false);
+  private CompletableFuture<?> currentStep = storeRequest;
+
+  CopyRebuild(ShardContext context, HostedCopy previous) {
     this.context = context;
-    this.shardId = shardId;
-    this.directory = context.directory.getRebuildDirectory(shardId);
+    this.previous = previous;
+    this.shardId = previous.getShardId();
+    this.copyId = context.protocol.allocateCopyId();
+    this.salvageDirectory = context.directory.getScratchDirectory().resolve("salvage-" + copyId);
+    this.stagingDirectory = salvageDirectory;
   }
 
-  static CopyRebuild start(
-      ShardContext context, ShardId shardId, ShardIndex index, RebuildRequest request) {
-    LOGGER.info(
-        "rebuilding shard {} from the stored commit at end {}: {}",
-        shardId,
-        request.commit().getEnd(),
-        request.diverged() ? "its history diverged" : "the history that it needs is not retained");
-    var rebuild = new CopyRebuild(context, shardId);
-    CompletableFuture<Boolean> rollback = rebuild.storeSharedPrefix(index, request);
-    rebuild.runAfter(
-        rollback,
-        () ->
-            rebuild.runAfter(
-                rollback.join() ? rollback : rebuild.adoptUpstreamCommit(request),
-                rebuild::download));
-    return rebuild;
+  @Override
+  public void storeSharedPrefix(RebuildRequest request, Callback<Boolean> callback) {
+    deliverResult(
+        context.commitStore == null
+            ? CompletableFuture.completedFuture(false)
+            : callStore(
+                store ->
+                    new PrefixRollback(
+                            context.engineResources,
+                            context.transport,
+                            store,
+                            context.directory.getScratchDirectory())
+                        .storeSharedPrefix(shardId, previous.getIndex(), request)),
+        callback);
   }
 
-  void cancel() {
-    cancelled = true;
-    currentStep.cancel(false);
-  }
-
-  private CompletableFuture<Boolean> storeSharedPrefix(ShardIndex index, RebuildRequest request) {
-    if (!request.diverged() || request.remoteCluster() == null || context.commitStore == null) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return new PrefixRollback(
-            context.engineResources,
-            context.transport,
-            context.commitStore,
-            context.directory.getScratchDirectory())
-        .storeSharedPrefix(shardId, index, request);
-  }
-
-  private CompletableFuture<?> adoptUpstreamCommit(RebuildRequest request) {
-    String remoteCluster = request.remoteCluster();
-    if (remoteCluster == null) {
-      return currentStep;
-    }
-    if (request.commit().getEnd() > 0) {
-      return callStore(
-          store -> store.importCommit(shardId, request.term(), remoteCluster, request.commit()));
-    }
-    ShardReport.Builder clearCommit =
-        ShardReport.newBuilder()
-            .setKey(shardId.toKey())
-            .setTerm(request.term())
-            .setCommit(request.commit());
-    return context.metadata.submit(
-        Command.newBuilder()
-            .setReportShards(ShardReports.newBuilder().addReports(clearCommit))
-            .build());
-  }
-
-  private void download() {
-    ShardPlacement placement = context.metadata.getState().shards().get(shardId);
-    if (placement == null || placement.getCommit().getEnd() == 0) {
-      install(false);
-    } else {
-      runAfter(callStore(store -> store.download(shardId, directory)), () -> install(true));
-    }
-  }
-
-  // A restart prefers the highest copy id, so the rename must not race with a cancellation.
-  private void install(boolean downloaded) {
-    long copyId = context.allocateCopyId();
-    Path target = context.directory.getCopyDirectory(shardId, copyId);
-    try {
-      if (downloaded) {
-        DataDirectory.moveDurably(directory, target);
-      }
-      ShardIndex index = ShardEngine.open(target, shardId, context.engineResources);
-      var replacement =
-          new RecoveredCopy(shardId, copyId, index.getAppliedEnd(), DiskRecovery.readDigest(index));
-      HostedCopy previous = Objects.requireNonNull(context.copies.get(shardId));
-      HostedCopy copy = HostedCopy.install(context, shardId, copyId, index);
-      if (downloaded) {
-        // All copies of a stale follower rebuild together, so those must keep answering.
-        copy.maintenance.startPreload(previous.getState() == ShardService.State.RECOVERING);
-      }
-      context.getReplication().onRebuilt(replacement, copy);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  private CompletableFuture<?> callStore(Function<CommitStore, CompletableFuture<?>> operation) {
-    return context.commitStore == null
-        ? CompletableFuture.failedFuture(new IOException("object_store is not configured"))
-        : operation.apply(context.commitStore);
-  }
-
-  private void runAfter(CompletableFuture<?> step, Runnable next) {
-    currentStep = step;
-    var _ = step.whenComplete((_, failure) -> context.loop.execute(() -> resume(failure, next)));
-  }
-
-  private void resume(@Nullable Throwable failure, Runnable next) {
-    if (cancelled) {
+  @Override
+  public void importCommit(RebuildRequest request, Callback<StoredCommit> callback) {
+    StoredCommit commit = request.commit();
+    if (commit.getEnd() > 0) {
+      String remoteCluster = Objects.requireNonNull(request.remoteCluster());
+      deliverResult(
+          callStore(store -> store.importCommit(shardId, request.term(), remoteCluster, commit)),
+          callback);
       return;
     }
-    if (failure == null) {
-      next.run();
-    } else {
-      LOGGER.warn("the rebuild of shard {} failed and is retried: {}", shardId, failure.toString());
-      context.getReplication().onRebuildAborted(shardId);
+    ShardReport.Builder clearCommit =
+        ShardReport.newBuilder().setKey(shardId.toKey()).setTerm(request.term()).setCommit(commit);
+    Command command =
+        Command.newBuilder()
+            .setReportShards(ShardReports.newBuilder().addReports(clearCommit))
+            .build();
+    deliverResult(context.metadata.submit(command).thenApply(_ -> commit), callback);
+  }
+
+  @Override
+  public void stageStoredCommit(Callback<StagedCommit> callback) {
+    Path directory = context.directory.getRebuildDirectory(shardId);
+    stagingDirectory = directory;
+    ShardPlacement placement = context.metadata.getState().shards().get(shardId);
+    CompletableFuture<?> files =
+        placement == null || placement.getCommit().getEnd() == 0
+            ? runAsync(context.flushers, () -> stageLinks(directory, List.of()))
+            : callStore(store -> store.download(shardId, directory));
+    deliverResult(
+        files.thenCompose(_ -> runAsync(context.flushers, () -> openStagedCommit(directory))),
+        callback);
+  }
+
+  @Override
+  public void stageIntactFiles(Callback<StagedCommit> callback) {
+    stagingDirectory = salvageDirectory;
+    deliverResult(
+        runAsync(
+            context.mergers,
+            () -> {
+              DamageDirectory.SetAsideCopy source =
+                  context.directory.getDamageDirectory().findNewestCopy(shardId);
+              return openStagedCommit(
+                  stageLinks(
+                      salvageDirectory,
+                      source == null
+                          ? List.of()
+                          : CommitVerifier.listIntactPrefix(source.path(), shardId)));
+            }),
+        callback);
+  }
+
+  @Override
+  public void replaySavedLog(RecoveredCopy base, Callback<RecoveredCopy> callback) {
+    Path directory = stagingDirectory;
+    deliverResult(
+        runAsync(
+            context.mergers,
+            () -> {
+              DamageDirectory.SetAsideCopy source =
+                  context.directory.getDamageDirectory().findNewestCopy(shardId);
+              SavedLog log = source == null ? null : source.log();
+              if (log != null) {
+                try (ShardIndex index = context.openIndex(directory, shardId)) {
+                  log.replayInto(base, record -> tryApply(index, record));
+                }
+              }
+              return base;
+            }),
+        callback);
+  }
+
+  @Override
+  public void readReplacedMarks(Callback<HighWaterMarks> callback) {
+    deliverResult(
+        runAsync(
+            context.flushers,
+            () -> {
+              try {
+                previous.getIndex().getLineage();
+                return HighWaterMarks.EMPTY;
+              } catch (IOException | RuntimeException | InternalError failure) {
+                previous.reportFailure(failure);
+                throw failure;
+              }
+            }),
+        callback);
+  }
+
+  @Override
+  public void install(Callback<CopyHost> callback) {
+    Path source = stagingDirectory;
+    deliverResult(
+        runAsync(context.flushers, () -> moveIntoPlace(source)), this::publishCopy, callback);
+  }
+
+  @Override
+  public void close() {
+    storeRequest.cancel(false);
+    var _ =
+        currentStep.whenCompleteAsync(
+            (_, _) -> {
+              try {
+                IOUtils.rm(salvageDirectory);
+              } catch (IOException failure) {
+                LOGGER.warn("could not delete {}", salvageDirectory, failure);
+              }
+            },
+            context.flushers);
+  }
+
+  private static Path stageLinks(Path directory, List<Path> files) throws IOException {
+    IOUtils.rm(directory);
+    Files.createDirectories(directory);
+    for (Path file : files) {
+      Files.createLink(directory.resolve(file.getFileName()), file);
     }
+    DurableFiles.syncDirectory(directory);
+    return directory;
+  }
+
+  private StagedCommit openStagedCommit(Path directory) throws IOException {
+    try (ShardIndex index = context.openIndex(directory, shardId)) {
+      return new StagedCommit(
+          DiskRecovery.readFlushedCopy(shardId, copyId, index), HighWaterMarks.EMPTY);
+    }
+  }
+
+  private boolean tryApply(ShardIndex index, RecordBatch record) {
+    try {
+      index.apply(record);
+      return true;
+    } catch (MalformedRecordException malformed) {
+      LOGGER.error("the salvage of shard {} ends at {}", shardId, record.firstSeqNo(), malformed);
+      return false;
+    }
+  }
+
+  private ShardIndex moveIntoPlace(Path source) throws IOException {
+    Path target = context.directory.getCopyDirectory(shardId, copyId);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      DurableFiles.syncDirectory(context.directory.getShardsDirectory());
+      return context.openIndex(target, shardId);
+    } catch (IOException | RuntimeException failure) {
+      try {
+        Files.move(target, source, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncDirectory(context.directory.getShardsDirectory());
+      } catch (IOException undoFailure) {
+        // It is unknown which copy a restart would open, so neither may acknowledge anything.
+        FailStop.haltNode("the file system", undoFailure);
+      }
+      throw failure;
+    }
+  }
+
+  private CopyHost publishCopy(ShardIndex index) {
+    var copy = new HostedCopy(context, shardId, copyId, index);
+    if (index.getAppliedEnd() > 0) {
+      // All copies of a stale follower rebuild together, so those must keep answering.
+      copy.maintenance.startPreload(previous.getState() == ShardService.State.RECOVERING);
+    }
+    return CopyHostAdapter.publish(context, copy);
+  }
+
+  private <T> CompletableFuture<T> callStore(
+      Function<CommitStore, CompletableFuture<T>> operation) {
+    CompletableFuture<T> request =
+        context.commitStore == null
+            ? CompletableFuture.failedFuture(new IOException("object_store is not configured"))
+            : operation.apply(context.commitStore);
+    storeRequest = request;
+    return request;
+  }
+
+  private static <T> CompletableFuture<T> runAsync(Executor executor, IOSupplier<T> task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return task.get();
+          } catch (IOException failure) {
+            throw new CompletionException(failure);
+          }
+        },
+        executor);
+  }
+
+  private <T> void deliverResult(CompletableFuture<T> step, Callback<T> callback) {
+    deliverResult(step, Function.identity(), callback);
+  }
+
+  /** {@code convert} and {@code callback} run in one task of the protocol loop. */
+  private <T, R> void deliverResult(
+      CompletableFuture<T> step, Function<T, R> convert, Callback<R> callback) {
+    currentStep = step;
+    var _ =
+        step.whenComplete(
+            (result, failure) ->
+                context.loop.execute(
+                    () -> {
+                      if (failure == null) {
+                        callback.onSuccess(convert.apply(result));
+                      } else {
+                        callback.onFailure(failure.toString());
+                      }
+                    }));
   }
 }

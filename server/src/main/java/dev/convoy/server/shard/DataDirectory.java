@@ -1,53 +1,79 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.replication.BootRecord;
 import dev.convoy.storage.DurableFiles;
+import dev.convoy.storage.FullDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.Lock;
 import org.apache.lucene.util.IOUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The layout of a node's shard data, locked against a second process.
- *
- * <pre>
- * boot                    the {@link BootRecord}
- * wal/                    the write-ahead log
- * shards/SHARD.COPY_ID/   a copy's commit
- * rebuilds/               replacements that are not installed yet
- * scratch/                temporary files, deleted at every start
- * damaged/SHARD, wal      files that failed their checks
- * </pre>
+ * A node's shard data, locked against a second process; docs/formats-node.md has the layout. Files
+ * with other names are ignored and kept.
  */
 final class DataDirectory implements Closeable {
   static final String LOG_NAME = "wal";
+
+  private static final Pattern SHARD_NAME = Pattern.compile("[0-9a-f]{16}-\\d{1,9}");
+  private static final Pattern COPY_NAME = Pattern.compile("(" + SHARD_NAME + ")\\.(\\d{1,18})");
 
   private final Path root;
   private final Directory lockDirectory;
   private final Lock lock;
 
-  /** A directory under {@code shards}. */
+  /** A directory with the files of one copy. */
   record CopyLocation(ShardId shardId, long copyId, Path path) {}
 
+  /** Needs no disk space if a node has used {@code root} before. */
   DataDirectory(Path root) throws IOException {
     this.root = root;
     lockDirectory = FSDirectory.open(root);
     lock = lockDirectory.obtainLock("shards.lock");
-    IOUtils.rm(getScratchDirectory());
     for (String name : List.of(LOG_NAME, "shards", "rebuilds", "scratch", "damaged")) {
       Files.createDirectories(root.resolve(name));
     }
+    for (String name : FSDirectory.listAll(getScratchDirectory())) {
+      IOUtils.rm(getScratchDirectory().resolve(name));
+    }
     DurableFiles.syncDirectory(root);
+    checkHardLinks();
+  }
+
+  static List<ShardId> listShards(Path directory) throws IOException {
+    return listSubdirectories(directory, SHARD_NAME)
+        .map(name -> ShardId.parse(name.group()))
+        .toList();
+  }
+
+  static List<CopyLocation> listCopies(Path directory) throws IOException {
+    return listSubdirectories(directory, COPY_NAME)
+        .map(
+            name ->
+                new CopyLocation(
+                    ShardId.parse(name.group(1)),
+                    Long.parseLong(name.group(2)),
+                    directory.resolve(name.group())))
+        .toList();
+  }
+
+  static void moveDurably(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncDirectory(Objects.requireNonNull(target.getParent()));
   }
 
   Path getScratchDirectory() {
@@ -58,8 +84,12 @@ final class DataDirectory implements Closeable {
     return root.resolve(LOG_NAME);
   }
 
+  Path getShardsDirectory() {
+    return root.resolve("shards");
+  }
+
   Path getCopyDirectory(ShardId shardId, long copyId) {
-    return root.resolve("shards").resolve(shardId + "." + copyId);
+    return getShardsDirectory().resolve(shardId + "." + copyId);
   }
 
   /** Returns the directory for a download, which keeps its files so that a retry can resume. */
@@ -67,23 +97,16 @@ final class DataDirectory implements Closeable {
     return root.resolve("rebuilds").resolve(shardId.toString());
   }
 
-  void deleteRebuildsExcept(Set<ShardId> shardIds) throws IOException {
-    for (String name : listNames("rebuilds")) {
-      if (!shardIds.contains(ShardId.parse(name))) {
-        IOUtils.rm(getRebuildDirectory(ShardId.parse(name)));
-      }
-    }
+  DamageDirectory getDamageDirectory() {
+    return new DamageDirectory(root.resolve("damaged"), getScratchDirectory());
   }
 
-  List<CopyLocation> listCopies() throws IOException {
-    List<CopyLocation> copies = new ArrayList<>();
-    for (String name : listNames("shards")) {
-      int separator = name.indexOf('.');
-      ShardId shardId = ShardId.parse(name.substring(0, separator));
-      long copyId = Long.parseLong(name.substring(separator + 1));
-      copies.add(new CopyLocation(shardId, copyId, getCopyDirectory(shardId, copyId)));
+  void deleteRebuildsExcept(Set<ShardId> shardIds) throws IOException {
+    for (ShardId shardId : listShards(root.resolve("rebuilds"))) {
+      if (!shardIds.contains(shardId)) {
+        IOUtils.rm(getRebuildDirectory(shardId));
+      }
     }
-    return copies;
   }
 
   BootRecord readBootRecord() throws IOException {
@@ -91,34 +114,15 @@ final class DataDirectory implements Closeable {
     return Files.exists(file) ? BootRecord.decode(Files.readAllBytes(file)) : BootRecord.NONE;
   }
 
-  void writeBootRecord(BootRecord record) throws IOException {
-    Path temporary = Files.write(root.resolve("boot.tmp"), record.encode());
+  void writeBootRecord(BootRecord record, ClusterInfo cluster) throws IOException {
+    Path temporary =
+        Files.write(root.resolve("boot.tmp"), record.encode(FeatureLevel.getActiveNumber(cluster)));
     IOUtils.fsync(temporary, false);
     moveDurably(temporary, root.resolve("boot"));
   }
 
-  /** Durably marks {@code name} as damaged, and keeps {@code files} under the mark. */
-  void markDamaged(String name, @Nullable Path files) throws IOException {
-    Path mark = Files.createDirectories(getDamageMark(name));
-    DurableFiles.syncDirectory(root.resolve("damaged"));
-    if (files != null) {
-      Path target = mark.resolve(files.getFileName());
-      IOUtils.rm(target);
-      moveDurably(files, target);
-    }
-  }
-
-  Path getDamageMark(String name) {
-    return root.resolve("damaged").resolve(name);
-  }
-
-  List<String> listDamagedNames() throws IOException {
-    return listNames("damaged");
-  }
-
-  static void moveDurably(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncDirectory(Objects.requireNonNull(target.getParent()));
+  boolean isFullDisk(Throwable failure) {
+    return FullDisk.isCauseOf(failure, root);
   }
 
   @Override
@@ -126,7 +130,27 @@ final class DataDirectory implements Closeable {
     IOUtils.close(lock, lockDirectory);
   }
 
-  private List<String> listNames(String directory) throws IOException {
-    return List.of(FSDirectory.listAll(root.resolve(directory)));
+  private static Stream<Matcher> listSubdirectories(Path directory, Pattern pattern)
+      throws IOException {
+    return Stream.of(FSDirectory.listAll(directory))
+        .map(pattern::matcher)
+        .filter(name -> name.matches() && Files.isDirectory(directory.resolve(name.group())));
+  }
+
+  /** Without them writes would succeed, and every flush would fail. */
+  private void checkHardLinks() throws IOException {
+    Path file = getScratchDirectory().resolve("link-target");
+    Path link = getScratchDirectory().resolve("link");
+    try {
+      Files.createLink(link, Files.createFile(file));
+    } catch (IOException | UnsupportedOperationException failure) {
+      if (!isFullDisk(failure)) {
+        throw new IOException(
+            "the file system of data_dir [" + root + "] must support hard links: " + failure,
+            failure);
+      }
+    } finally {
+      IOUtils.deleteFilesIgnoringExceptions(file, link);
+    }
   }
 }

@@ -1,22 +1,22 @@
 package dev.convoy.server.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.FollowScope;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.protocol.replication.CopyStatus;
-import dev.convoy.protocol.replication.ReplicationNode;
-import dev.convoy.protocol.replication.ReplicationSettings;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.protocol.replication.BootValidator;
 import dev.convoy.protocol.replication.Sender;
 import dev.convoy.server.config.NodeConfig;
+import dev.convoy.server.copy.DiskSpace;
 import dev.convoy.server.copy.FailStop;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.copy.ShardWrite;
 import dev.convoy.server.copy.ShardWriteResponse;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.store.CommitStore;
@@ -25,18 +25,17 @@ import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,16 +45,20 @@ public final class DataNode implements ShardService, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataNode.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
-  private final Transport transport;
   private final ShardContext context;
-  private final DiskRecovery recovery;
-  private final FlushScheduler flushScheduler;
   private final WriteQueue writeQueue;
+  private final ReplicationMonitor monitor;
+
+  /** Changes the boot record and the damage directory. */
+  private final ScheduledExecutorService diskThread;
+
+  /** Null once the boot is complete, because it holds the replayed log. */
+  private volatile @Nullable DiskRecovery recovery;
+
+  private volatile @Nullable WriteAheadLog log;
 
   // Confined to the protocol loop, and read by close() once that has ended.
-  private BootRecord bootRecord;
-  private Set<ShardId> quarantinedShards = Set.of();
-  private long catalogFreshAtNanos = CopyStatus.NEVER;
+  private @Nullable ReplicationDriver driver;
   private @Nullable Long shutdownDeadlineNanos;
 
   private DataNode(
@@ -64,11 +67,12 @@ public final class DataNode implements ShardService, Closeable {
       MetadataService metadata,
       @Nullable CommitStore commitStore,
       HeapBudgets budgets,
-      NodeExecutors executors)
+      NodeExecutors executors,
+      MonitorRegistry registry)
       throws IOException {
     var loop = new ProtocolLoop(this::tick, this::flush);
     var directory = new DataDirectory(config.dataDir());
-    this.transport = transport;
+
     this.context =
         new ShardContext(
             config.nodeName(),
@@ -80,9 +84,9 @@ public final class DataNode implements ShardService, Closeable {
             budgets,
             executors);
     this.writeQueue = new WriteQueue(context.workers);
-    this.bootRecord = readBootRecord(directory);
-    this.recovery = new DiskRecovery(directory, context.engineResources, new LogListener());
-    this.flushScheduler = new FlushScheduler(context, recovery.getLog());
+    this.monitor = new ReplicationMonitor(registry, metadata);
+    this.diskThread = executors.createScheduler("shard-disk");
+    this.recovery = new DiskRecovery(context);
   }
 
   /** Replays the log and returns. Copies appear once the controller has registered this boot. */
@@ -92,9 +96,10 @@ public final class DataNode implements ShardService, Closeable {
       MetadataService metadata,
       @Nullable CommitStore commitStore,
       HeapBudgets budgets,
-      NodeExecutors executors)
+      NodeExecutors executors,
+      MonitorRegistry registry)
       throws IOException {
-    var node = new DataNode(config, transport, metadata, commitStore, budgets, executors);
+    var node = new DataNode(config, transport, metadata, commitStore, budgets, executors, registry);
     ProtocolLoop loop = node.context.loop;
     for (Action action : List.of(Action.REPLICATE, Action.FOLLOW)) {
       transport.registerMessageHandler(
@@ -104,14 +109,16 @@ public final class DataNode implements ShardService, Closeable {
                 action.isCrossCluster()
                     ? new Sender(peer.node(), peer.address(), true, peer.followScope())
                     : new Sender(peer.node(), peer.address(), false, FollowScope.UNLIMITED);
-            loop.execute(() -> node.onFrame(sender, frame));
+            loop.execute(() -> node.callDriver(driver -> driver.onFrame(sender, frame)));
           });
     }
-    metadata.addListener((state, delta) -> loop.execute(() -> node.onStateChanged(state, delta)));
+    metadata.addListener(
+        (state, delta) ->
+            loop.execute(() -> node.callDriver(driver -> driver.onStateChanged(state, delta))));
     var _ =
         metadata
-            .register(node.bootRecord.sessionId())
-            .thenAccept(registration -> loop.execute(() -> node.onRegistered(registration)));
+            .register(requireNonNull(node.recovery).getContents().bootRecord().sessionId())
+            .thenAcceptAsync(node::completeBoot, node.diskThread);
     loop.start();
     return node;
   }
@@ -134,7 +141,7 @@ public final class DataNode implements ShardService, Closeable {
                 response -> {
                   responses[position] = response;
                   if (remainingCount.decrementAndGet() == 0) {
-                    future.complete(Arrays.asList(responses));
+                    context.completions.execute(() -> future.complete(Arrays.asList(responses)));
                   }
                 });
           }
@@ -150,19 +157,24 @@ public final class DataNode implements ShardService, Closeable {
 
   @Override
   public @Nullable LocalCopy findCopy(ShardId shardId) {
-    return context.copies.get(shardId);
+    return context.copies.find(shardId);
   }
 
   @Override
   public CompletableFuture<?> waitUntilStateIsProcessed() {
-    return context.processedState.version() >= context.metadata.getState().version()
+    return context.protocol.getProcessedState().version() >= context.metadata.getState().version()
         ? CompletableFuture.completedFuture(null)
-        : CompletableFuture.runAsync(() -> {}, context.loop);
+        : CompletableFuture.runAsync(
+            () -> {}, task -> context.loop.execute(() -> context.completions.execute(task)));
   }
 
   @Override
   public Collection<? extends LocalCopy> listCopies() {
-    return Collections.unmodifiableCollection(context.copies.values());
+    return context.copies.listAll();
+  }
+
+  public DiskSpace getDiskSpace() {
+    return context.diskSpace;
   }
 
   /** Hands primaries over and records a clean shutdown. Call it while the transport still runs. */
@@ -171,8 +183,8 @@ public final class DataNode implements ShardService, Closeable {
     context.loop.execute(
         () -> {
           shutdownDeadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
-          if (context.isReplicating()) {
-            context.getReplication().startHandover();
+          if (driver != null) {
+            context.protocol.getReplication().startHandover();
           } else {
             context.loop.stop();
           }
@@ -183,34 +195,23 @@ public final class DataNode implements ShardService, Closeable {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted while stopping replication", interrupted);
     }
-    recovery.getLog().close();
-    if (context.isReplicating()) {
-      context.directory.writeBootRecord(
-          new BootRecord(
-              bootRecord.clusterUuid(),
-              bootRecord.nodeName(),
-              bootRecord.sessionId(),
-              context.getReplication().listReliableCopies()));
-    }
-    for (HostedCopy copy : context.copies.values()) {
-      copy.closeIndex();
-    }
-    List.of(context.workers, context.flushers, context.mergers).forEach(ExecutorService::close);
-    recovery.closeUnrestoredCopies();
-    context.directory.close();
-  }
-
-  private static BootRecord readBootRecord(DataDirectory directory) throws IOException {
+    diskThread.close();
     try {
-      return directory.readBootRecord();
-    } catch (CorruptDataException corruption) {
-      LOGGER.error("treating the previous shutdown as unclean", corruption);
-      return BootRecord.NONE;
+      IOUtils.close(log);
+      if (driver != null) {
+        driver.recordCleanShutdown();
+      }
+    } finally {
+      for (HostedCopy copy : context.copies.listAll()) {
+        copy.closeIndex();
+      }
+      List.of(context.workers, context.flushers, context.mergers).forEach(ExecutorService::close);
+      IOUtils.close(recovery, context.directory);
     }
   }
 
   private @Nullable PrimaryWrites findWrites(ShardId shardId) {
-    HostedCopy copy = context.copies.get(shardId);
+    HostedCopy copy = context.copies.find(shardId);
     return copy == null ? null : copy.getWrites();
   }
 
@@ -245,104 +246,85 @@ public final class DataNode implements ShardService, Closeable {
     }
   }
 
-  private void onRegistered(MetadataService.Registration registration) {
-    ClusterState state = context.metadata.getState();
-    BootRecord previous = bootRecord;
-    bootRecord =
-        new BootRecord(
-            state.cluster().getUuid(), context.nodeName, registration.sessionId(), Map.of());
-    previous.checkSuccessor(bootRecord);
-    var replication =
-        new ReplicationNode(
-            context.nodeName,
-            registration.sessionId(),
-            ReplicationSettings.DEFAULT,
-            new NodeReplicationHost(context, transport, flushScheduler));
-    context.startReplication(replication, registration.sessionId());
+  /**
+   * Runs on {@link #diskThread}. On a full disk it repeats, and so deletes what the cluster
+   * deletes.
+   */
+  private void completeBoot(MetadataService.Registration registration) {
     try {
-      quarantinedShards =
-          recovery.quarantineSoleCopies(state, context.nodeName, previous.sessionId() == 0);
-      // From here on a crash must count as unclean.
-      context.directory.writeBootRecord(bootRecord);
-      recovery.restoreCopies(
-          quarantinedShards,
-          (copy, index) ->
-              replication.restoreCopy(
-                  copy,
-                  HostedCopy.install(context, copy.getShardId(), copy.getCopyId(), index),
-                  registration.diskIsCurrent()
-                      && previous.reliableLogEnds().getOrDefault(copy.getCopyId(), -1L)
-                          == copy.getEnd()));
-      flushScheduler.writeCheckpoint();
-      onStateChanged(state, MetadataDelta.getDefaultInstance());
-      context.directory.deleteRebuildsExcept(context.copies.keySet());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    LOGGER.info("boot {} holds {} copies", registration.sessionId(), context.copies.size());
-  }
-
-  private void onStateChanged(ClusterState state, MetadataDelta delta) {
-    if (!context.isReplicating() || state.version() <= context.protocolState.version()) {
-      return;
-    }
-    NodeInfo self = state.nodes().get(context.nodeName);
-    if (self == null || self.getSessionId() != bootRecord.sessionId()) {
-      throw new IllegalStateException(
-          "node [%s] was removed, or another process has registered under its name"
-              .formatted(context.nodeName));
-    }
-    context.protocolState = state;
-    MetadataDelta.Builder quarantine = MetadataDelta.newBuilder().setVersion(state.version());
-    quarantinedShards.forEach(shardId -> quarantine.addRemovedShards(shardId.toKey()));
-    context
-        .getReplication()
-        .onStateChanged(state.apply(quarantine.build()), delta, catalogFreshAtNanos);
-    context.processedState = state;
-  }
-
-  private void onFrame(Sender sender, byte[] frame) {
-    try {
-      if (context.isReplicating()) {
-        context.getReplication().onFrame(sender, frame);
+      DiskRecovery disk = requireNonNull(recovery);
+      ClusterState state = context.metadata.getState();
+      var validator =
+          new BootValidator(
+              disk.getContents(),
+              state,
+              context.nodeName,
+              registration.sessionId(),
+              registration.diskIsCurrent());
+      disk.deleteObsoleteCopies(validator);
+      WriteAheadLog startedLog = log != null ? log : disk.startLog(validator, new LogListener());
+      log = startedLog;
+      context.directory.writeBootRecord(validator.getBootRecord(), state.cluster());
+      context.diskSpace.setWriteBlocked(false);
+      context.loop.execute(
+          () -> {
+            driver =
+                new ReplicationDriver(
+                    context,
+                    monitor,
+                    diskThread,
+                    startedLog,
+                    validator.getBootRecord(),
+                    FeatureLevel.getActiveNumber(state.cluster()));
+            disk.restoreCopies(validator);
+            driver.onCopiesRestored();
+            recovery = null;
+            diskThread.execute(disk::close);
+          });
+    } catch (IOException | RuntimeException failure) {
+      if (!context.directory.isFullDisk(failure)) {
+        FailStop.haltNode("the boot", failure);
+      } else if (!context.diskSpace.isWriteBlocked()) {
+        LOGGER.error("the shard copies start once the disk has space: {}", failure.toString());
       }
-    } catch (CorruptDataException malformed) {
-      LOGGER.warn("dropped a malformed frame from {}", sender, malformed);
+      context.diskSpace.setWriteBlocked(true);
+      var _ = diskThread.schedule(() -> completeBoot(registration), 1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Drops {@code event} until the boot is complete. */
+  private void callDriver(Consumer<ReplicationDriver> event) {
+    if (driver != null) {
+      event.accept(driver);
     }
   }
 
   private void tick() {
-    if (!context.isReplicating()) {
-      return;
-    }
-    long freshAtNanos = context.metadata.getCatalogFreshAtNanos();
-    if (context.metadata.getState().version() == context.protocolState.version()) {
-      catalogFreshAtNanos = freshAtNanos;
-    }
-    context.getReplication().tick();
-    flushScheduler.tick();
+    callDriver(ReplicationDriver::tick);
     if (shutdownDeadlineNanos != null
-        && (!context.getReplication().isHandoverPending()
+        && (!context.protocol.getReplication().isHandoverPending()
             || System.nanoTime() - shutdownDeadlineNanos > 0)) {
       context.loop.stop();
     }
   }
 
   private void flush() {
-    if (context.isReplicating()) {
-      context.getReplication().flush();
-      context.dispatchApplies();
+    context.completions.dispatchBatch();
+    if (driver != null) {
+      context.protocol.getReplication().flush();
     }
+    context.applies.dispatchBatch();
   }
 
   private final class LogListener implements WriteAheadLog.Listener {
     @Override
     public void onDurable(long ticket) {
-      context.loop.execute(
-          () -> {
-            flushScheduler.onDurable(ticket);
-            context.getReplication().onDurable(ticket);
-          });
+      context.loop.execute(() -> callDriver(current -> current.onDurable(ticket)));
+    }
+
+    @Override
+    public void onDiskFull(boolean isFull) {
+      context.diskSpace.setWriteBlocked(isFull);
     }
 
     @Override

@@ -1,173 +1,165 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
-import dev.convoy.index.engine.EngineResources;
-import dev.convoy.index.engine.ShardEngine;
-import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.protocol.replication.BootRecord;
+import dev.convoy.protocol.replication.BootValidator;
+import dev.convoy.protocol.replication.DiskContents;
 import dev.convoy.protocol.replication.LogReplay;
+import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RecoveredCopy;
-import dev.convoy.server.copy.Corruption;
 import dev.convoy.storage.wal.FileWriteAheadLog;
 import dev.convoy.storage.wal.WriteAheadLog;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens the copies on a disk, replays the log into them, and sets damaged files aside. */
-final class DiskRecovery {
+/**
+ * The I/O of a boot, whose decisions {@link BootValidator} takes. The constructor only reads, so
+ * data of an unknown version is refused intact. The steps run one after another, on different
+ * threads.
+ */
+final class DiskRecovery implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskRecovery.class);
 
+  private final ShardContext context;
   private final DataDirectory directory;
-  private final EngineResources engineResources;
-  private final Map<Long, FlushedCopy> flushedCopies = new HashMap<>();
-  private final WriteAheadLog log;
-  private List<RecoveredCopy> recoveredCopies = List.of();
+  private final DamageDirectory damage;
+  private final Map<Long, ShardIndex> indicesByCopyId = new HashMap<>();
+  private final DiskContents contents;
 
-  private record FlushedCopy(DataDirectory.CopyLocation location, ShardIndex index, long digest) {}
+  /** Null while a corrupt log is in place. */
+  private FileWriteAheadLog.@Nullable ReplayedLog replayedLog;
 
-  DiskRecovery(
-      DataDirectory directory, EngineResources engineResources, WriteAheadLog.Listener listener)
-      throws IOException {
-    this.directory = directory;
-    this.engineResources = engineResources;
-    for (DataDirectory.CopyLocation location : directory.listCopies()) {
-      openFlushedCopy(location);
+  private Map<ShardId, LostLog> lostLogs;
+
+  DiskRecovery(ShardContext context) throws IOException {
+    this.context = context;
+    this.directory = context.directory;
+    this.damage = directory.getDamageDirectory();
+    BootRecord bootRecord = readBootRecord(directory);
+    lostLogs = damage.readLostLogs();
+    var replay = new LogReplay();
+    Map<Long, String> unreadableCopies = new HashMap<>();
+    for (DataDirectory.CopyLocation location :
+        DataDirectory.listCopies(directory.getShardsDirectory())) {
+      replay.addFlushedCopy(openCopy(location, unreadableCopies));
     }
-    WriteAheadLog opened;
+    // A boot starts its log before it writes its record.
+    boolean isLogDamaged =
+        damage.hasUnprocessedLog()
+            || (bootRecord.sessionId() != 0
+                && !FileWriteAheadLog.hasSegments(directory.getLogDirectory()));
     try {
-      opened = replayLog(listener);
+      replayedLog =
+          FileWriteAheadLog.replay(directory.getLogDirectory(), (_, frame) -> replay.replay(frame));
     } catch (CorruptDataException corruption) {
       LOGGER.error("the write-ahead log is corrupt; copies recover from their peers", corruption);
-      directory.markDamaged(DataDirectory.LOG_NAME, directory.getLogDirectory());
-      opened = replayLog(listener);
+      isLogDamaged = true;
     }
-    log = opened;
-    for (RecoveredCopy copy : recoveredCopies) {
-      if (copy.hasLostOperations()) {
-        directory.markDamaged(copy.getShardId().toString(), null);
-      }
-    }
+    contents =
+        new DiskContents(
+            bootRecord, replay.listCopies(), unreadableCopies, damage.listCopyIds(), isLogDamaged);
   }
 
-  /** Returns the digest of everything that {@code index} has applied. */
-  static long readDigest(ShardIndex index) throws IOException {
-    return Objects.requireNonNull(index.readHistory(index.getAppliedEnd(), 0)).digestBefore();
-  }
-
-  WriteAheadLog getLog() {
-    return log;
-  }
-
-  /**
-   * Returns the damaged shards that no other copy can repair. Serving them would hide a gap, so
-   * they stay unavailable, with their files, until an operator deletes their marks.
-   */
-  Set<ShardId> quarantineSoleCopies(ClusterState state, String nodeName, boolean diskIsEmpty)
+  /** Describes the flushed prefix in {@code index}, which reads the trailers of all its files. */
+  static RecoveredCopy readFlushedCopy(ShardId shardId, long copyId, ShardIndex index)
       throws IOException {
-    Set<String> damagedNames = new HashSet<>(directory.listDamagedNames());
-    boolean allDamaged = diskIsEmpty || damagedNames.contains(DataDirectory.LOG_NAME);
-    Set<ShardId> quarantined = new HashSet<>();
-    for (Map.Entry<ShardId, ShardPlacement> entry : state.shards().entrySet()) {
-      String name = entry.getKey().toString();
-      IndexInfo index = state.indices().get(entry.getKey().indexUuid());
-      // Registration has raised the term of every shard that an earlier boot held alone.
-      if (entry.getValue().getVotersList().equals(List.of(nodeName))
-          && entry.getValue().getTerm() > 1
-          && index != null
-          // Until it has an upstream, a follower's copy may hold a tail that the leader lacks.
-          && (!index.hasFollow() || !entry.getValue().hasUpstream())
-          && (damagedNames.remove(name) || allDamaged)) {
-        directory.markDamaged(name, null);
-        quarantined.add(entry.getKey());
-        LOGGER.error(
-            "the only copy of shard {} of index [{}] has lost data and stays unavailable; to serve"
-                + " what is left, delete {} and restart",
-            entry.getKey().shard(),
-            index.getName(),
-            directory.getDamageMark(name));
-      }
-    }
-    for (String repairable : damagedNames) {
-      Path mark = directory.getDamageMark(repairable);
-      if (repairable.equals(DataDirectory.LOG_NAME) && !quarantined.isEmpty()) {
-        directory.markDamaged(quarantined.iterator().next().toString(), mark);
-      } else {
-        IOUtils.rm(mark);
-      }
-    }
-    return quarantined;
+    long end = index.getAppliedEnd();
+    return new RecoveredCopy(
+        shardId, copyId, end, Objects.requireNonNull(index.readHistory(end, 0)).digestBefore());
   }
 
-  /** Passes on the newest copy of each shard that is not quarantined, and deletes older ones. */
-  void restoreCopies(Set<ShardId> quarantined, BiConsumer<RecoveredCopy, ShardIndex> consumer)
+  DiskContents getContents() {
+    return contents;
+  }
+
+  /** Frees the space of deleted and replaced copies, which needs no space itself. */
+  void deleteObsoleteCopies(BootValidator validator) throws IOException {
+    Map<Long, ShardId> currentCopies =
+        validator.listCurrentCopies().stream()
+            .collect(Collectors.toMap(RecoveredCopy::getCopyId, RecoveredCopy::getShardId));
+    for (DataDirectory.CopyLocation location :
+        DataDirectory.listCopies(directory.getShardsDirectory())) {
+      if (!currentCopies.containsKey(location.copyId())) {
+        contents.excludedCopyIds().add(location.copyId());
+        IOUtils.close(indicesByCopyId.remove(location.copyId()));
+        IOUtils.rm(location.path());
+      }
+    }
+    directory.deleteRebuildsExcept(Set.copyOf(currentCopies.values()));
+  }
+
+  /** Records what the disk has lost, and then starts the log. A failed call may be repeated. */
+  WriteAheadLog startLog(BootValidator validator, WriteAheadLog.Listener listener)
       throws IOException {
-    for (RecoveredCopy copy : recoveredCopies) {
-      ShardId shardId = copy.getShardId();
-      if (!quarantined.contains(shardId)) {
-        FlushedCopy flushed = flushedCopies.remove(copy.getCopyId());
-        Path path = directory.getCopyDirectory(shardId, copy.getCopyId());
-        consumer.accept(
-            copy,
-            flushed != null ? flushed.index : ShardEngine.open(path, shardId, engineResources));
-      }
+    damage.recordUnknownLoss(validator.listShardsWithUnknownLoss());
+    lostLogs = damage.readLostLogs();
+    damage.markLogProcessed();
+    if (replayedLog == null) {
+      damage.addLog(directory.getLogDirectory(), validator.getBootRecord().sessionId());
+      replayedLog =
+          logListener ->
+              FileWriteAheadLog.open(directory.getLogDirectory(), (_, _) -> {}, logListener);
     }
-    for (FlushedCopy unused : flushedCopies.values()) {
-      unused.index.close();
-      if (!quarantined.contains(unused.location.shardId())) {
-        IOUtils.rm(unused.location.path());
-      }
-    }
-    flushedCopies.clear();
-    recoveredCopies = List.of();
+    damage.deleteUnneededLogs();
+    return replayedLog.startWriting(listener);
+  }
+
+  /** Runs on the protocol loop. */
+  void restoreCopies(BootValidator validator) {
+    validator.restoreCopies(
+        context.protocol.getReplication(),
+        lostLogs,
+        copy -> {
+          ShardIndex index = indicesByCopyId.remove(copy.getCopyId());
+          return index == null
+              ? CopyHostAdapter.publishEmptyCopy(context, copy.getShardId(), copy.getCopyId())
+              : CopyHostAdapter.publish(
+                  context, new HostedCopy(context, copy.getShardId(), copy.getCopyId(), index));
+        });
   }
 
   /** Closes the copies that {@link #restoreCopies} has not passed on. */
-  void closeUnrestoredCopies() throws IOException {
-    IOUtils.close(flushedCopies.values().stream().map(FlushedCopy::index).toList());
+  @Override
+  public void close() {
+    IOUtils.closeWhileHandlingException(indicesByCopyId.values());
   }
 
-  private void openFlushedCopy(DataDirectory.CopyLocation location) throws IOException {
-    ShardIndex index = null;
+  private static BootRecord readBootRecord(DataDirectory directory) throws IOException {
     try {
-      index = ShardEngine.open(location.path(), location.shardId(), engineResources);
-      flushedCopies.put(location.copyId(), new FlushedCopy(location, index, readDigest(index)));
-    } catch (IOException | RuntimeException failure) {
-      IOUtils.closeWhileHandlingException(index);
-      if (!Corruption.isCauseOf(failure)) {
-        throw failure;
-      }
-      LOGGER.error("copy {} is corrupt", location.path(), failure);
-      directory.markDamaged(location.shardId().toString(), location.path());
+      return directory.readBootRecord();
+    } catch (CorruptDataException corruption) {
+      LOGGER.error("treating the previous shutdown as unclean", corruption);
+      return BootRecord.NONE;
     }
   }
 
-  private WriteAheadLog replayLog(WriteAheadLog.Listener listener) throws IOException {
-    var replay = new LogReplay();
-    flushedCopies.forEach(
-        (copyId, flushed) ->
-            replay.addFlushedCopy(
-                new RecoveredCopy(
-                    flushed.location.shardId(),
-                    copyId,
-                    flushed.index.getAppliedEnd(),
-                    flushed.digest)));
-    WriteAheadLog opened =
-        FileWriteAheadLog.open(
-            directory.getLogDirectory(), (_, frame) -> replay.replay(frame), listener);
-    recoveredCopies = replay.listCopies();
-    return opened;
+  private RecoveredCopy openCopy(
+      DataDirectory.CopyLocation location, Map<Long, String> unreadableCopies) {
+    ShardIndex index = null;
+    try {
+      index = context.openIndex(location.path(), location.shardId());
+      indicesByCopyId.put(location.copyId(), index);
+      return readFlushedCopy(location.shardId(), location.copyId(), index);
+    } catch (UnsupportedFormatException unsupported) {
+      throw new UnsupportedFormatException(
+          "in " + location.path() + ", " + unsupported.getMessage());
+    } catch (IOException | RuntimeException | InternalError failure) {
+      LOGGER.error("cannot open the copy in {}", location.path(), failure);
+      unreadableCopies.put(location.copyId(), failure.toString());
+      return new RecoveredCopy(
+          location.shardId(), location.copyId(), index == null ? 0 : index.getFlushedEnd(), 0);
+    }
   }
 }

@@ -2,16 +2,11 @@ package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.read.ReadAdmission;
-import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.CopyStatus;
-import dev.convoy.protocol.replication.RebuildRequest;
-import dev.convoy.server.copy.Corruption;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardWrite;
 import dev.convoy.server.copy.ShardWriteResponse;
@@ -27,19 +22,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Connects one copy's index to the replication protocol and to this node's readers and writers. */
-final class HostedCopy implements CopyHost, ShardService.LocalCopy {
-  private static final Logger LOGGER = LoggerFactory.getLogger(HostedCopy.class);
+/**
+ * One copy as this node's readers and writers use it, from any thread. {@link CopyHostAdapter} is
+ * its counterpart on the protocol loop.
+ */
+final class HostedCopy implements ShardService.LocalCopy {
+
   private static final int MIN_CATCH_UP_BATCH_BYTES = 128 << 10;
   private static final long SETTLED_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SETTLING_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  final long copyId;
+  final CopyStatus status = new CopyStatus();
+  final CopyFailureReporter failures;
   final RecordApplier applier;
   final CopyMaintenance maintenance;
 
@@ -51,41 +48,47 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   private final ShardContext context;
   private final ShardId shardId;
-  private final long copyId;
+
   private final ShardIndex index;
   private final long initialEnd;
-  private final CopyStatus status = new CopyStatus();
+
   private final AtomicLong refreshedEnd = new AtomicLong();
   private volatile @Nullable PrimaryWrites writes;
-  private volatile boolean deleted;
+
   private volatile boolean isSettled;
   private volatile @Nullable Long settlingSinceNanos;
-  private @Nullable CopyRebuild rebuild;
 
-  /** Creates a copy and publishes it in place of the shard's previous one. */
-  static HostedCopy install(ShardContext context, ShardId shardId, long copyId, ShardIndex index) {
-    var copy = new HostedCopy(context, shardId, copyId, index);
-    context.copies.put(shardId, copy);
-    return copy;
-  }
-
-  private HostedCopy(ShardContext context, ShardId shardId, long copyId, ShardIndex index) {
+  HostedCopy(ShardContext context, ShardId shardId, long copyId, ShardIndex index) {
     this.context = context;
     this.shardId = shardId;
     this.copyId = copyId;
     this.index = index;
     this.initialEnd = index.getAppliedEnd();
+    this.failures = new CopyFailureReporter(context, shardId, copyId);
     this.maintenance = new CopyMaintenance(context, this);
-    this.applier = new RecordApplier(context, index, this::shouldIndexOnApply, this::reportFailure);
+    this.applier = new RecordApplier(context, index, this::shouldIndexOnApply, failures);
   }
 
   @Nullable PrimaryWrites getWrites() {
     return writes;
   }
 
+  void setWrites(@Nullable PrimaryWrites newWrites) {
+    writes = newWrites;
+  }
+
+  long getAppliedEnd() {
+    return index.getAppliedEnd();
+  }
+
   @Override
   public ShardId getShardId() {
     return shardId;
+  }
+
+  @Override
+  public CopyStatus getStatus() {
+    return status;
   }
 
   @Override
@@ -126,7 +129,11 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
     var response = new CompletableFuture<ShardWriteResponse>();
     context.workers.execute(
         () -> {
-          currentWrites.submit(write, task, response::complete, 0);
+          currentWrites.submit(
+              write,
+              task,
+              result -> context.completions.execute(() -> response.complete(result)),
+              0);
           context.loop.wakeUp();
         });
     return response;
@@ -135,7 +142,7 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   @Override
   public long getStalenessNanos() {
     if (ReadAdmission.isFailoverUnprocessed(
-        context.processedState, context.metadata.getState(), shardId.indexUuid())) {
+        context.protocol.getProcessedState(), context.metadata.getState(), shardId.indexUuid())) {
       return Long.MAX_VALUE;
     }
     long freshAtNanos = status.getFreshAtNanos(index.getAppliedEnd());
@@ -145,7 +152,7 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   @Override
   public boolean isSettling() {
     if (isSettled) {
-      return false;
+      return context.diskSpace.isExhausted() && getStalenessNanos() > SETTLED_STALENESS_NANOS;
     }
     long nowNanos = System.nanoTime();
     long sinceNanos = Objects.requireNonNullElse(settlingSinceNanos, nowNanos);
@@ -176,7 +183,12 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   public CompletableFuture<Long> confirmCommittedEnd() {
     var confirmation = new CompletableFuture<OptionalLong>();
     context.loop.execute(
-        () -> context.getReplication().confirmPrimary(shardId, confirmation::complete));
+        () ->
+            context
+                .protocol
+                .getReplication()
+                .confirmPrimary(
+                    shardId, end -> context.completions.execute(() -> confirmation.complete(end))));
     return confirmation.thenApply(
         end ->
             end.orElseThrow(
@@ -207,101 +219,20 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
 
   @Override
   public void reportFailure(Throwable failure) {
-    if (deleted) {
-      return;
-    }
-    LOGGER.warn("an operation on shard {} failed", shardId, failure);
-    if (Corruption.isCauseOf(failure)) {
-      context.loop.execute(this::discardIfReplaceable);
-    }
+    failures.reportReadFailure(failure);
   }
 
-  @Override
-  public long getCopyId() {
-    return copyId;
-  }
-
-  @Override
-  public CopyStatus getStatus() {
-    return status;
-  }
-
-  @Override
-  public long getAppliedEnd() {
-    return index.getAppliedEnd();
-  }
-
-  @Override
-  public boolean isIdle() {
-    return maintenance.isIdle();
-  }
-
-  @Override
-  public void apply(RecordBatch batch) {
-    applier.enqueue(batch);
-    context.scheduleApply(this);
-  }
-
-  @Override
-  public void readHistory(long fromSeqNo, int maxBytes, Consumer<@Nullable HistorySlice> callback) {
-    context.workers.execute(
-        () -> {
-          try {
-            HistorySlice slice = index.readHistory(fromSeqNo, maxBytes);
-            context.loop.execute(() -> callback.accept(slice));
-          } catch (IOException | RuntimeException failure) {
-            reportFailure(failure);
-            if (!deleted) {
-              CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, context.loop)
-                  .execute(() -> readHistory(fromSeqNo, maxBytes, callback));
-            }
-          }
-        });
-  }
-
-  @Override
-  public void startWrites(long term, long logEnd) {
-    writes = new PrimaryWrites(context, this, term, logEnd);
-  }
-
-  @Override
-  public void stopWrites() {
-    Objects.requireNonNull(writes).stop();
-    writes = null;
-  }
-
-  @Override
-  public void acknowledgeWrites(long committedEnd) {
-    Objects.requireNonNull(writes).acknowledge(committedEnd);
-  }
-
-  @Override
-  public void startRebuild(RebuildRequest request) {
-    rebuild = CopyRebuild.start(context, shardId, index, request);
-  }
-
-  @Override
-  public void cancelRebuild() {
-    Objects.requireNonNull(rebuild).cancel();
-  }
-
-  @Override
-  public void delete() {
-    deleted = true;
-    context.copies.remove(shardId, this);
+  /** Hides this copy from readers and stops applying. Does not block. */
+  void withdraw() {
+    context.copies.remove(this);
+    failures.stop();
     applier.stop();
-    context.flushers.execute(
-        () -> {
-          try {
-            closeIndex();
-            IOUtils.rm(context.directory.getCopyDirectory(shardId, copyId));
-          } catch (IOException failure) {
-            LOGGER.warn("could not delete copy {} of shard {}", copyId, shardId, failure);
-          }
-        });
   }
 
+  /** Waits for a running apply, flush or merge. */
   void closeIndex() throws IOException {
+    context.loop.checkOtherThread();
+    failures.stop();
     applier.stop();
     applier.lock.lock();
     try {
@@ -315,16 +246,5 @@ final class HostedCopy implements CopyHost, ShardService.LocalCopy {
   private boolean shouldIndexOnApply(RecordBatch batch) {
     return maintenance.isSearchExpected()
         || (writes == null && batch.bytes().length >= MIN_CATCH_UP_BATCH_BYTES);
-  }
-
-  private void discardIfReplaceable() {
-    ShardPlacement placement = context.metadata.getState().shards().get(shardId);
-    if (!deleted
-        && placement != null
-        && (placement.hasUpstream()
-            || !placement.getVotersList().equals(List.of(context.nodeName)))) {
-      LOGGER.error("discarding the corrupt copy of shard {}", shardId);
-      context.getReplication().onCopyLost(shardId);
-    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.server.shard;
 
-import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
@@ -8,14 +7,14 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.CopyHost;
+import dev.convoy.protocol.replication.LostLog;
+import dev.convoy.protocol.replication.RebuildHost;
+import dev.convoy.protocol.replication.ReplicationEvent;
 import dev.convoy.protocol.replication.ReplicationHost;
 import dev.convoy.transport.Action;
-import dev.convoy.transport.Transport;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Carries out the protocol's node-wide effects with real clocks, sockets and disks. */
 final class NodeReplicationHost implements ReplicationHost {
@@ -23,14 +22,17 @@ final class NodeReplicationHost implements ReplicationHost {
   private static final int MAX_PENDING_REPORT_COMMANDS = 8;
 
   private final ShardContext context;
-  private final Transport transport;
-  private final FlushScheduler flushScheduler;
+  private final NodeLog log;
+  private final SetAsideQueue setAsideQueue;
+  private final ReplicationMonitor monitor;
   private final AtomicInteger pendingReportCommands = new AtomicInteger();
 
-  NodeReplicationHost(ShardContext context, Transport transport, FlushScheduler flushScheduler) {
+  NodeReplicationHost(
+      ShardContext context, NodeLog log, SetAsideQueue setAsideQueue, ReplicationMonitor monitor) {
     this.context = context;
-    this.transport = transport;
-    this.flushScheduler = flushScheduler;
+    this.log = log;
+    this.setAsideQueue = setAsideQueue;
+    this.monitor = monitor;
   }
 
   @Override
@@ -45,12 +47,12 @@ final class NodeReplicationHost implements ReplicationHost {
 
   @Override
   public void send(String address, boolean crossCluster, byte[] frame) {
-    transport.send(address, crossCluster ? Action.FOLLOW : Action.REPLICATE, frame);
+    context.transport.send(address, crossCluster ? Action.FOLLOW : Action.REPLICATE, frame);
   }
 
   @Override
   public void writeLog(byte[] frame, long ticket) {
-    flushScheduler.writeFrame(frame, ticket);
+    log.writeFrame(frame, ticket);
   }
 
   @Override
@@ -72,14 +74,32 @@ final class NodeReplicationHost implements ReplicationHost {
 
   @Override
   public CopyHost createCopy(ShardId shardId) {
-    long copyId = context.allocateCopyId();
-    try {
-      Path directory = context.directory.getCopyDirectory(shardId, copyId);
-      return HostedCopy.install(
-          context, shardId, copyId, ShardEngine.open(directory, shardId, context.engineResources));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    return CopyHostAdapter.publishEmptyCopy(context, shardId, context.protocol.allocateCopyId());
+  }
+
+  @Override
+  public RebuildHost createRebuildHost(ShardId shardId) {
+    return new CopyRebuild(context, context.copies.get(shardId));
+  }
+
+  @Override
+  public void setAside(ShardId shardId, long copyId, long flushedEnd, Consumer<LostLog> callback) {
+    setAsideQueue.setAside(shardId, copyId, flushedEnd, callback);
+  }
+
+  @Override
+  public void deleteSetAside(ShardId shardId) {
+    setAsideQueue.deleteSetAside(shardId);
+  }
+
+  @Override
+  public void onEvent(ReplicationEvent event) {
+    monitor.recordEvent(event);
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return context.diskSpace.isExhausted();
   }
 
   @Override
@@ -89,7 +109,7 @@ final class NodeReplicationHost implements ReplicationHost {
 
   @Override
   public boolean isCongested() {
-    return context.isCongested();
+    return context.memory.isCongested();
   }
 
   @Override

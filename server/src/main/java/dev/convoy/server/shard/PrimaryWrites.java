@@ -62,7 +62,7 @@ final class PrimaryWrites {
   PrimaryWrites(ShardContext context, HostedCopy copy, long term, long inheritedEnd) {
     this.context = context;
     this.copy = copy;
-    this.epoch = context.protocolState.cluster().getEpoch();
+    this.epoch = context.protocol.getState().cluster().getEpoch();
     this.term = term;
     this.inheritedEnd = inheritedEnd;
     this.retryDetector = new RetryDetector(copy.getIndex(), copy.retriedRequests);
@@ -81,7 +81,7 @@ final class PrimaryWrites {
     } else if (copy.getAppliedEnd() < inheritedEnd) {
       // Validation must see the inherited records.
       resubmitAfter(copy.waitUntilApplied(inheritedEnd, APPLY_TIMEOUT), write, task, responder, 0);
-    } else if (context.isOverloaded() || uncommittedBytes.get() > MAX_UNCOMMITTED_BYTES) {
+    } else if (context.memory.isOverloaded() || uncommittedBytes.get() > MAX_UNCOMMITTED_BYTES) {
       // A 429 tells the client that nothing was stored, which a retry cannot promise.
       responder.accept(
           write.retryFromSeqNo() == ShardWrite.FIRST_ATTEMPT
@@ -269,7 +269,7 @@ final class PrimaryWrites {
       return;
     }
     if (write.record != null) {
-      context.getReplication().append(copy.getShardId(), write.record);
+      context.protocol.getReplication().append(copy.getShardId(), write.record);
     }
     pendingWrites.add(write);
     acknowledge(committedEnd);

@@ -38,6 +38,27 @@ final class ProtocolLoop implements Executor {
             .unstarted(() -> runTasks(tickAction, flushAction));
   }
 
+  boolean isCurrentThread() {
+    return thread.equals(Thread.currentThread());
+  }
+
+  /** Guards state that is confined to the loop. Once the loop has ended, any thread may read it. */
+  void checkCurrentThread() {
+    if (!isCurrentThread() && thread.isAlive()) {
+      throw new IllegalStateException(
+          "thread ["
+              + Thread.currentThread().getName()
+              + "] accessed the state of the replication thread");
+    }
+  }
+
+  /** Guards a call that blocks. */
+  void checkOtherThread() {
+    if (isCurrentThread()) {
+      throw new IllegalStateException("the replication thread must not block");
+    }
+  }
+
   void start() {
     thread.start();
   }

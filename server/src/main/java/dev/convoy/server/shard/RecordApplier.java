@@ -3,9 +3,6 @@ package dev.convoy.server.shard;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RecordBatch;
-import dev.convoy.server.copy.Corruption;
-import dev.convoy.server.copy.FailStop;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.Set;
@@ -16,7 +13,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class RecordApplier {
   private static final int MAX_SHARED_TASK_BYTES = 16 << 10;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final int MAX_RETRY_COUNT = 60;
 
   /** Serializes applying, as {@link ShardIndex} requires. */
   final ReentrantLock lock = new ReentrantLock();
@@ -32,7 +27,7 @@ final class RecordApplier {
   private final ShardContext context;
   private final ShardIndex index;
   private final Predicate<RecordBatch> shouldIndex;
-  private final Consumer<Throwable> failureHandler;
+  private final CopyFailureReporter failures;
   private final Queue<RecordBatch> batches = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
@@ -40,7 +35,7 @@ final class RecordApplier {
   private volatile boolean stopped;
 
   // Guarded by the lock.
-  private int retryCount;
+  private boolean isRetrying;
   private long retryAtNanos;
 
   private record Waiter(long end, CompletableFuture<@Nullable Void> future) {}
@@ -49,11 +44,11 @@ final class RecordApplier {
       ShardContext context,
       ShardIndex index,
       Predicate<RecordBatch> shouldIndex,
-      Consumer<Throwable> failureHandler) {
+      CopyFailureReporter failures) {
     this.context = context;
     this.index = index;
     this.shouldIndex = shouldIndex;
-    this.failureHandler = failureHandler;
+    this.failures = failures;
   }
 
   void enqueue(RecordBatch batch) {
@@ -123,7 +118,7 @@ final class RecordApplier {
 
   /** Returns whether {@code batch} was applied. Otherwise the node's next tick tries again. */
   private boolean tryApply(RecordBatch batch) {
-    if (context.areTailsFull() || (retryCount > 0 && System.nanoTime() - retryAtNanos < 0)) {
+    if (context.memory.areTailsFull() || (isRetrying && System.nanoTime() - retryAtNanos < 0)) {
       return false;
     }
     try {
@@ -133,24 +128,20 @@ final class RecordApplier {
       } else {
         index.apply(batch);
       }
-      context.tailBytes.addAndGet(Math.max(0, index.getUnflushedBytes() - bytesBefore));
-      retryCount = 0;
+      context.memory.addTailBytes(Math.max(0, index.getUnflushedBytes() - bytesBefore));
+      if (isRetrying) {
+        isRetrying = false;
+        failures.reportStepSuccess(CopyFailureReporter.Step.APPLY);
+      }
       return true;
-    } catch (RuntimeException failure) {
-      handleFailure(failure);
+    } catch (RuntimeException | InternalError failure) {
+      isRetrying = true;
+      retryAtNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+      if (!failures.reportStepFailure(CopyFailureReporter.Step.APPLY, failure)) {
+        stopped = true;
+      }
       return false;
     }
-  }
-
-  private void handleFailure(RuntimeException failure) {
-    if (!(failure instanceof UncheckedIOException) || Corruption.isCauseOf(failure)) {
-      stopped = true;
-    } else if (++retryCount > MAX_RETRY_COUNT) {
-      // The queue would congest every shard of this node, and the files may still be intact.
-      FailStop.haltNode("reading a shard's files", failure);
-    }
-    retryAtNanos = System.nanoTime() + RETRY_DELAY.toNanos();
-    failureHandler.accept(failure);
   }
 
   private void completeWaiters() {
@@ -168,6 +159,6 @@ final class RecordApplier {
 
   private void countQueuedBytes(long change) {
     queuedBytes.addAndGet(change);
-    context.queuedBytes.addAndGet(change);
+    context.memory.addQueuedBytes(change);
   }
 }

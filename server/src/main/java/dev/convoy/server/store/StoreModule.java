@@ -1,6 +1,7 @@
 package dev.convoy.server.store;
 
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.server.config.DiskWatermarks;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
 import dev.convoy.server.copy.ShardService;
@@ -56,7 +57,8 @@ public final class StoreModule implements Closeable {
               monitoredStores.put(cluster, new MonitoredStore(cluster, client, System::nanoTime)));
       var downloadSpace =
           new DownloadSpace(
-              2 * config.limits().minFreeDisk(), path -> path.toFile().getUsableSpace());
+              2 * DiskWatermarks.measure(config).minFreeBytes(),
+              path -> path.toFile().getUsableSpace());
       commitStore =
           new ObjectCommitStore(
               nodeName, control, monitoredStores, downloadSpace, budgets, executors);

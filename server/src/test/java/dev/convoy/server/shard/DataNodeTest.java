@@ -8,7 +8,6 @@ import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.ByteWriter;
-import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
@@ -25,6 +24,7 @@ import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.copy.ShardWrite;
 import dev.convoy.server.copy.ShardWriteResponse;
+import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
@@ -37,8 +37,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,7 @@ class DataNodeTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final ScriptedMetadata metadata = new ScriptedMetadata();
+  private final Map<String, MonitorRegistry> monitors = new HashMap<>();
   private final Deque<Closeable> components = new ArrayDeque<>();
 
   @AfterEach
@@ -57,22 +61,46 @@ class DataNodeTest {
   }
 
   @Test
-  void recordThatNoCopyCanApplyDiscardsNoCopy(@TempDir Path directory) throws IOException {
+  void recordThatNoCopyCanApplyQuarantinesTheShardAndKeepsEveryRecord(@TempDir Path directory)
+      throws IOException {
     List<DataNode> nodes = startShard(directory);
-    List<LocalCopy> copies = nodes.stream().map(node -> node.findCopy(SHARD_ID)).toList();
-    LocalCopy primary = copies.getFirst();
+    LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
     commitWrite(primary, WriteItem.Type.CREATE, "{}");
 
     var malformed = RecordBatch.ofRecord(1, 1, 1, 1, RequestId.INTERNAL, new ByteWriter(0));
     primary.runOnWriter(1, (_, _) -> new ShardWriter.Prepared(malformed, List.of())).join();
-    for (LocalCopy copy : copies) {
-      await().atMost(TIMEOUT).until(() -> copy.getState() == ShardService.State.RECOVERING);
-      assertThatThrownBy(() -> copy.flush().join()).hasCauseInstanceOf(CorruptDataException.class);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              applyNominations();
+              return monitors.values().stream()
+                  .flatMap(monitor -> monitor.listProblems().stream())
+                  .anyMatch(problem -> problem.getCheck().equals("quarantined_copies"));
+            });
+    for (String name : monitors.keySet()) {
+      assertThat(
+              new DamageDirectory(directory.resolve(name).resolve("damaged"), directory)
+                  .readLostLog(SHARD_ID)
+                  .end())
+          .isEqualTo(2);
     }
-
-    // The protocol loop handles this change after any pending discard.
+    assertThat(nodes)
+        .allMatch(node -> node.findCopy(SHARD_ID).getState() == ShardService.State.RECOVERING);
+    // The nodes still start other shards.
     addShard(new ShardId(2, 0), nodes);
-    assertThat(nodes).map(node -> node.findCopy(SHARD_ID)).isEqualTo(copies);
+  }
+
+  @Test
+  void foreignFilesAreIgnoredAndKept(@TempDir Path directory) throws IOException {
+    List<Path> paths = new ArrayList<>();
+    for (String name : List.of("shards", "rebuilds", "damaged", "wal")) {
+      Path parent = directory.resolve("a").resolve(name);
+      paths.add(Files.createDirectories(parent.resolve("lost+found")));
+      paths.add(Files.createFile(parent.resolve(".DS_Store")));
+    }
+    commitWrite(startShard(directory).getFirst().findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
+    assertThat(paths).allMatch(Files::exists);
   }
 
   @Test
@@ -227,6 +255,23 @@ class DataNodeTest {
     return nodes;
   }
 
+  /** Starts the term that the primary has asked for, as the controller would. */
+  private void applyNominations() {
+    ShardPlacement placement = metadata.getState().shards().get(SHARD_ID);
+    metadata.listCommands().stream()
+        .flatMap(command -> command.getReportShards().getReportsList().stream())
+        .filter(report -> report.hasNominatePrimary() && report.getTerm() == placement.getTerm())
+        .findFirst()
+        .ifPresent(
+            report ->
+                metadata.applyDelta(
+                    MetadataDelta.newBuilder()
+                        .addShards(
+                            placement.toBuilder()
+                                .setTerm(placement.getTerm() + 1)
+                                .setPrimary(report.getNominatePrimary()))));
+  }
+
   private DataNode startNode(String name, Path directory) throws IOException {
     var transport = NettyTransport.start(TransportSettings.forLoopback("home", name, "zone"));
     components.push(transport);
@@ -248,7 +293,8 @@ class DataNodeTest {
             metadata,
             null,
             TestRuntime.createBudgets(),
-            TestRuntime.createExecutors());
+            TestRuntime.createExecutors(),
+            monitors.computeIfAbsent(name, _ -> new MonitorRegistry("home", name)));
     components.push(node);
     return node;
   }

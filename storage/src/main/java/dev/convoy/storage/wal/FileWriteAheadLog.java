@@ -1,18 +1,24 @@
 package dev.convoy.storage.wal;
 
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.storage.DurableFiles;
+import dev.convoy.storage.FullDisk;
 import dev.convoy.storage.wal.SegmentReader.UnsealedSegment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,14 +26,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A {@link WriteAheadLog} in one directory. One thread writes whatever was queued during the
- * previous fdatasync as a single batch. Only {@link #startSegment} and {@link #open} start
- * segments.
+ * previous fdatasync as a single batch. Only {@link #startSegment} and {@link
+ * ReplayedLog#startWriting} start segments.
  */
 public final class FileWriteAheadLog implements WriteAheadLog {
   /** The log fails beyond this backlog. Callers apply backpressure well before it. */
   static final long MAX_QUEUED_BYTES = 1L << 30;
 
   private static final int TARGET_BATCH_BYTES = 8 << 20;
+  private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofMillis(200);
   private static final Logger LOG = LoggerFactory.getLogger(FileWriteAheadLog.class);
 
   private sealed interface Operation {}
@@ -36,9 +43,15 @@ public final class FileWriteAheadLog implements WriteAheadLog {
 
   private record StartSegment(long segment) implements Operation {}
 
-  private record DeleteSegments(long endSegment) implements Operation {}
+  /** Reads or deletes sealed segments. Such tasks run one at a time. */
+  private record SegmentTask(Runnable task) implements Operation {}
 
   private record Close() implements Operation {}
+
+  @FunctionalInterface
+  private interface RepeatableWrite {
+    void run() throws IOException;
+  }
 
   private final Path directory;
   private final Listener listener;
@@ -49,8 +62,11 @@ public final class FileWriteAheadLog implements WriteAheadLog {
   private volatile long currentSegment;
   private volatile @Nullable IOException failure;
 
-  /** Confined to {@link #writeExecutor}. */
+  private volatile boolean isClosing;
+
+  // Confined to writeExecutor.
   private SegmentWriter writer;
+  private boolean isWaitingForSpace;
 
   /** Confined to {@link #deleteExecutor}. */
   private long oldestSegment;
@@ -65,30 +81,53 @@ public final class FileWriteAheadLog implements WriteAheadLog {
     this.writer = SegmentWriter.create(directory, currentSegment);
   }
 
+  /** A log that has been read but not changed. */
+  @FunctionalInterface
+  public interface ReplayedLog {
+    /**
+     * Makes what was replayed durable and starts a new segment; the first is 1. A failed call may
+     * be repeated.
+     */
+    FileWriteAheadLog startWriting(Listener listener) throws IOException;
+  }
+
   /**
-   * Replays the log, makes what was replayed durable and starts a new segment; the first is 1.
+   * Replays the log, which needs no disk space.
    *
    * @throws CorruptDataException if synced data is damaged or missing. The frames replayed up to
-   *     then may be incomplete, and the files are unchanged.
+   *     then are a prefix of the log.
+   * @throws UnsupportedFormatException if an intact segment has an unknown version
    */
-  public static FileWriteAheadLog open(Path directory, Replayer replayer, Listener listener)
-      throws IOException {
+  public static ReplayedLog replay(Path directory, Replayer replayer) throws IOException {
     DurableFiles.createDirectories(directory);
     long[] segments = listSegments(directory);
     long firstSegment = segments.length == 0 ? 1 : segments[0];
     List<UnsealedSegment> unsealed = replaySegments(directory, segments, replayer);
-    FileWriteAheadLog log =
-        new FileWriteAheadLog(directory, listener, firstSegment, firstSegment + segments.length);
-    try {
-      for (UnsealedSegment segment : unsealed) {
-        segment.seal();
+    return listener -> {
+      var log =
+          new FileWriteAheadLog(directory, listener, firstSegment, firstSegment + segments.length);
+      try {
+        for (UnsealedSegment segment : unsealed) {
+          segment.seal();
+        }
+      } catch (IOException e) {
+        log.writer.close();
+        throw e;
       }
-    } catch (IOException e) {
-      log.writer.close();
-      throw e;
-    }
-    log.writeExecutor.execute(log::runWriter);
-    return log;
+      log.writeExecutor.execute(log::runWriter);
+      return log;
+    };
+  }
+
+  /** Replays the log and starts writing. */
+  public static FileWriteAheadLog open(Path directory, Replayer replayer, Listener listener)
+      throws IOException {
+    return replay(directory, replayer).startWriting(listener);
+  }
+
+  /** Returns whether {@code directory} holds a segment, as it does once a log was started there. */
+  public static boolean hasSegments(Path directory) throws IOException {
+    return listSegments(directory).length > 0;
   }
 
   /** {@code frame} is not copied and must not be modified afterwards. */
@@ -117,7 +156,27 @@ public final class FileWriteAheadLog implements WriteAheadLog {
   /** The deletion starts only after every frame appended before this call is durable. */
   @Override
   public void deleteSegmentsBefore(long segment) {
-    enqueue(new DeleteSegments(Math.min(segment, currentSegment)));
+    long endSegment = Math.min(segment, currentSegment);
+    enqueue(new SegmentTask(() -> deleteSegments(endSegment)));
+  }
+
+  @Override
+  public CompletableFuture<?> replaySealedSegments(Replayer replayer) {
+    long endSegment = currentSegment;
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            for (long segment = oldestSegment; segment < endSegment; segment++) {
+              UnsealedSegment unsealed = SegmentReader.replay(directory, segment, replayer);
+              if (unsealed != null) {
+                throw new CorruptDataException(unsealed.path() + " has lost its end");
+              }
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        task -> enqueue(new SegmentTask(task)));
   }
 
   /** Returns the size of the frames that are not yet durable. */
@@ -127,6 +186,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
 
   @Override
   public void close() throws IOException {
+    isClosing = true;
     queue.add(new Close());
     writeExecutor.close();
     deleteExecutor.close();
@@ -153,7 +213,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
       failure = e instanceof IOException ioFailure ? ioFailure : new IOException(e);
     }
     queue.clear();
-    if (failure != null) {
+    if (failure != null && !(isClosing && isWaitingForSpace)) {
       listener.onFailure(failure);
     }
   }
@@ -164,11 +224,11 @@ public final class FileWriteAheadLog implements WriteAheadLog {
         case Append first -> commitGroup(first);
         case StartSegment(long segment) -> {
           try (SegmentWriter previous = writer) {
-            writer = SegmentWriter.create(directory, segment);
-            previous.seal();
+            retryOnFullDisk(() -> writer = SegmentWriter.create(directory, segment));
+            retryOnFullDisk(previous::seal);
           }
         }
-        case DeleteSegments(long end) -> deleteExecutor.execute(() -> deleteSegments(end));
+        case SegmentTask(Runnable task) -> deleteExecutor.execute(task);
         case Close() -> {
           return;
         }
@@ -187,10 +247,37 @@ public final class FileWriteAheadLog implements WriteAheadLog {
       batchBytes += computeQueuedSize(next.frame());
       ticket = Math.max(ticket, next.ticket());
     }
-    writer.writeBatch(frames);
+    retryOnFullDisk(() -> writer.writeBatch(frames));
     queuedBytes.addAndGet(-batchBytes);
-    writer.writeSyncMarker();
+    retryOnFullDisk(writer::writeSyncMarker);
     listener.onDurable(ticket);
+  }
+
+  private void retryOnFullDisk(RepeatableWrite write) throws IOException {
+    while (true) {
+      try {
+        write.run();
+        setWaitingForSpace(false);
+        return;
+      } catch (IOException e) {
+        if (!FullDisk.isCauseOf(e, directory) || failure != null) {
+          throw e;
+        }
+        setWaitingForSpace(true);
+        if (isClosing) {
+          throw e;
+        }
+        LockSupport.parkNanos(FULL_DISK_RETRY_DELAY.toNanos());
+      }
+    }
+  }
+
+  private void setWaitingForSpace(boolean isWaiting) {
+    if (isWaiting != isWaitingForSpace) {
+      isWaitingForSpace = isWaiting;
+      LOG.warn("The write-ahead log {} for disk space", isWaiting ? "waits" : "no longer waits");
+      listener.onDiskFull(isWaiting);
+    }
   }
 
   private void deleteSegments(long endSegment) {

@@ -1,5 +1,6 @@
 package dev.convoy.storage.wal;
 
+import dev.convoy.model.format.VersionRange;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -28,8 +29,12 @@ import java.util.zip.CRC32C;
  * </ol>
  */
 final class SegmentFormat {
-  /** "CNVYWAL1" in ASCII. */
-  static final long MAGIC_AND_VERSION = 0x434E565957414C31L;
+  /** "CNVYWAL" in ASCII. The next byte is the version plus {@code '0'}. */
+  static final long MAGIC = 0x434E565957414CL;
+
+  static final int VERSION = 1;
+  static final VersionRange READABLE_VERSIONS =
+      new VersionRange("a segment of the write-ahead log", 1, VERSION);
 
   static final int SEGMENT_HEADER_BYTES = 32;
   static final int BATCH_CHECKSUM_OFFSET = 8;
@@ -50,9 +55,9 @@ final class SegmentFormat {
     return directory.resolve(String.format(Locale.ROOT, "%012d%s", segment, SUFFIX));
   }
 
-  static ByteBuffer encodeSegmentHeader(long segment, long salt) {
+  static ByteBuffer encodeSegmentHeader(int version, long segment, long salt) {
     ByteBuffer header = ByteBuffer.allocate(SEGMENT_HEADER_BYTES);
-    header.putLong(MAGIC_AND_VERSION).putLong(segment).putLong(salt);
+    header.putLong(MAGIC << Byte.SIZE | ('0' + version)).putLong(segment).putLong(salt);
     return header.putLong(computeChecksum(header.slice(0, header.position()))).flip();
   }
 

@@ -48,9 +48,11 @@ final class SegmentReader {
     this.fileSize = channel.size();
     ByteBuffer header = readBytes(0, SEGMENT_HEADER_BYTES);
     this.salt = header.getLong(2 * Long.BYTES);
-    if (!header.equals(SegmentFormat.encodeSegmentHeader(segment, salt))) {
-      throw new CorruptDataException(path + " has a corrupt header or an unsupported version");
+    int version = Byte.toUnsignedInt(header.get(Long.BYTES - 1)) - '0';
+    if (!header.equals(SegmentFormat.encodeSegmentHeader(version, segment, salt))) {
+      throw new CorruptDataException(path + " has a corrupt header");
     }
+    SegmentFormat.READABLE_VERSIONS.checkVersion(version);
   }
 
   /** Returns null if the segment is sealed. */

@@ -45,7 +45,8 @@ final class SegmentWriter implements Closeable {
     Path temporary = directory.resolve("next.tmp");
     try (FileChannel channel = FileChannel.open(temporary, CREATE, TRUNCATE_EXISTING, WRITE)) {
       DurableFiles.writeFully(channel, ZEROS, 0);
-      DurableFiles.writeFully(channel, SegmentFormat.encodeSegmentHeader(segment, salt), 0);
+      DurableFiles.writeFully(
+          channel, SegmentFormat.encodeSegmentHeader(SegmentFormat.VERSION, segment, salt), 0);
       channel.force(true);
     }
     Path path = SegmentFormat.resolvePath(directory, segment);
@@ -54,7 +55,10 @@ final class SegmentWriter implements Closeable {
     return new SegmentWriter(path, salt, SEGMENT_HEADER_BYTES);
   }
 
-  /** Writes {@code frames}, at least one, as a batch and syncs it. */
+  /**
+   * Writes {@code frames}, at least one, as a batch and syncs it. A failed call may be repeated,
+   * because it writes every unsynced byte again.
+   */
   void writeBatch(List<byte[]> frames) throws IOException {
     int length = 0;
     for (byte[] frame : frames) {
@@ -97,9 +101,11 @@ final class SegmentWriter implements Closeable {
   }
 
   private void extendFile(long minimumSize) throws IOException {
-    for (; fileSize < minimumSize; fileSize += ZEROS.capacity()) {
-      DurableFiles.writeFully(channel, ZEROS, fileSize);
+    long size = fileSize;
+    for (; size < minimumSize; size += ZEROS.capacity()) {
+      DurableFiles.writeFully(channel, ZEROS, size);
     }
     channel.force(false);
+    fileSize = size;
   }
 }

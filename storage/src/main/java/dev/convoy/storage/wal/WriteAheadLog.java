@@ -2,12 +2,14 @@ package dev.convoy.storage.wal;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A node's one log of opaque, checksummed frames, in numbered segments, with group commit.
  *
  * <p>One thread calls {@link #append} and {@link #startSegment}; neither blocks on the disk. {@link
- * #close} makes every appended frame durable.
+ * #close} makes every appended frame durable. On a full disk frames wait until there is space, and
+ * {@link #close} fails.
  */
 public interface WriteAheadLog extends Closeable {
   /** Queues a frame. The listener later receives {@code ticket}, or a higher one. */
@@ -22,7 +24,10 @@ public interface WriteAheadLog extends Closeable {
   /** Deletes the segments below {@code segment}, oldest first, in the background. */
   void deleteSegmentsBefore(long segment);
 
-  /** Receives the frames that survived, in order, while the log opens. */
+  /** Replays the segments below the current one in the background, once they are durable. */
+  CompletableFuture<?> replaySealedSegments(Replayer replayer);
+
+  /** Receives the frames that survived, in order. */
   @FunctionalInterface
   interface Replayer {
     void replay(long segment, byte[] frame);
@@ -32,6 +37,9 @@ public interface WriteAheadLog extends Closeable {
   interface Listener {
     /** Every frame up to the one with {@code ticket} has been fsynced. */
     void onDurable(long ticket);
+
+    /** A write has begun, or ceased, to wait for disk space. */
+    default void onDiskFull(boolean isFull) {}
 
     /** A write or fsync failed. No later frame becomes durable. */
     void onFailure(IOException failure);

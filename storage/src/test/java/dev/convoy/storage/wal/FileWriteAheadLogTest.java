@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +170,27 @@ class FileWriteAheadLogTest implements WriteAheadLog.Listener {
     log.append(new byte[1], 1);
     assertThatThrownBy(log::close).hasCause(reportedFailure.get());
     assertThat(durableTickets).isEmpty();
+  }
+
+  @Test
+  void intactHeaderOfALaterVersionIsRefusedAndKept() throws IOException {
+    byte[] segment = Arrays.copyOf(SegmentFormat.encodeSegmentHeader(2, 1, 42).array(), 4096);
+    Path logDirectory = createLogDirectory(segment);
+    assertThatThrownBy(() -> openLog(logDirectory)).isInstanceOf(UnsupportedFormatException.class);
+    assertThat(logDirectory.toFile().listFiles())
+        .singleElement()
+        .satisfies(file -> assertThat(file).hasBinaryContent(segment));
+  }
+
+  @Test
+  void replaysSealedSegmentsWhileItIsOpen() throws IOException {
+    try (WriteAheadLog log = openLog(directory)) {
+      log.append("sealed".getBytes(UTF_8), 1);
+      log.startSegment();
+      log.append("current".getBytes(UTF_8), 2);
+      log.replaySealedSegments((_, frame) -> replayed.add(new String(frame, UTF_8))).join();
+    }
+    assertThat(replayed).containsExactly("sealed");
   }
 
   private WriteAheadLog openLog(Path logDirectory) throws IOException {

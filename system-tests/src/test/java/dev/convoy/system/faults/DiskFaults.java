@@ -3,9 +3,13 @@ package dev.convoy.system.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /** Damages the files of a test cluster. */
@@ -28,10 +32,16 @@ public final class DiskFaults {
 
   /** Inverts one byte in the middle of each file whose relative path matches {@code glob}. */
   static void corruptFiles(Path directory, String glob) throws IOException {
+    corruptFiles(directory, glob, length -> length / 2);
+  }
+
+  /** {@code selectOffset} maps the length of a file's data to the offset of the inverted byte. */
+  static void corruptFiles(Path directory, String glob, IntUnaryOperator selectOffset)
+      throws IOException {
     var matcher = directory.getFileSystem().getPathMatcher("glob:" + glob);
     int corruptedCount = 0;
     for (Path file : listFiles(directory)) {
-      if (matcher.matches(directory.relativize(file)) && corruptFile(file)) {
+      if (matcher.matches(directory.relativize(file)) && corruptFile(file, selectOffset)) {
         corruptedCount++;
       }
     }
@@ -43,13 +53,16 @@ public final class DiskFaults {
    * a small file system, this needs no privileges.
    */
   static void setFileSizeLimit(long pid, String limit) throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder("prlimit", "--pid", Long.toString(pid), "--fsize=" + limit + ":")
-            .start();
-    assertThat(process.waitFor()).as("exit status of prlimit").isZero();
+    runCommand("prlimit", "--pid", Long.toString(pid), "--fsize=" + limit + ":");
   }
 
-  private static boolean corruptFile(Path file) throws IOException {
+  static void runCommand(String... command) throws IOException, InterruptedException {
+    assertThat(new ProcessBuilder(command).start().waitFor())
+        .as("exit status of %s", List.of(command))
+        .isZero();
+  }
+
+  private static boolean corruptFile(Path file, IntUnaryOperator selectOffset) throws IOException {
     byte[] content = Files.readAllBytes(file);
     // Preallocated files end in zeros that hold no data.
     int length = content.length;
@@ -59,8 +72,11 @@ public final class DiskFaults {
     if (length == 0) {
       return false;
     }
-    content[length / 2] ^= (byte) 0xff;
-    Files.write(file, content);
+    int offset = selectOffset.applyAsInt(length);
+    // In place, so that a process that has mapped the file sees the change.
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {(byte) ~content[offset]}), offset);
+    }
     return true;
   }
 }

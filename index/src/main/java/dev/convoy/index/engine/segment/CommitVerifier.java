@@ -1,9 +1,16 @@
 package dev.convoy.index.engine.segment;
 
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.lucene.store.FSDirectory;
 
 /**
  * Checks the files of a commit against their own checksums. Every method blocks and reads whole
@@ -34,5 +41,42 @@ public final class CommitVerifier {
         }
       }
     }
+  }
+
+  /** Lists the files of the longest commit that the intact files in {@code directory} form. */
+  public static List<Path> listIntactPrefix(Path directory, ShardId shardId) throws IOException {
+    List<SegmentName> names =
+        Stream.of(FSDirectory.listAll(directory))
+            .map(SegmentName::parse)
+            .filter(Objects::nonNull)
+            .sorted(
+                Comparator.comparingLong(SegmentName::firstSeqNo)
+                    .thenComparingLong(name -> -name.end()))
+            .toList();
+    List<Path> files = new ArrayList<>();
+    int commitFileCount = 0;
+    long end = 0;
+    long requiredEnd = 0;
+    for (SegmentName name : names) {
+      if (name.firstSeqNo() != end) {
+        continue;
+      }
+      try {
+        verifyFile(name.resolvePath(directory));
+        Segment segment = Segment.open(directory, name, shardId);
+        requiredEnd = Math.max(requiredEnd, segment.getRequiredEnd());
+        segment.release();
+      } catch (IOException | CorruptDataException _) {
+        // The sources of a merge may still be present in place of its result.
+        continue;
+      }
+      files.add(name.resolvePath(directory));
+      end = name.end();
+      // A merged file lacks documents whose deletion is in a later file.
+      if (end >= requiredEnd) {
+        commitFileCount = files.size();
+      }
+    }
+    return files.subList(0, commitFileCount);
   }
 }

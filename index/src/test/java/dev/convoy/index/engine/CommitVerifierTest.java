@@ -1,0 +1,77 @@
+package dev.convoy.index.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.index.CommitFiles;
+import dev.convoy.index.engine.segment.CommitVerifier;
+import dev.convoy.index.engine.segment.Segment;
+import dev.convoy.index.engine.segment.SegmentName;
+import dev.convoy.index.search.common.ShardReadException;
+import dev.convoy.model.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CommitVerifierTest {
+  @TempDir Path directory;
+  private List<Path> files;
+
+  @BeforeEach
+  void flushThreeSegments() throws IOException {
+    try (var log = new RandomLog(directory, 3)) {
+      for (int segment = 0; segment < 3; segment++) {
+        log.appendOperations(1000);
+        log.getPrimary().flush();
+      }
+      try (CommitFiles commit = log.getPrimary().acquireCommit()) {
+        files = commit.listFiles();
+      }
+    }
+  }
+
+  @Test
+  void anyFlippedBitEndsTheIntactPrefix() throws IOException {
+    var random = new SplittableRandom(1);
+    for (int iteration = 0; iteration < 200; iteration++) {
+      int fileIndex = random.nextInt(files.size());
+      Path file = files.get(fileIndex);
+      byte[] original = Files.readAllBytes(file);
+      byte[] damaged = original.clone();
+      damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      Files.write(file, damaged);
+      assertThatThrownBy(() -> CommitVerifier.verifyFile(file))
+          .isInstanceOf(CorruptDataException.class);
+      assertThat(CommitVerifier.listIntactPrefix(directory, RandomLog.SHARD_ID))
+          .isEqualTo(files.subList(0, fileIndex));
+      Files.write(file, original);
+    }
+    assertThat(CommitVerifier.listIntactPrefix(directory, RandomLog.SHARD_ID)).isEqualTo(files);
+  }
+
+  /** Reading past the end of a mapped file raises SIGBUS, as a bad sector does. */
+  @Test
+  void unreadablePageFailsTheReadAndNotTheProcess() throws IOException {
+    Path file = files.getFirst();
+    Segment segment =
+        Segment.open(
+            directory, SegmentName.parse(file.getFileName().toString()), RandomLog.SHARD_ID);
+    Files.write(file, new byte[0]);
+    assertThatThrownBy(
+            () ->
+                ShardReadException.attributeFailure(
+                    RandomLog.SHARD_ID,
+                    () -> {
+                      segment.preloadColumns();
+                      return segment.readContent();
+                    }))
+        .isInstanceOf(ShardReadException.class)
+        .hasCauseInstanceOf(CorruptDataException.class);
+    segment.release();
+  }
+}

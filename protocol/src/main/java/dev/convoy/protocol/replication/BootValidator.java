@@ -1,0 +1,127 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.Boots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Decides how far a node trusts its disk after it has registered. The host takes these steps in
+ * order, and makes each durable before the next:
+ *
+ * <ol>
+ *   <li>It deletes the files of every copy that {@link #listCurrentCopies} omits.
+ *   <li>It records {@link LostLog#UNKNOWN} for {@link #listShardsWithUnknownLoss}.
+ *   <li>It writes {@link #getBootRecord}, after which a crash counts as unclean.
+ *   <li>It calls {@link #restoreCopies}.
+ * </ol>
+ */
+public final class BootValidator {
+  private final DiskContents disk;
+  private final ClusterState state;
+  private final BootRecord bootRecord;
+  private final boolean diskIsCurrent;
+
+  /**
+   * Fails with an {@link IllegalStateException} if the disk belongs to another node or cluster.
+   *
+   * @param state includes this boot's registration
+   * @param diskIsCurrent whether the disk's boot record is the last one that the controller issued
+   */
+  public BootValidator(
+      DiskContents disk,
+      ClusterState state,
+      String nodeName,
+      long sessionId,
+      boolean diskIsCurrent) {
+    this.disk = disk;
+    this.state = state;
+    this.bootRecord =
+        new BootRecord(Boots.getOriginalUuid(state.cluster()), nodeName, sessionId, Map.of());
+    this.diskIsCurrent = diskIsCurrent;
+    disk.bootRecord().checkSuccessor(bootRecord);
+    bootRecord.checkRegistered(state);
+  }
+
+  public BootRecord getBootRecord() {
+    return bootRecord;
+  }
+
+  /** Lists the newest copy of each shard that is still placed on this node. */
+  public List<RecoveredCopy> listCurrentCopies() {
+    return disk.copies().stream()
+        .filter(
+            copy ->
+                isPlacedHere(copy.getShardId())
+                    && !disk.excludedCopyIds().contains(copy.getCopyId()))
+        .toList();
+  }
+
+  /** Lists the shards for which an earlier boot may have acknowledged what this disk never held. */
+  public List<ShardId> listShardsWithUnknownLoss() {
+    Set<ShardId> foundShards =
+        disk.copies().stream().map(RecoveredCopy::getShardId).collect(Collectors.toSet());
+    List<ShardId> shardIds = new ArrayList<>();
+    state
+        .shards()
+        .forEach(
+            (shardId, placement) -> {
+              // In a node's first boot the empty disk is current, and its shards are in their first
+              // term.
+              boolean wasOnAnotherDisk =
+                  disk.bootRecord().sessionId() == 0
+                      && !foundShards.contains(shardId)
+                      && (!diskIsCurrent || placement.getTerm() > 1)
+                      && Quorum.isVoter(placement, bootRecord.nodeName());
+              if (wasOnAnotherDisk || (disk.isLogDamaged() && isPlacedHere(shardId))) {
+                shardIds.add(shardId);
+              }
+            });
+    return shardIds;
+  }
+
+  /**
+   * Gives {@code node} the current copies, and starts to set the failed ones aside.
+   *
+   * @param lostLogs the damage that the disk records
+   */
+  public void restoreCopies(
+      ReplicationNode node,
+      Map<ShardId, LostLog> lostLogs,
+      Function<RecoveredCopy, CopyHost> openCopy) {
+    lostLogs.forEach(node::restoreDamage);
+    for (RecoveredCopy copy : listCurrentCopies()) {
+      if (disk.isLogDamaged()) {
+        copy.detachFromDamagedLog();
+      }
+      String cause = disk.unreadableCopies().get(copy.getCopyId());
+      if (cause == null && copy.hasLostOperations()) {
+        cause = "the files end at " + copy.getFlushedEnd() + ", before the write-ahead log starts";
+      }
+      if (cause == null) {
+        node.restoreCopy(copy, openCopy.apply(copy), mayVote(copy));
+      } else {
+        node.restoreFailedCopy(
+            new CopyFailure(copy.getShardId(), copy.getCopyId(), true, cause),
+            copy.getFlushedEnd());
+      }
+    }
+  }
+
+  /** Only the clean shutdown of the node's latest boot proves that a log is whole. */
+  private boolean mayVote(RecoveredCopy copy) {
+    return diskIsCurrent
+        && disk.bootRecord().reliableLogEnds().getOrDefault(copy.getCopyId(), -1L) == copy.getEnd();
+  }
+
+  private boolean isPlacedHere(ShardId shardId) {
+    ShardPlacement placement = state.shards().get(shardId);
+    return placement != null && Quorum.holdsCopy(placement, bootRecord.nodeName());
+  }
+}

@@ -1,0 +1,131 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.StoredCommit;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The placement's primary while it collects votes. A voter's subscription is its vote. */
+final class Candidate implements CopyRole {
+  private final NodeContext node;
+  private final ShardCopy copy;
+  private @Nullable String nominee;
+  private boolean reportDue;
+  private boolean blockedByLoss;
+  private boolean restoreAttempted;
+  private boolean discardsCommit;
+
+  Candidate(NodeContext node, ShardCopy copy) {
+    this.node = node;
+    this.copy = copy;
+  }
+
+  @Override
+  public Kind getKind() {
+    return Kind.CANDIDATE;
+  }
+
+  /** Returns whether the last count found that no voter is known to hold all committed records. */
+  boolean isBlockedByLoss() {
+    return blockedByLoss;
+  }
+
+  /** Returns whether this copy has won. Otherwise nominates a better voter, if there is one. */
+  boolean countVotes() {
+    ShardPlacement placement = copy.getPlacement();
+    NavigableMap<String, LogSummary> votes = collectOtherVotes();
+    if (node.damagedShards.isSettingAside(copy.shardId)) {
+      nominate(votes.isEmpty() ? null : votes.firstKey());
+      return false;
+    }
+    if (copy.isRebuilding()) {
+      return false;
+    }
+    votes.put(node.nodeName, copy.summarizeLog());
+    // Nothing precedes the first term, and its primary has not restarted.
+    Election.Outcome outcome =
+        placement.getTerm() == 1
+            ? new Election.Winner(node.nodeName)
+            : Election.countVotes(
+                placement,
+                votes,
+                voter -> !node.state.nodes().containsKey(voter),
+                CopyFailurePolicy.mayElectDespiteLoss(placement, copy.getIndex()));
+    if (outcome == Election.NoWinner.POSSIBLE_LOSS && !blockedByLoss) {
+      copy.emitEvent(
+          ReplicationEvent.Type.QUARANTINE,
+          "no voter is known to hold every committed operation; votes: " + votes);
+    }
+    blockedByLoss = outcome == Election.NoWinner.POSSIBLE_LOSS;
+    String winner = outcome instanceof Election.Winner(String voter) ? voter : null;
+    if (!node.nodeName.equals(winner)) {
+      nominate(winner);
+      return false;
+    }
+    if (copy.log.getEnd() < placement.getCommit().getEnd()) {
+      restoreOrDiscardCommit();
+      return false;
+    }
+    if (placement.getTerm() > 1) {
+      copy.emitEvent(ReplicationEvent.Type.ELECTION, "won with the votes " + votes);
+    }
+    return true;
+  }
+
+  @Override
+  public void collectReports(boolean repeat, List<ShardReport> reports) {
+    if (!repeat && !reportDue) {
+      return;
+    }
+    reportDue = false;
+    if (nominee != null) {
+      reports.add(copy.createReport().setNominatePrimary(nominee).build());
+    }
+    if (discardsCommit) {
+      reports.add(copy.createReport().setCommit(StoredCommit.getDefaultInstance()).build());
+    }
+  }
+
+  /**
+   * No copy can upload a stored commit again that is beyond every log. After a failed download it
+   * is discarded if another region has its operations, or if it is damaged and an operator has
+   * accepted the loss.
+   */
+  private void restoreOrDiscardCommit() {
+    ShardPlacement placement = copy.getPlacement();
+    boolean isDispensable =
+        copy.getIndex().hasFollow()
+            || placement.getTailSourcesCount() > 0
+            || (placement.getAcceptsDataLoss() && placement.getDamagedObjectsCount() > 0);
+    if (restoreAttempted && isDispensable) {
+      reportDue |= !discardsCommit;
+      discardsCommit = true;
+    } else {
+      restoreAttempted = true;
+      copy.startRebuild(
+          new RebuildRequest(placement.getTerm(), false, "", null, placement.getCommit()));
+    }
+  }
+
+  private void nominate(@Nullable String voter) {
+    if (voter != null && !voter.equals(nominee)) {
+      reportDue = true;
+      copy.emitEvent(ReplicationEvent.Type.NOMINATION, "node [" + voter + "] has a better log");
+    }
+    nominee = voter;
+  }
+
+  private NavigableMap<String, LogSummary> collectOtherVotes() {
+    NavigableMap<String, LogSummary> votes = new TreeMap<>();
+    for (Feed feed : copy.feeds) {
+      if (feed.isVoterOf(copy.getPlacement().getTerm())
+          && Quorum.isVoter(copy.getPlacement(), feed.getSubscriber())) {
+        votes.put(feed.getSubscriber(), feed.subscriberLog);
+      }
+    }
+    return votes;
+  }
+}

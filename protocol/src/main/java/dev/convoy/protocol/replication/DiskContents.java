@@ -1,0 +1,20 @@
+package dev.convoy.protocol.replication;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a node found on its disk at boot.
+ *
+ * @param copies the result of {@link LogReplay#listCopies}
+ * @param unreadableCopies by copy id, why the files could not be opened
+ * @param excludedCopyIds copies that are listed although they have been set aside or deleted
+ * @param isLogDamaged whether the write-ahead log is missing or could not be replayed to its end
+ */
+public record DiskContents(
+    BootRecord bootRecord,
+    List<RecoveredCopy> copies,
+    Map<Long, String> unreadableCopies,
+    Set<Long> excludedCopyIds,
+    boolean isLogDamaged) {}

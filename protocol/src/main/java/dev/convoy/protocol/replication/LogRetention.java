@@ -1,0 +1,106 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.ShardId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+
+/**
+ * Decides when the write-ahead log starts and deletes segments.
+ *
+ * <p>Each segment starts with a checkpoint, which repeats what the copies have not yet given to
+ * their indices. The earlier segments can be deleted once it is durable, every copy has flushed the
+ * rest, and the records of every failed copy have been saved.
+ */
+public final class LogRetention {
+  /** After a copy was removed, a segment ends at this fraction of its size, to free the space. */
+  private static final int EARLY_END_DIVISOR = 32;
+
+  private final ReplicationNode replication;
+  private final NodeContext node;
+  private final Host host;
+  private final long segmentBytes;
+  private final long maxLogBytes;
+  private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
+  private long checkpointBytes;
+  private long checkpointEndOffset;
+  private long removedCopyCount;
+
+  /** The segments of the log, and the flushes that release them. No method blocks. */
+  public interface Host {
+    /** Directs later frames to a new segment. */
+    void startSegment();
+
+    long getCurrentSegment();
+
+    void deleteSegmentsBefore(long segment);
+
+    void startFlush(ShardId shardId);
+  }
+
+  /** {@code requiredEnds} has the flushed end that each copy has yet to reach. */
+  private record Checkpoint(
+      long segment, long offset, long ticket, Map<ShardCopy, Long> requiredEnds) {}
+
+  /**
+   * Writes the checkpoint of the current segment, which this boot has started.
+   *
+   * @param maxLogBytes beyond this, the copies that hold the oldest segment back are flushed
+   */
+  public LogRetention(ReplicationNode replication, Host host, long segmentBytes, long maxLogBytes) {
+    this.replication = replication;
+    this.node = replication.node;
+    this.host = host;
+    this.segmentBytes = segmentBytes;
+    this.maxLogBytes = maxLogBytes;
+    writeCheckpoint();
+  }
+
+  public void startSegment() {
+    replication.flush();
+    host.startSegment();
+    writeCheckpoint();
+  }
+
+  public void startSegmentIfDue() {
+    long limit =
+        node.removedCopyCount == removedCopyCount ? segmentBytes : segmentBytes / EARLY_END_DIVISOR;
+    // This keeps the records that checkpoints repeat to a third of the log.
+    if (node.logWriter.getWrittenBytes() - checkpointEndOffset
+        >= Math.max(limit, 2 * checkpointBytes)) {
+      startSegment();
+    }
+  }
+
+  public void deleteObsoleteSegments() {
+    while (!checkpoints.isEmpty()
+        && checkpoints.getFirst().ticket <= node.logWriter.getDurableTicket()
+        && !node.damagedShards.isAnySettingAside()) {
+      Map<ShardCopy, Long> requiredEnds = checkpoints.getFirst().requiredEnds;
+      requiredEnds.entrySet().removeIf(entry -> isReleased(entry.getKey(), entry.getValue()));
+      if (!requiredEnds.isEmpty()) {
+        if (checkpoints.getLast().offset - checkpoints.getFirst().offset >= maxLogBytes) {
+          requiredEnds.keySet().forEach(copy -> host.startFlush(copy.shardId));
+        }
+        return;
+      }
+      host.deleteSegmentsBefore(checkpoints.removeFirst().segment);
+    }
+  }
+
+  private static boolean isReleased(ShardCopy copy, long requiredEnd) {
+    return copy.isClosed() || copy.host.getFlushedEnd() >= requiredEnd;
+  }
+
+  private void writeCheckpoint() {
+    long offset = node.logWriter.getWrittenBytes();
+    Map<ShardCopy, Long> requiredEnds = replication.writeCheckpoint();
+    requiredEnds.entrySet().removeIf(entry -> isReleased(entry.getKey(), entry.getValue()));
+    checkpoints.add(
+        new Checkpoint(
+            host.getCurrentSegment(), offset, node.logWriter.getLastTicket(), requiredEnds));
+    checkpointEndOffset = node.logWriter.getWrittenBytes();
+    checkpointBytes = checkpointEndOffset - offset;
+    removedCopyCount = node.removedCopyCount;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.util.Comparator;
+
+/** An upper bound on the log of a copy that can no longer be read. */
+public record LostLog(long lastTerm, long end, long committedEnd) {
+  /** The bound when the write-ahead log itself was lost. No log covers it. */
+  public static final LostLog UNKNOWN = new LostLog(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+
+  public static final Comparator<LostLog> BY_RECENCY =
+      Comparator.comparingLong(LostLog::lastTerm).thenComparingLong(LostLog::end);
+
+  static LostLog of(LogSummary log) {
+    return new LostLog(log.getLastTerm(), log.end(), log.committedEnd());
+  }
+
+  static LostLog read(ByteReader input) {
+    return new LostLog(input.readVarLong(), input.readVarLong(), input.readVarLong());
+  }
+
+  void write(ByteWriter output) {
+    output.writeVarLong(lastTerm);
+    output.writeVarLong(end);
+    output.writeVarLong(committedEnd);
+  }
+
+  /** Returns a bound on both logs. */
+  public LostLog combineWith(LostLog other) {
+    LostLog newest = BY_RECENCY.compare(this, other) >= 0 ? this : other;
+    return new LostLog(newest.lastTerm, newest.end, Math.max(committedEnd, other.committedEnd));
+  }
+
+  /** Returns whether {@code log} certainly lacks committed operations of the lost log. */
+  boolean provesLossIn(LogSummary log) {
+    return !equals(UNKNOWN) && committedEnd > log.end() && lastTerm >= log.getLastTerm();
+  }
+
+  /** Returns whether {@code log} would have won an election against the lost log. */
+  boolean isCoveredBy(LogSummary log) {
+    return log.end() >= committedEnd && BY_RECENCY.compare(of(log), this) >= 0;
+  }
+
+  @Override
+  public String toString() {
+    return equals(UNKNOWN) ? "an unknown end" : "end " + end + " in term " + lastTerm;
+  }
+}

@@ -1,0 +1,215 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.format.FeatureLevel;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a replacement beside a copy and then swaps the two. Meanwhile the copy stays readable, but
+ * it neither takes records nor votes.
+ *
+ * <pre>
+ * ordered by an upstream: store the shared prefix, or else import; download; compare marks; install
+ * ordered in the cluster: download; install
+ * salvage:                stage the intact files, or else download; replay the saved log; install
+ * </pre>
+ */
+final class Rebuild {
+  private final NodeContext node;
+  private final ShardCopy copy;
+  private final RebuildHost host;
+
+  /** Null for a salvage. */
+  private final @Nullable RebuildRequest request;
+
+  private final long startAtNanos;
+  private Phase phase = Phase.DELAYED;
+
+  private enum Phase {
+    /** Backs off after a failed rebuild. */
+    DELAYED,
+    STAGING,
+    /** A restart prefers the newest copy on the disk, so this phase cannot be cancelled. */
+    INSTALLING,
+    ENDED
+  }
+
+  Rebuild(NodeContext node, ShardCopy copy, @Nullable RebuildRequest request, long startAtNanos) {
+    this.node = node;
+    this.copy = copy;
+    this.host = node.host.createRebuildHost(copy.shardId);
+    this.request = request;
+    this.startAtNanos = startAtNanos;
+  }
+
+  void startIfDue() {
+    if (phase != Phase.DELAYED || node.host.getNanoTime() - startAtNanos < 0) {
+      return;
+    }
+    phase = Phase.STAGING;
+    if (request == null) {
+      copy.emitEvent(ReplicationEvent.Type.REBUILD, "salvaging the copy that was set aside");
+      salvageCopy(copy.getPlacement().getTerm());
+      return;
+    }
+    copy.emitEvent(
+        ReplicationEvent.Type.REBUILD,
+        (request.diverged() ? "the history diverged" : "the needed history is not retained")
+            + "; the source's stored commit has end "
+            + request.commit().getEnd());
+    if (request.remoteCluster() == null) {
+      host.stageStoredCommit(continueWith(staged -> install(staged.copy())));
+    } else {
+      adoptUpstreamHistory(request);
+    }
+  }
+
+  /** Returns whether a backup should continue this rebuild under another primary. */
+  boolean isUsefulInNextTerm() {
+    return phase != Phase.DELAYED && (request == null || !request.diverged());
+  }
+
+  boolean isFromFormerUpstream() {
+    String remoteCluster = request == null ? null : request.remoteCluster();
+    return remoteCluster != null
+        && !remoteCluster.equals(copy.getIndex().getFollow().getRemoteCluster());
+  }
+
+  boolean isInstalling() {
+    return phase == Phase.INSTALLING;
+  }
+
+  /** Returns false if the replacement is already being installed. */
+  boolean tryCancel() {
+    if (isInstalling()) {
+      return false;
+    }
+    end();
+    return true;
+  }
+
+  private void adoptUpstreamHistory(RebuildRequest upstreamRequest) {
+    Runnable download = () -> host.stageStoredCommit(continueWith(this::installUnlessTailIsLost));
+    host.storeSharedPrefix(
+        upstreamRequest,
+        continueWith(
+            isStored -> {
+              if (isStored) {
+                download.run();
+              } else {
+                host.importCommit(upstreamRequest, continueWith(_ -> download.run()));
+              }
+            }));
+  }
+
+  /**
+   * What a copy holds above the replacement's marks may be the last trace of acknowledged writes.
+   */
+  private void installUnlessTailIsLost(RebuildHost.StagedCommit staged) {
+    host.readReplacedMarks(
+        continueWith(
+            marks -> {
+              // Below this level a leader logs no marks for the tails that it has recovered.
+              if (staged.marks().covers(marks)
+                  || !FeatureLevel.BRANCHES.isActive(node.state.cluster())) {
+                install(staged.copy());
+              } else {
+                fail(
+                    "the copy holds a tail: its marks "
+                        + marks
+                        + " exceed the replacement's "
+                        + staged.marks());
+              }
+            }));
+  }
+
+  private void salvageCopy(long term) {
+    Consumer<RebuildHost.StagedCommit> replay =
+        staged ->
+            host.replaySavedLog(
+                staged.copy(), continueWith(salvaged -> finishSalvage(salvaged, term)));
+    Consumer<String> fallBackToIntactFiles =
+        cause -> {
+          // An unreachable store may come back with more than the local files hold.
+          if (copy.getPlacement().getDamagedObjectsCount() > 0) {
+            host.stageIntactFiles(continueWith(replay));
+          } else {
+            fail(cause);
+          }
+        };
+    host.stageIntactFiles(
+        continueWith(
+            intact -> {
+              long intactEnd = Math.max(intact.copy().getEnd(), copy.log.getEnd());
+              if (CopyFailurePolicy.shouldSalvageFromStore(
+                  copy.getPlacement(), copy.getIndex(), intactEnd)) {
+                host.stageStoredCommit(createCallback(replay, fallBackToIntactFiles));
+              } else {
+                replay.accept(intact);
+              }
+            }));
+  }
+
+  /** The current copy may have acknowledged records of a later term, which it must keep. */
+  private void finishSalvage(RecoveredCopy salvaged, long term) {
+    node.damagedShards.recordSalvage(copy.shardId, term);
+    if (LostLog.of(copy.summarizeLog()).isCoveredBy(salvaged.summarizeLog())) {
+      install(salvaged);
+    } else {
+      end();
+      copy.finishRebuild(false);
+    }
+  }
+
+  private void install(RecoveredCopy replacement) {
+    phase = Phase.INSTALLING;
+    host.install(
+        continueWith(
+            replacementHost -> {
+              end();
+              copy.finishRebuild(false);
+              if (copy.isClosed()) {
+                replacementHost.delete();
+              } else {
+                copy.replaceWith(replacement, replacementHost, true);
+                copy.host.delete();
+              }
+            }));
+  }
+
+  private void end() {
+    phase = Phase.ENDED;
+    host.close();
+  }
+
+  private void fail(String cause) {
+    end();
+    copy.emitEvent(ReplicationEvent.Type.REBUILD_FAILURE, cause);
+    copy.finishRebuild(true);
+  }
+
+  private <T> RebuildHost.Callback<T> continueWith(Consumer<T> nextStep) {
+    return createCallback(nextStep, this::fail);
+  }
+
+  private <T> RebuildHost.Callback<T> createCallback(
+      Consumer<T> nextStep, Consumer<String> failureStep) {
+    return new RebuildHost.Callback<>() {
+      @Override
+      public void onSuccess(T result) {
+        runStep(() -> nextStep.accept(result));
+      }
+
+      @Override
+      public void onFailure(String cause) {
+        runStep(() -> failureStep.accept(cause));
+      }
+    };
+  }
+
+  private void runStep(Runnable step) {
+    if (phase != Phase.ENDED) {
+      node.runGuarded(() -> copy.handleEvent(step));
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.convoy.protocol.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.proto.ShardPlacement;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Node a is the candidate in every test. */
+class ElectionTest {
+  private static final ShardPlacement THREE_VOTERS =
+      ShardPlacement.newBuilder().setPrimary("a").addAllVoters(List.of("a", "b", "c")).build();
+
+  @Test
+  void laterTermBeatsLongerLog() {
+    assertThat(countVotes(Map.of("a", createVote(1, 20), "b", createVote(2, 10))))
+        .isEqualTo(new Election.Winner("b"));
+    assertThat(countVotes(Map.of("a", createVote(2, 10), "b", createVote(1, 20))))
+        .isEqualTo(new Election.Winner("a"));
+    assertThat(countVotes(Map.of("a", createVote(2, 10), "b", createVote(2, 11))))
+        .isEqualTo(new Election.Winner("b"));
+  }
+
+  @Test
+  void candidateThatCoversAMajorityIgnoresABetterMinority() {
+    assertThat(
+            countVotes(
+                Map.of("a", createVote(1, 10), "b", createVote(1, 10), "c", createVote(1, 12))))
+        .isEqualTo(new Election.Winner("a"));
+  }
+
+  @Test
+  void bootstrappedLogWithoutTermsWinsByItsCommittedEnd() {
+    var bootstrapped = new LogSummary(TermHistory.EMPTY, 30, 30, false, null, 0);
+    assertThat(countVotes(Map.of("a", createVote(3, 10), "b", bootstrapped)))
+        .isEqualTo(new Election.Winner("b"));
+  }
+
+  @Test
+  void abstentionRequiresEveryVoterThatWasNotRemoved() {
+    Map<String, LogSummary> votes =
+        new TreeMap<>(Map.of("a", createVote(1, 10), "b", createAbstention(1, 5)));
+    assertThat(countVotes(votes)).isEqualTo(Election.NoWinner.TOO_FEW_VOTES);
+    assertThat(Election.countVotes(THREE_VOTERS, votes, "c"::equals, false))
+        .isEqualTo(new Election.Winner("a"));
+    votes.put("c", createAbstention(1, 12));
+    assertThat(countVotes(votes)).isEqualTo(new Election.Winner("c"));
+  }
+
+  @Test
+  void damagedMinorityDoesNotBlock() {
+    assertThat(
+            countVotes(
+                Map.of(
+                    "a",
+                    createDamagedVote(LostLog.UNKNOWN),
+                    "b",
+                    createAbstention(1, 9),
+                    "c",
+                    createAbstention(1, 10))))
+        .isEqualTo(new Election.Winner("c"));
+  }
+
+  @Test
+  void damagedMajorityBlocksUnlessTheBestLogCoversALostOne() {
+    LogSummary damaged = createDamagedVote(new LostLog(1, 12, 10));
+    Map<String, LogSummary> votes =
+        new TreeMap<>(
+            Map.of("a", createVote(1, 11), "b", damaged, "c", createDamagedVote(LostLog.UNKNOWN)));
+    assertThat(countVotes(votes)).isEqualTo(Election.NoWinner.POSSIBLE_LOSS);
+    assertThat(Election.countVotes(THREE_VOTERS, votes, _ -> false, true))
+        .isEqualTo(new Election.Winner("a"));
+    votes.put("a", createVote(1, 12));
+    assertThat(countVotes(votes)).isEqualTo(new Election.Winner("a"));
+  }
+
+  @Test
+  void removedAndDamagedVotersAddUpToALostMajority() {
+    Map<String, LogSummary> votes =
+        Map.of("a", createVote(1, 10), "b", createDamagedVote(LostLog.UNKNOWN));
+    assertThat(Election.countVotes(THREE_VOTERS, votes, "c"::equals, false))
+        .isEqualTo(Election.NoWinner.POSSIBLE_LOSS);
+  }
+
+  @Test
+  void committedEndOfOneLostLogExposesAnOldDisk() {
+    assertThat(
+            countVotes(
+                Map.of(
+                    "a",
+                    createVote(1, 10),
+                    "b",
+                    createAbstention(1, 5),
+                    "c",
+                    createDamagedVote(new LostLog(1, 12, 12)))))
+        .isEqualTo(Election.NoWinner.POSSIBLE_LOSS);
+  }
+
+  @Test
+  void voteWithoutALostLogKeepsTheLayoutOfTheFirstRelease() {
+    var output = new ByteWriter(16);
+    createAbstention(2, 7).write(output);
+    assertThat(output.toByteArray()).containsExactly(1, 2, 0, 7, 0, 1, 0);
+    output.truncate(0);
+    createDamagedVote(LostLog.UNKNOWN).write(output);
+    assertThat(LogSummary.read(new ByteReader(output.toByteArray())))
+        .isEqualTo(createDamagedVote(LostLog.UNKNOWN));
+  }
+
+  private static Election.Outcome countVotes(Map<String, LogSummary> votes) {
+    return Election.countVotes(THREE_VOTERS, votes, _ -> false, false);
+  }
+
+  private static LogSummary createVote(long term, long end) {
+    return new LogSummary(TermHistory.EMPTY.startTerm(term, 0), end, 0, false, null, 0);
+  }
+
+  private static LogSummary createAbstention(long term, long end) {
+    return new LogSummary(TermHistory.EMPTY.startTerm(term, 0), end, 0, true, null, 0);
+  }
+
+  private static LogSummary createDamagedVote(LostLog lostLog) {
+    return new LogSummary(TermHistory.EMPTY, 0, 0, true, lostLog, 0);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.LostLog;
+import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.replication.SavedLog;
+import dev.convoy.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files that failed their checks; docs/formats-node.md has the layout. A shard's subdirectory
+ * is also the durable record that the node has lost a log of that shard. Every method blocks.
+ */
+final class DamageDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DamageDirectory.class);
+  private static final String SAVED_LOG_NAME = "saved.log";
+  private static final String UNKNOWN_LOSS_NAME = "unknown-loss";
+
+  private final Path root;
+  private final Path scratchDirectory;
+
+  /** A copy that was set aside. {@code log} is null if it is missing or corrupt. */
+  record SetAsideCopy(Path path, @Nullable SavedLog log) {}
+
+  DamageDirectory(Path root, Path scratchDirectory) {
+    this.root = root;
+    this.scratchDirectory = scratchDirectory;
+  }
+
+  /** Moves {@code source} here together with {@code records}. Atomic, and idempotent. */
+  void addCopy(Path source, RecoveredCopy records) throws IOException {
+    Path target = resolveShard(records.getShardId()).resolve(source.getFileName());
+    if (Files.notExists(target)) {
+      DurableFiles.createDirectories(source);
+      IOUtils.fsync(Files.write(source.resolve(SAVED_LOG_NAME), SavedLog.encode(records)), false);
+      DurableFiles.syncDirectory(source);
+      DurableFiles.createDirectories(resolveShard(records.getShardId()));
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+    DurableFiles.syncDirectory(resolveShard(records.getShardId()));
+  }
+
+  void recordUnknownLoss(List<ShardId> shardIds) throws IOException {
+    for (ShardId shardId : shardIds) {
+      DurableFiles.createDirectories(resolveShard(shardId).resolve(UNKNOWN_LOSS_NAME));
+    }
+  }
+
+  /** Keeps a corrupt write-ahead log until no shard is damaged. */
+  void addLog(Path logDirectory, long sessionId) throws IOException {
+    DataDirectory.moveDurably(logDirectory, root.resolve(DataDirectory.LOG_NAME + "." + sessionId));
+  }
+
+  /**
+   * Returns whether the first release moved a corrupt log here and stopped before it registered.
+   */
+  boolean hasUnprocessedLog() {
+    return Files.exists(root.resolve(DataDirectory.LOG_NAME));
+  }
+
+  void markLogProcessed() throws IOException {
+    if (hasUnprocessedLog()) {
+      addLog(root.resolve(DataDirectory.LOG_NAME), 0);
+    }
+  }
+
+  Map<ShardId, LostLog> readLostLogs() throws IOException {
+    Map<ShardId, LostLog> lostLogs = new TreeMap<>();
+    for (ShardId shardId : DataDirectory.listShards(root)) {
+      lostLogs.put(shardId, readLostLog(shardId));
+    }
+    return lostLogs;
+  }
+
+  LostLog readLostLog(ShardId shardId) throws IOException {
+    if (Files.exists(resolveShard(shardId).resolve(UNKNOWN_LOSS_NAME))) {
+      return LostLog.UNKNOWN;
+    }
+    return listCopies(shardId).stream()
+        .map(copy -> copy.log == null ? LostLog.UNKNOWN : copy.log.getBound())
+        .reduce(LostLog::combineWith)
+        .orElse(LostLog.UNKNOWN);
+  }
+
+  Set<Long> listCopyIds() throws IOException {
+    Set<Long> copyIds = new HashSet<>();
+    for (ShardId shardId : DataDirectory.listShards(root)) {
+      DataDirectory.listCopies(resolveShard(shardId)).forEach(copy -> copyIds.add(copy.copyId()));
+    }
+    return copyIds;
+  }
+
+  /** Returns the copy with the most recent log, or null if the damage left no files. */
+  @Nullable SetAsideCopy findNewestCopy(ShardId shardId) throws IOException {
+    return listCopies(shardId).stream()
+        .max(
+            Comparator.comparing(
+                SetAsideCopy::log,
+                Comparator.nullsFirst(
+                    Comparator.comparing(SavedLog::getBound, LostLog.BY_RECENCY))))
+        .orElse(null);
+  }
+
+  void deleteShard(ShardId shardId) throws IOException {
+    // A partly deleted directory would record an unknown loss.
+    Path target = scratchDirectory.resolve("damaged-" + shardId);
+    IOUtils.rm(target);
+    IOUtils.rm(Files.move(resolveShard(shardId), target, StandardCopyOption.ATOMIC_MOVE));
+    deleteUnneededLogs();
+  }
+
+  void deleteUnneededLogs() throws IOException {
+    if (DataDirectory.listShards(root).isEmpty()) {
+      try (var logs = Files.newDirectoryStream(root, DataDirectory.LOG_NAME + ".[0-9]*")) {
+        for (Path log : logs) {
+          IOUtils.rm(log);
+        }
+      }
+    }
+  }
+
+  private List<SetAsideCopy> listCopies(ShardId shardId) throws IOException {
+    List<SetAsideCopy> copies = new ArrayList<>();
+    for (DataDirectory.CopyLocation location : DataDirectory.listCopies(resolveShard(shardId))) {
+      SavedLog log = null;
+      try {
+        log = SavedLog.decode(Files.readAllBytes(location.path().resolve(SAVED_LOG_NAME)));
+      } catch (IOException | CorruptDataException failure) {
+        LOGGER.warn("cannot read the saved log in {}: {}", location.path(), failure.toString());
+      }
+      copies.add(new SetAsideCopy(location.path(), log));
+    }
+    return copies;
+  }
+
+  private Path resolveShard(ShardId shardId) {
+    return root.resolve(shardId.toString());
+  }
+}

@@ -1,0 +1,86 @@
+package dev.convoy.server.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.LogReplay;
+import dev.convoy.protocol.replication.LogRetention;
+import dev.convoy.storage.wal.WriteAheadLog;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the protocol to the node's {@link WriteAheadLog}. Confined to the protocol loop. */
+final class NodeLog implements LogRetention.Host {
+  private static final long SEGMENT_BYTES = 32 << 20;
+  private static final int TICKS_PER_TRIM = 10;
+
+  private final ShardContext context;
+  private final WriteAheadLog log;
+  private final Deque<PendingFrame> pendingFrames = new ArrayDeque<>();
+  private @Nullable LogRetention retention;
+  private long tickCount;
+
+  private record PendingFrame(long ticket, int byteCount) {}
+
+  NodeLog(ShardContext context, WriteAheadLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  /** Call it once the copies are restored. */
+  void startRetention() {
+    // A restart replays the unflushed part of the log into memory.
+    long maxLogBytes =
+        Math.clamp(4 * context.budgets.tailFlushBytes, 2 * SEGMENT_BYTES, 32 * SEGMENT_BYTES);
+    retention =
+        new LogRetention(context.protocol.getReplication(), this, SEGMENT_BYTES, maxLogBytes);
+  }
+
+  void writeFrame(byte[] frame, long ticket) {
+    context.memory.addQueuedBytes(frame.length);
+    pendingFrames.add(new PendingFrame(ticket, frame.length));
+    log.append(frame, ticket);
+  }
+
+  void onDurable(long ticket) {
+    while (!pendingFrames.isEmpty() && pendingFrames.getFirst().ticket <= ticket) {
+      context.memory.addQueuedBytes(-pendingFrames.removeFirst().byteCount);
+    }
+    context.protocol.getReplication().onDurable(ticket);
+  }
+
+  void tick() {
+    requireNonNull(retention).startSegmentIfDue();
+    if (++tickCount % TICKS_PER_TRIM == 0) {
+      requireNonNull(retention).deleteObsoleteSegments();
+    }
+  }
+
+  /** Replays every entry so far in the background. */
+  CompletableFuture<?> replayInto(LogReplay replay) {
+    requireNonNull(retention).startSegment();
+    return log.replaySealedSegments((_, frame) -> replay.replay(frame));
+  }
+
+  @Override
+  public void startSegment() {
+    log.startSegment();
+  }
+
+  @Override
+  public long getCurrentSegment() {
+    return log.getCurrentSegment();
+  }
+
+  @Override
+  public void deleteSegmentsBefore(long segment) {
+    log.deleteSegmentsBefore(segment);
+  }
+
+  @Override
+  public void startFlush(ShardId shardId) {
+    context.copies.get(shardId).maintenance.startFlush();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.replication.BootRecord;
+import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.replication.ReplicationNode;
+import dev.convoy.protocol.replication.ReplicationSettings;
+import dev.convoy.protocol.replication.Sender;
+import dev.convoy.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds cluster states, frames, fsyncs and ticks to the protocol, from the end of the boot on.
+ * Confined to the protocol loop.
+ */
+final class ReplicationDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationDriver.class);
+
+  private final ShardContext context;
+  private final ReplicationMonitor monitor;
+  private final ScheduledExecutorService diskThread;
+  private final BootRecord bootRecord;
+  private final NodeLog log;
+  private final SetAsideQueue setAsideQueue;
+  private final FlushScheduler flushScheduler;
+  private long catalogFreshAtNanos = CopyStatus.NEVER;
+  private int recordedFeatureLevel;
+
+  /** {@code featureLevel} is the level with which {@code bootRecord} was written. */
+  ReplicationDriver(
+      ShardContext context,
+      ReplicationMonitor monitor,
+      ScheduledExecutorService diskThread,
+      WriteAheadLog writeAheadLog,
+      BootRecord bootRecord,
+      int featureLevel) {
+    this.context = context;
+    this.monitor = monitor;
+    this.diskThread = diskThread;
+    this.bootRecord = bootRecord;
+    this.recordedFeatureLevel = featureLevel;
+    log = new NodeLog(context, writeAheadLog);
+    setAsideQueue = new SetAsideQueue(context, log, diskThread);
+    flushScheduler = new FlushScheduler(context);
+    var host = new NodeReplicationHost(context, log, setAsideQueue, monitor);
+    context.protocol.startReplication(
+        new ReplicationNode(
+            context.nodeName, bootRecord.sessionId(), ReplicationSettings.DEFAULT, host),
+        bootRecord.sessionId());
+  }
+
+  void onCopiesRestored() {
+    log.startRetention();
+    onStateChanged(context.metadata.getState(), MetadataDelta.getDefaultInstance());
+    LOGGER.info("boot {} holds {} copies", bootRecord.sessionId(), context.copies.listAll().size());
+  }
+
+  void onStateChanged(ClusterState state, MetadataDelta delta) {
+    if (state.version() <= context.protocol.getState().version()) {
+      return;
+    }
+    bootRecord.checkRegistered(state);
+    context.protocol.processState(state, delta, catalogFreshAtNanos);
+    if (FeatureLevel.getActiveNumber(state.cluster()) != recordedFeatureLevel) {
+      recordedFeatureLevel = FeatureLevel.getActiveNumber(state.cluster());
+      diskThread.execute(this::recordFeatureLevel);
+    }
+  }
+
+  void onFrame(Sender sender, byte[] frame) {
+    try {
+      context.protocol.getReplication().onFrame(sender, frame);
+    } catch (CorruptDataException | UnsupportedFormatException unreadable) {
+      LOGGER.warn("dropped a frame from {}: {}", sender, unreadable.getMessage());
+    }
+  }
+
+  void onDurable(long ticket) {
+    log.onDurable(ticket);
+  }
+
+  void tick() {
+    long freshAtNanos = context.metadata.getCatalogFreshAtNanos();
+    if (context.metadata.getState().version() == context.protocol.getState().version()) {
+      catalogFreshAtNanos = freshAtNanos;
+    }
+    context.protocol.getReplication().tick();
+    flushScheduler.tick();
+    log.tick();
+    setAsideQueue.tick();
+    monitor.setDamagedCopies(context.protocol.getReplication().listDamagedCopies());
+  }
+
+  /** Call it after the loop has ended and the log is durable. */
+  void recordCleanShutdown() throws IOException {
+    context.directory.writeBootRecord(
+        bootRecord.recordShutdown(context.protocol.getReplication()),
+        context.protocol.getState().cluster());
+  }
+
+  private void recordFeatureLevel() {
+    try {
+      context.directory.writeBootRecord(bootRecord, context.metadata.getState().cluster());
+    } catch (IOException failure) {
+      LOGGER.warn("cannot update the boot record yet: {}", failure.toString());
+      var _ = diskThread.schedule(this::recordFeatureLevel, 5, TimeUnit.SECONDS);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.protocol.replication.LogReplay;
+import dev.convoy.protocol.replication.LostLog;
+import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.server.copy.Corruption;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves failed copies, with their records from the shared log, to the {@link DamageDirectory}. One
+ * pass over the log serves all copies that wait. Confined to the protocol loop; the files are
+ * changed on one thread, in the order of the calls.
+ */
+final class SetAsideQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SetAsideQueue.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+  private final ShardContext context;
+  private final NodeLog log;
+  private final DamageDirectory damage;
+  private final Executor diskThread;
+  private final List<Request> requests = new ArrayList<>();
+  private boolean isRunning;
+
+  /** {@code copy} is null if the files could not be opened at boot. */
+  private record Request(
+      ShardId shardId,
+      long copyId,
+      long flushedEnd,
+      @Nullable HostedCopy copy,
+      Consumer<LostLog> callback) {}
+
+  SetAsideQueue(ShardContext context, NodeLog log, Executor diskThread) {
+    this.context = context;
+    this.log = log;
+    this.damage = context.directory.getDamageDirectory();
+    this.diskThread = diskThread;
+  }
+
+  void setAside(ShardId shardId, long copyId, long flushedEnd, Consumer<LostLog> callback) {
+    HostedCopy copy = context.copies.find(shardId);
+    if (copy != null) {
+      copy.withdraw();
+    }
+    requests.add(new Request(shardId, copyId, flushedEnd, copy, callback));
+  }
+
+  void deleteSetAside(ShardId shardId) {
+    diskThread.execute(
+        () -> {
+          try {
+            damage.deleteShard(shardId);
+          } catch (IOException failure) {
+            LOGGER.warn("could not delete the damaged files of shard {}", shardId, failure);
+          }
+        });
+  }
+
+  void tick() {
+    if (isRunning || requests.isEmpty()) {
+      return;
+    }
+    isRunning = true;
+    Map<Request, RecoveredCopy> batch = new LinkedHashMap<>();
+
+    requests.forEach(
+        request ->
+            batch.put(
+                request,
+                new RecoveredCopy(request.shardId, request.copyId, request.flushedEnd, 0)));
+    requests.clear();
+    var _ =
+        log.replayInto(new LogReplay(batch.values()))
+            .whenCompleteAsync(
+                (_, logFailure) -> {
+                  batch.forEach((request, records) -> moveCopy(request, records, logFailure));
+                  context.loop.execute(() -> isRunning = false);
+                },
+                diskThread);
+  }
+
+  private void moveCopy(Request request, RecoveredCopy records, @Nullable Throwable logFailure) {
+    try {
+      if (request.copy != null) {
+        request.copy.closeIndex();
+      }
+      if (logFailure != null) {
+        if (!Corruption.isCauseOf(logFailure)) {
+          throw new IOException("cannot read the write-ahead log", logFailure);
+        }
+        LOGGER.error(
+            "the write-ahead log is corrupt, so shard {} keeps only its start",
+            request.shardId,
+            logFailure);
+        damage.recordUnknownLoss(List.of(request.shardId));
+      }
+      damage.addCopy(context.directory.getCopyDirectory(request.shardId, request.copyId), records);
+      LostLog lostLog = damage.readLostLog(request.shardId);
+      context.loop.execute(() -> request.callback.accept(lostLog));
+    } catch (IOException | RuntimeException failure) {
+      LOGGER.warn(
+          "setting shard {} aside failed and is retried: {}", request.shardId, failure.toString());
+      CompletableFuture.delayedExecutor(RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS, context.loop)
+          .execute(() -> requests.add(request));
+    }
+  }
+}

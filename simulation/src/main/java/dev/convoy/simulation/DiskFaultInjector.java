@@ -1,0 +1,163 @@
+package dev.convoy.simulation;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.RepairShards;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.CopyFailure;
+import dev.convoy.protocol.replication.CopyHealth;
+import dev.convoy.simulation.Scenario.Fault;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** Destroys, damages and fills the disks of data nodes. No fault destroys every copy of a write. */
+final class DiskFaultInjector {
+  private final World world;
+  private final Scheduler scheduler;
+  private final BiConsumer<Long, Runnable> repairScheduler;
+  private final Set<Region> regionsWithPendingRemoval = new HashSet<>();
+  private final Set<Region> watchedRegions = new HashSet<>();
+
+  /** {@code repairScheduler} runs a task after a delay, or at the end of the fault phase. */
+  DiskFaultInjector(World world, BiConsumer<Long, Runnable> repairScheduler) {
+    this.world = world;
+    this.scheduler = world.scheduler;
+    this.repairScheduler = repairScheduler;
+  }
+
+  void injectFault(Fault fault, Machine machine, long durationNanos) {
+    if (fault == Fault.FULL_DISK) {
+      fillDisks(
+          scheduler.random.nextBoolean() ? List.of(machine) : machine.region.machines,
+          durationNanos);
+    } else if (fault == Fault.UNREADABLE_COPIES) {
+      if (hasOnlyReliableVoters(machine.region, 1)) {
+        damageCopiesTemporarily(machine.region, durationNanos);
+      }
+    } else if (hasOnlyReliableVoters(machine.region, 2)) {
+      destroyData(fault, machine, durationNanos);
+    }
+  }
+
+  private void fillDisks(List<Machine> machines, long durationNanos) {
+    for (Machine machine : machines) {
+      machine.diskSpace =
+          scheduler.random.nextBoolean()
+              ? Machine.DiskSpace.NONE
+              : Machine.DiskSpace.BELOW_WATERMARK;
+      repairScheduler.accept(durationNanos, () -> machine.diskSpace = Machine.DiskSpace.SUFFICIENT);
+    }
+  }
+
+  /** Fails most copies of a shard, or its only one. An operator later restores their files. */
+  private void damageCopiesTemporarily(Region region, long durationNanos) {
+    ShardId shardId = scheduler.sampleElement(List.copyOf(region.getState().shards().keySet()));
+    for (Machine machine : region.machines) {
+      SimulatedCopy copy = region.findCopy(machine.host.name, shardId);
+      if (copy != null && scheduler.sampleBoolean(0.8)) {
+        corruptCopy(copy, durationNanos);
+        repairScheduler.accept(
+            durationNanos, () -> machine.disk.corruptCopyIds.remove(copy.getCopyId()));
+      }
+    }
+    if (watchedRegions.add(region)) {
+      repairQuarantinedShards(region);
+    }
+  }
+
+  /** Follows the runbook every few seconds, and never accepts a loss. */
+  private void repairQuarantinedShards(Region region) {
+    region.machines.stream()
+        .flatMap(machine -> Stream.ofNullable(machine.getProcess()))
+        .flatMap(process -> process.listDamagedCopies().stream())
+        .filter(copy -> copy.health() == CopyHealth.QUARANTINED)
+        .forEach(
+            copy ->
+                region.submitCommand(
+                    Command.newBuilder()
+                        .setRepairShards(
+                            RepairShards.newBuilder().addKeys(copy.shardId().toKey()))));
+    scheduler.schedule(3 * Scheduler.SECOND, () -> repairQuarantinedShards(region));
+  }
+
+  /** The node finds the damage either at once or at its next boot. */
+  private void corruptCopy(SimulatedCopy copy, long durationNanos) {
+    scheduler.trace(copy, () -> "is corrupt");
+    Machine machine = copy.node.machine;
+    machine.disk.corruptCopyIds.add(copy.getCopyId());
+    if (scheduler.sampleBoolean(0.3)) {
+      crashMachine(machine, scheduler.random.nextLong(durationNanos));
+    } else {
+      var failure =
+          new CopyFailure(
+              copy.shardId, copy.getCopyId(), scheduler.random.nextBoolean(), "checksum mismatch");
+      copy.node.callReplication(replication -> replication.onCopyFailed(failure));
+    }
+  }
+
+  private void destroyData(Fault fault, Machine machine, long durationNanos) {
+    Region region = machine.region;
+    world.countEvent("data losses");
+    scheduler.trace(machine, () -> "loses data");
+    NodeProcess process = machine.getProcess();
+    if (fault == Fault.CORRUPT_COPY && process != null && !process.copies.isEmpty()) {
+      corruptCopy(scheduler.sampleElement(List.copyOf(process.copies.values())), durationNanos);
+      return;
+    }
+    crashMachine(
+        machine,
+        fault == Fault.NODE_REMOVAL ? durationNanos + 2 * Scheduler.SECOND : durationNanos);
+    if (fault == Fault.CORRUPT_LOG) {
+      corruptLog(machine.disk);
+      return;
+    }
+    machine.disk = fault == Fault.OLD_DISK ? machine.backup.createSnapshot() : new Disk();
+    if (fault == Fault.NODE_REMOVAL) {
+      regionsWithPendingRemoval.add(region);
+      repairScheduler.accept(
+          1500 * Scheduler.MILLISECOND,
+          () -> {
+            regionsWithPendingRemoval.remove(region);
+            region.submitCommand(Command.newBuilder().setRemoveNode(machine.host.name));
+          });
+    }
+  }
+
+  private void corruptLog(Disk disk) {
+    disk.isLogCorrupt = true;
+    if (!disk.logSegments.isEmpty()) {
+      long segment = scheduler.sampleElement(List.copyOf(disk.logSegments.keySet()));
+      disk.logSegments.tailMap(segment, false).clear();
+      List<byte[]> frames = disk.logSegments.lastEntry().getValue();
+      frames.subList(scheduler.random.nextInt(frames.size() + 1), frames.size()).clear();
+    }
+  }
+
+  private void crashMachine(Machine machine, long durationNanos) {
+    machine.stopProcess(false);
+    repairScheduler.accept(durationNanos, machine::startProcess);
+  }
+
+  /** Losing a second disk before the first is replaced could destroy every copy of a write. */
+  private boolean hasOnlyReliableVoters(Region region, int minVoterCount) {
+    Map<ShardId, ShardPlacement> shards = region.getState().shards();
+    return !regionsWithPendingRemoval.contains(region)
+        && !shards.isEmpty()
+        && shards.entrySet().stream()
+            .allMatch(
+                shard ->
+                    shard.getValue().getVotersCount() >= minVoterCount
+                        && Stream.concat(
+                                shard.getValue().getVotersList().stream(),
+                                shard.getValue().getOutgoingVotersList().stream())
+                            .allMatch(
+                                voter -> {
+                                  SimulatedCopy copy = region.findCopy(voter, shard.getKey());
+                                  return copy != null && copy.node.isReliable(copy);
+                                }));
+  }
+}

@@ -1,0 +1,200 @@
+package dev.convoy.simulation;
+
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.replication.CopyHost;
+import dev.convoy.protocol.replication.RebuildHost;
+import dev.convoy.protocol.replication.RebuildRequest;
+import dev.convoy.protocol.replication.RecoveredCopy;
+
+/** The store and disk steps of one rebuild, each with a random duration. */
+final class SimulatedRebuild implements RebuildHost {
+  private static final long COMMAND_TIMEOUT_NANOS = 4 * Scheduler.SECOND;
+
+  private final SimulatedCopy copy;
+  private final NodeProcess node;
+  private final World world;
+  private final ObjectStore store;
+  private final StoreClient client;
+  private final long copyId;
+  private History staged = History.EMPTY;
+
+  /** Rises when a step ends, which voids the other continuations of that step. */
+  private long stepCount;
+
+  SimulatedRebuild(SimulatedCopy copy, long copyId) {
+    this.copy = copy;
+    this.copyId = copyId;
+    node = copy.node;
+    world = node.world;
+    store = node.machine.region.store;
+    client = new StoreClient(copy);
+  }
+
+  @Override
+  public void storeSharedPrefix(RebuildRequest request, Callback<Boolean> callback) {
+    Machine source = world.getMachine(request.sourceAddress());
+    scheduleStep(
+        client.sampleTransferNanos(),
+        () -> {
+          SimulatedCopy upstream =
+              request.diverged() ? source.region.findCopy(source.host.name, copy.shardId) : null;
+          History shared =
+              upstream == null
+                  ? History.EMPTY
+                  : copy.getApplied().findSharedPrefix(upstream.getApplied());
+          if (shared.getEnd() == 0) {
+            completeStep(callback, false);
+          } else {
+            world.countEvent("rollbacks");
+            storeHistory(request, shared, callback, true);
+          }
+        });
+  }
+
+  @Override
+  public void importCommit(RebuildRequest request, Callback<StoredCommit> callback) {
+    scheduleStep(
+        client.sampleTransferNanos(),
+        () -> {
+          History history =
+              world.getMachine(request.sourceAddress()).region.store.get(request.commit());
+          if (history == null) {
+            failStep(callback, "the upstream's commit is unreadable");
+          } else {
+            world.countEvent("cross-region imports");
+            storeHistory(request, history, callback, request.commit());
+          }
+        });
+  }
+
+  @Override
+  public void stageStoredCommit(Callback<StagedCommit> callback) {
+    StoredCommit commit = copy.getPlacement().getCommit();
+    scheduleStep(
+        client.sampleTransferNanos(),
+        () -> {
+          History history = store.get(commit);
+          if (history == null) {
+            if (store.available) {
+              client.submitStoreCommand(
+                  StoreCommand.newBuilder().setReportDamage(commit.getManifestKey()), () -> {});
+            }
+            failStep(callback, "the stored commit is unreadable");
+            return;
+          }
+          Invariant.BOOTSTRAP_EQUALS_SOURCE.check(
+              history.digest == commit.getDigest()
+                  && world.histories.isCommitted(copy.shardId, history),
+              () ->
+                  "%s downloads %s for a commit at end %d"
+                      .formatted(copy, history, commit.getEnd()));
+          world.countEvent("bootstraps");
+          stageHistory(history, callback);
+        });
+  }
+
+  @Override
+  public void stageIntactFiles(Callback<StagedCommit> callback) {
+    world.countEvent("salvages");
+    Disk disk = node.machine.disk;
+    scheduleStep(
+        node.sampleDiskNanos(),
+        () ->
+            stageHistory(
+                disk.findNewestSetAsideCopy(copy.shardId)
+                    .filter(source -> !disk.corruptCopyIds.contains(source.copyId()))
+                    .map(Disk.SetAsideCopy::flushed)
+                    .orElse(History.EMPTY),
+                callback));
+  }
+
+  @Override
+  public void replaySavedLog(RecoveredCopy base, Callback<RecoveredCopy> callback) {
+    scheduleStep(
+        node.sampleDiskNanos(),
+        () -> {
+          node.machine
+              .disk
+              .findNewestSetAsideCopy(copy.shardId)
+              .ifPresent(source -> source.log().replayInto(base, _ -> true));
+          completeStep(callback, base);
+        });
+  }
+
+  @Override
+  public void readReplacedMarks(Callback<HighWaterMarks> callback) {
+    scheduleStep(node.sampleDiskNanos(), () -> completeStep(callback, HighWaterMarks.EMPTY));
+  }
+
+  @Override
+  public void install(Callback<CopyHost> callback) {
+    node.machine.disk.installCopy(copyId, copy.shardId, staged);
+    scheduleStep(
+        node.sampleDiskNanos(),
+        () -> {
+          world.scheduler.trace(copy, () -> "is replaced by " + staged);
+          completeStep(callback, node.openCopy(copy.shardId, copyId));
+        });
+  }
+
+  @Override
+  public void close() {
+    stepCount++;
+  }
+
+  private void stageHistory(History history, Callback<StagedCommit> callback) {
+    staged = history;
+    completeStep(
+        callback,
+        new StagedCommit(
+            new RecoveredCopy(copy.shardId, copyId, history.getEnd(), history.digest),
+            HighWaterMarks.EMPTY));
+  }
+
+  private <T> void storeHistory(
+      RebuildRequest request, History history, Callback<T> callback, T result) {
+    if (!store.available
+        || world.network.isBlocked(
+            world.getMachine(request.sourceAddress()).host, node.machine.host)) {
+      failStep(callback, "the store or the upstream is unreachable");
+      return;
+    }
+    StoredCommit commit =
+        history.getEnd() == 0 ? StoredCommit.getDefaultInstance() : store.put(history);
+    Runnable checkRecorded =
+        guardStep(
+            () -> {
+              if (copy.getPlacement().getCommit().equals(commit)) {
+                completeStep(callback, result);
+              } else {
+                failStep(callback, "the commit was not recorded");
+              }
+            });
+    node.loop.schedule(COMMAND_TIMEOUT_NANOS, checkRecorded);
+    client.recordCommit(request.term(), copy.getPlacement().getCommit(), commit, checkRecorded);
+  }
+
+  private <T> void completeStep(Callback<T> callback, T result) {
+    node.callReplication(_ -> callback.onSuccess(result));
+  }
+
+  private void failStep(Callback<?> callback, String cause) {
+    node.callReplication(_ -> callback.onFailure(cause));
+  }
+
+  private void scheduleStep(long delayNanos, Runnable step) {
+    node.loop.schedule(delayNanos, guardStep(step));
+  }
+
+  private Runnable guardStep(Runnable step) {
+    long expectedStepCount = stepCount;
+    return () -> {
+      if (stepCount == expectedStepCount) {
+        stepCount++;
+        step.run();
+      }
+    };
+  }
+}
