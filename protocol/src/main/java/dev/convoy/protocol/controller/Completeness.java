@@ -62,6 +62,9 @@ public final class Completeness {
     if (lineage.equals(current.getLeadership().getLineage())) {
       return;
     }
+    // A cluster that has just joined has none of the lineage's indices.
+    boolean lacksCatalog =
+        !Leadership.isLeader(current) && CatalogMirror.getAppliedVersion(current) == 0;
     transaction.updateCluster(
         cluster ->
             cluster
@@ -69,7 +72,7 @@ public final class Completeness {
                 .setLeadership(
                     LeadershipInfo.newBuilder()
                         .setLineage(lineage)
-                        .setCompletionId(INITIAL_COMPLETION_ID)));
+                        .setCompletionId(lacksCatalog ? 0 : INITIAL_COMPLETION_ID)));
     if (!lineage.isEmpty() && Leadership.isLeader(current)) {
       Incarnations.beginAbove(transaction, 0);
       EpochProofs.recordCurrent(transaction, current.getUuid());
@@ -108,8 +111,10 @@ public final class Completeness {
   }
 
   public static void markIncomplete(Transaction transaction) {
-    transaction.updateCluster(
-        cluster -> cluster.getLeadershipBuilder().clearCompletionId().clearLossAccepted());
+    if (isTracked(transaction.getCluster())) {
+      transaction.updateCluster(
+          cluster -> cluster.getLeadershipBuilder().clearCompletionId().clearLossAccepted());
+    }
   }
 
   /**

@@ -37,6 +37,9 @@ public final class MemberReports {
 
   /** Returns whether a grant that {@code grantor} made in {@code boot} counts for reads. */
   public static boolean isTrusted(ClusterInfo cluster, String grantor, BootStamp boot) {
+    if (!Completeness.isTracked(cluster)) {
+      return true;
+    }
     Member member = Members.getMember(cluster, grantor);
     return member.getBoot().equals(boot)
         && member.hasRequiredRound()

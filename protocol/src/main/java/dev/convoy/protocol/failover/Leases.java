@@ -89,9 +89,7 @@ final class Leases {
     List<Long> expiries = new ArrayList<>();
     for (String grantor : Members.listGrantors(cluster)) {
       if (Leadership.hasGroup(cluster) || !MemberReports.isExcluded(cluster, grantor)) {
-        boolean counts =
-            !Members.getMember(cluster, grantor).getChangesUnmerged()
-                || !cluster.getFailover().getUnadoptedClustersList().contains(grantor);
+        boolean counts = !Members.getMember(cluster, grantor).getChangesUnmerged();
         expiries.add(counts ? getExpiryNanos(cluster, grantor, forReads) : NOT_HELD);
       }
     }

@@ -23,7 +23,8 @@ public final class NodeLeaseTracker {
   private volatile long catalogFreshAtNanos = CopyStatus.NEVER;
   private volatile long leaderHeardAtNanos = CopyStatus.NEVER;
   private volatile WriteLease lease = WriteLease.NONE;
-  private volatile Completion completion = new Completion(0, 0);
+  private volatile Completion completion =
+      new Completion(Completeness.INITIAL_COMPLETION_ID, CopyStatus.NEVER);
   private volatile boolean bootWitnessed;
   private volatile boolean noWritableShard;
   private long stateVersion;
@@ -83,7 +84,7 @@ public final class NodeLeaseTracker {
    */
   public long getMinFreshAtNanos(ClusterInfo cluster) {
     long completionId = Completeness.getCompletionId(cluster);
-    if (completionId == 0 || completionId == Completeness.INITIAL_COMPLETION_ID) {
+    if (completionId == 0) {
       return CopyStatus.NEVER;
     }
     Completion seen = completion;
