@@ -63,6 +63,7 @@ public enum ErrorCode {
   NO_WRITABLE_LEADER(503, "no_writable_leader_exception"),
   PROMOTION_FAILED(503, "promotion_failed_exception"),
   RAFT_FAILURE(503, "raft_exception"),
+  SEARCH_CANCELLED(503, "task_cancelled_exception"),
   SHARD_UNAVAILABLE(503, "unavailable_shards_exception"),
   STALE_COPY(503, "stale_follower_exception"),
   WRITES_BLOCKED(503, "cluster_block_exception"),

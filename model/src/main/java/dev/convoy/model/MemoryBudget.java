@@ -8,10 +8,14 @@ import org.jspecify.annotations.Nullable;
  * the limits of siblings may overlap while their total stays bounded. Thread-safe.
  */
 public final class MemoryBudget {
+  /** Large requests leave this fraction of each limit to small ones. */
+  private static final int HEADROOM_DIVISOR = 16;
+
   private final String name;
   private final long limitBytes;
   private final @Nullable MemoryBudget parent;
   private final AtomicLong usedBytes = new AtomicLong();
+  private volatile @Nullable Long lastRefusalNanos;
 
   public MemoryBudget(String name, long limitBytes) {
     this(name, limitBytes, null);
@@ -29,12 +33,11 @@ public final class MemoryBudget {
 
   /** Reserves {@code bytes}, or throws {@link ErrorCode#OVERLOADED} and reserves nothing. */
   public void reserve(long bytes) {
-    reserve(bytes, ErrorCode.OVERLOADED);
+    reserve(bytes, /* leavesHeadroom= */ false, ErrorCode.OVERLOADED);
   }
 
-  /** Reserves {@code bytes}, or throws {@code refusalCode} and reserves nothing. */
-  public void reserve(long bytes, ErrorCode refusalCode) {
-    MemoryBudget exhausted = reserveOrFindExhausted(bytes);
+  void reserve(long bytes, boolean leavesHeadroom, ErrorCode refusalCode) {
+    MemoryBudget exhausted = reserveOrFindExhausted(bytes, leavesHeadroom);
     if (exhausted != null) {
       throw new ConvoyException(
           refusalCode,
@@ -45,7 +48,7 @@ public final class MemoryBudget {
 
   /** Reserves {@code bytes}, or returns false and reserves nothing. */
   public boolean tryReserve(long bytes) {
-    return reserveOrFindExhausted(bytes) == null;
+    return reserveOrFindExhausted(bytes, /* leavesHeadroom= */ false) == null;
   }
 
   /** Counts {@code bytes} that are already allocated, even beyond the limit. */
@@ -72,12 +75,22 @@ public final class MemoryBudget {
     return usedBytes.get();
   }
 
-  private @Nullable MemoryBudget reserveOrFindExhausted(long bytes) {
-    long previous = usedBytes.getAndUpdate(used -> bytes > limitBytes - used ? used : used + bytes);
-    if (bytes > limitBytes - previous) {
+  /** Returns whether this budget or an ancestor refused a request after {@code startNanos}. */
+  boolean hasRefusedSince(long startNanos) {
+    Long refusalNanos = lastRefusalNanos;
+    return (refusalNanos != null && refusalNanos - startNanos > 0)
+        || (parent != null && parent.hasRefusedSince(startNanos));
+  }
+
+  private @Nullable MemoryBudget reserveOrFindExhausted(long bytes, boolean leavesHeadroom) {
+    long maxBytes = leavesHeadroom ? limitBytes - limitBytes / HEADROOM_DIVISOR : limitBytes;
+    long previous = usedBytes.getAndUpdate(used -> bytes > maxBytes - used ? used : used + bytes);
+    if (bytes > maxBytes - previous) {
+      lastRefusalNanos = System.nanoTime();
       return this;
     }
-    MemoryBudget exhausted = parent == null ? null : parent.reserveOrFindExhausted(bytes);
+    MemoryBudget exhausted =
+        parent == null ? null : parent.reserveOrFindExhausted(bytes, leavesHeadroom);
     if (exhausted != null) {
       usedBytes.addAndGet(-bytes);
     }

@@ -13,6 +13,8 @@ import dev.convoy.server.admin.NodeStatisticsService;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.console.ConsoleModule;
 import dev.convoy.server.http.Authorizer;
+import dev.convoy.server.http.ConnectionTimeouts;
+import dev.convoy.server.http.HostPolicy;
 import dev.convoy.server.http.HttpServer;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Route;
@@ -205,16 +207,20 @@ public final class Node implements Closeable {
 
   private void startHttpServer(Authorizer authorizer, SecurityModule security, NodeMetrics metrics)
       throws IOException {
+    var address = new InetSocketAddress(config.http().host(), config.http().port());
     var options =
         new HttpServer.Options(
             router,
             authorizer,
             security.getHttpTls(),
+            HostPolicy.create(
+                address, config.http().advertisedAddress(), config.security().authentication()),
+            ConnectionTimeouts.DEFAULT,
             config.limits().maxBodySize(),
             budgets,
             executors.requestWorkers,
             metrics);
-    var address = new InetSocketAddress(config.http().host(), config.http().port());
+
     HttpServer server = addComponent(new HttpServer(address, options));
     components.push(() -> server.drain(DRAIN_TIMEOUT));
     LOGGER.info(

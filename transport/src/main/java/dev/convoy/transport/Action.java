@@ -25,6 +25,7 @@ public enum Action {
   RELEASE_SNAPSHOTS(23, Purpose.SEARCH, false),
   SCROLL_POSITION(24, Purpose.SEARCH, false),
   SEARCH_SAMPLES(25, Purpose.SEARCH, false),
+  CANCEL_READ(70, Purpose.SEARCH, false),
 
   NODE_OVERVIEW(50, Purpose.ADMINISTRATION, false),
   REGION_OVERVIEW(51, Purpose.ADMINISTRATION, true),

@@ -4,6 +4,7 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.search.aggregation.Aggregations;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.CountCache;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.hit.HitBounds;
 import dev.convoy.index.search.hit.HitPlan;
@@ -194,7 +195,7 @@ final class ShardSearch {
       SegmentRange range, SegmentTimestamps timestamps, boolean needsHits, CountCache.Key key)
       throws IOException {
     long countBefore = matchCount;
-    CountCache.Count cached = CountCache.findCount(key);
+    CountCache.Count cached = budget.getCountCache().findCount(key);
     if (cached != null && (cached.isExact() || countBefore + cached.value() > countLimit)) {
       if (needsHits) {
         searchRange(range, timestamps, Goal.HITS);
@@ -202,8 +203,9 @@ final class ShardSearch {
       matchCount = countBefore + cached.value();
     } else if (searchRange(range, timestamps, needsHits ? Goal.BOTH : Goal.MATCHES)
         >= CountCache.MIN_CANDIDATE_COUNT) {
-      CountCache.putCount(
-          key, new CountCache.Count(matchCount - countBefore, matchCount <= countLimit));
+      budget
+          .getCountCache()
+          .putCount(key, new CountCache.Count(matchCount - countBefore, matchCount <= countLimit));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.convoy.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.index.search.common.CountCache;
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.Json;
 import dev.convoy.model.RecordBatch;

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.search.common.CountCache;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.index.search.hit.SourceFilter;
 import dev.convoy.index.write.InMemoryShard;
+import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteItem;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -200,11 +203,12 @@ final class SearchExecutionTest {
   @Test
   void memoryLimitRefusesRequestAndIsReleasedOnClose() {
     long deadlineNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
-    long fifthOfHeap = Runtime.getRuntime().maxMemory() / 5;
+    var resources =
+        new SearchResources(new MemoryBudget("searches", 3 << 20), new CountCache(0), () -> {});
     for (int i = 0; i < 2; i++) {
-      try (var budget = new SearchBudget(deadlineNanos)) {
-        budget.reserveBytes(fifthOfHeap);
-        assertThatThrownBy(() -> budget.reserveBytes(fifthOfHeap))
+      try (var budget = new SearchBudget(resources, deadlineNanos, () -> false)) {
+        budget.reserveBytes(2 << 20);
+        assertThatThrownBy(() -> budget.reserveBytes(2 << 20))
             .hasFieldOrPropertyWithValue("status", 429);
       }
     }

@@ -8,6 +8,7 @@ import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
@@ -33,6 +34,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A shard engine that tests write to and search with single-quoted JSON. */
 record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoCloseable {
+  private static final SearchResources RESOURCES = SearchResources.createUnlimited();
   static final long NOW_MILLIS = Instant.parse("2027-01-04T12:00:00Z").toEpochMilli();
 
   private static final IndexInfo INDEX =
@@ -81,7 +83,8 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
                 .map(SearchableShard::index)
                 .sorted(Comparator.comparing(IndexInfo::getName))
                 .toList());
-    try (var budget = new SearchBudget(System.nanoTime() + TimeUnit.HOURS.toNanos(1))) {
+    try (var budget =
+        new SearchBudget(RESOURCES, System.nanoTime() + TimeUnit.HOURS.toNanos(1), () -> false)) {
       List<PartialResult> results = new ArrayList<>();
       for (List<SearchableShard> shards : nodes) {
         results.add(searchNode(shards, request, budget));

@@ -2,6 +2,7 @@ package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.MemoryAccount;
 import dev.convoy.model.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -12,38 +13,43 @@ import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 
-/** A request body whose capacity is reserved in a {@link MemoryBudget} until {@link #release}. */
+/**
+ * A request body. Its capacity is reserved as the bytes arrive, so a client cannot hold much memory
+ * by merely announcing a length.
+ */
 final class BodyBuffer {
   private static final int INFLATE_CHUNK_BYTES = 32 << 10;
+
+  /** While half of the budget is free, a body up to this size is allocated once and not copied. */
+  private static final int MAX_PREALLOCATED_BYTES = 2 << 20;
+
   private static final byte[] EMPTY = {};
 
-  private final MemoryBudget budget;
+  private final MemoryAccount memory;
   private final long maxBytes;
+  private long maxCapacity;
   private byte[] bytes = EMPTY;
   private int length;
-  private long reservedBytes;
 
-  BodyBuffer(MemoryBudget budget, long maxBodyBytes) {
-    this.budget = budget;
+  /**
+   * Throws a 413 if {@code contentLength} exceeds the body limit, and a 429 if it does not fit now.
+   *
+   * @param memory an account of {@code budget}, which the caller closes
+   * @param contentLength 0 if it is unknown
+   */
+  BodyBuffer(MemoryBudget budget, MemoryAccount memory, long maxBodyBytes, long contentLength) {
+    this.memory = memory;
     // A compressed body and its expansion must fit together, or no retry could ever succeed.
     this.maxBytes = Math.min(maxBodyBytes, budget.getLimitBytes() / 2);
-  }
-
-  /** Throws a 413 past the body limit and a 429 if the budget is exhausted. */
-  void ensureCapacity(long requiredBytes) {
-    if (requiredBytes <= bytes.length) {
-      return;
+    this.maxCapacity = contentLength > 0 ? contentLength : maxBytes;
+    checkLength(contentLength);
+    memory.reserve(contentLength);
+    if (contentLength <= MAX_PREALLOCATED_BYTES
+        && budget.getUsedBytes() < budget.getLimitBytes() / 2) {
+      bytes = new byte[(int) contentLength];
+    } else {
+      memory.resize(0);
     }
-    if (requiredBytes > maxBytes) {
-      throw new ConvoyException(
-          ErrorCode.CONTENT_TOO_LONG,
-          "request body exceeds the limit of %d bytes; split it into smaller requests"
-              .formatted(maxBytes));
-    }
-    int capacity = (int) Math.clamp(2L * bytes.length, requiredBytes, maxBytes);
-    budget.reserve(capacity - bytes.length);
-    reservedBytes += capacity - bytes.length;
-    bytes = Arrays.copyOf(bytes, capacity);
   }
 
   void append(ByteBuf content) {
@@ -56,6 +62,7 @@ final class BodyBuffer {
   /** Replaces the content with its expansion. {@code encoding} is gzip or deflate. */
   void decompress(String encoding) {
     var compressed = new ByteArrayInputStream(bytes, 0, length);
+    maxCapacity = maxBytes;
     bytes = EMPTY;
     length = 0;
     try (InputStream input =
@@ -83,10 +90,21 @@ final class BodyBuffer {
     return bytes;
   }
 
-  void release() {
-    budget.release(reservedBytes);
-    reservedBytes = 0;
-    bytes = EMPTY;
-    length = 0;
+  private void ensureCapacity(long requiredBytes) {
+    if (requiredBytes > bytes.length) {
+      checkLength(requiredBytes);
+      int capacity = (int) Math.max(requiredBytes, Math.min(2L * bytes.length, maxCapacity));
+      memory.reserve(capacity - bytes.length);
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
+  }
+
+  private void checkLength(long bodyBytes) {
+    if (bodyBytes > maxBytes) {
+      throw new ConvoyException(
+          ErrorCode.CONTENT_TOO_LONG,
+          "request body exceeds the limit of %d bytes; split it into smaller requests"
+              .formatted(maxBytes));
+    }
   }
 }

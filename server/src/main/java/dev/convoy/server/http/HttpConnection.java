@@ -1,14 +1,12 @@
 package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.ErrorCode;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
+import dev.convoy.model.MemoryAccount;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -16,49 +14,61 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.timeout.IdleStateEvent;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client connection. Pipelined requests run concurrently and are answered in order.
+ * One client connection. Pipelined requests run one at a time, so writes take effect in order and a
+ * connection holds at most one request and one response.
  *
  * <p>The body of a refused request is read and discarded: closing the socket instead would make
  * most clients report a reset connection and not the error.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-  /** The user event that closes a connection once its current requests are answered. */
+  /** The user event that closes a connection once its current request is answered. */
   static final Object DRAIN_EVENT = new Object();
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
-  private static final int MAX_PIPELINED_REQUESTS = 128;
 
   private final HttpServer.Options options;
-  private final Queue<HttpExchange> unanswered = new ArrayDeque<>();
+  private final RequestDecoder decoder;
+  private final MemoryAccount headMemory;
+  private final TransferTimer timer;
+  private @Nullable Future<?> periodicCheck;
+  private @Nullable HttpExchange exchange;
+  private @Nullable ResponseWriter writer;
+  private boolean isReceivingBody;
+  private boolean isAnswered;
+  private boolean isClosing;
 
-  /** The exchange whose body is arriving. */
-  private @Nullable HttpExchange receiving;
-
-  private boolean continuePending;
-  private boolean closing;
-
-  HttpConnection(HttpServer.Options options) {
+  HttpConnection(HttpServer.Options options, RequestDecoder decoder) {
     this.options = options;
+    this.decoder = decoder;
+    this.headMemory = new MemoryAccount(options.budgets().requestHeads);
+    this.timer = new TransferTimer(options.timeouts(), System.nanoTime());
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    long intervalNanos = options.timeouts().checkInterval().toNanos();
+    periodicCheck =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                () -> checkProgress(context), intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (message instanceof HttpRequest head && !closing) {
-      receiving = new HttpExchange(options, head);
-      unanswered.add(receiving);
-      continuePending = HttpUtil.is100ContinueExpected(head);
-      closing = !HttpUtil.isKeepAlive(head);
+    if (message instanceof HttpRequest head && !isClosing) {
+      startExchange(context, head);
     }
-    HttpExchange exchange = receiving;
-    if (exchange == null) {
+    HttpExchange current = exchange;
+    if (current == null || !isReceivingBody) {
       return;
     }
     if (message.decoderResult().isFailure()) {
@@ -66,37 +76,56 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           ConvoyException.illegalArgument(
               "malformed HTTP request: " + message.decoderResult().cause().getMessage()));
     } else if (message instanceof HttpContent content) {
-      exchange.appendContent(content.content());
+      current.appendContent(content.content());
       if (content instanceof LastHttpContent) {
-        receiving = null;
-        exchange.dispatch(context.executor(), () -> writeResponses(context));
+        isReceivingBody = false;
+        current.dispatch(context.executor(), () -> advanceExchange(context));
       }
     }
-    writeResponses(context);
+    advanceExchange(context);
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
+  public void channelReadComplete(ChannelHandlerContext context) {
     updateAutoRead(context);
+    try {
+      reserveHead();
+    } catch (ConvoyException refusal) {
+      if (exchange == null || decoder.hasWaitingInput()) {
+        exceptionCaught(context, refusal);
+      } else {
+        isClosing = true;
+        abortReceiving(refusal);
+        advanceExchange(context);
+      }
+    }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event.equals(DRAIN_EVENT)) {
-      closing = true;
+      isClosing = true;
     } else if (event instanceof ChannelInputShutdownEvent) {
       abortReceiving(ConvoyException.illegalArgument("the request body is incomplete"));
-      closing = true;
-    } else if (event instanceof IdleStateEvent && context.channel().config().isAutoRead()) {
-      abortReceiving(
-          new ConvoyException(ErrorCode.REQUEST_TIMEOUT, "the request body stopped arriving"));
+      isClosing = true;
+    } else if (event.equals(RequestDecoder.EARLY_SHUTDOWN_EVENT) && exchange != null) {
+      exchange.cancelAfter(options.timeouts().halfClose());
     }
-    writeResponses(context);
+    advanceExchange(context);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    abortReceiving(ConvoyException.illegalArgument("the connection closed during the request"));
+    if (periodicCheck != null) {
+      periodicCheck.cancel(false);
+    }
+    headMemory.close();
+    isClosing = true;
+    if (exchange != null) {
+      exchange.cancelAfter(Duration.ZERO);
+      abortReceiving(ConvoyException.illegalArgument("the connection closed during the request"));
+      advanceExchange(context);
+    }
   }
 
   @Override
@@ -105,61 +134,105 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     var _ = context.close();
   }
 
-  private void abortReceiving(ConvoyException reason) {
-    if (receiving != null) {
-      receiving.refuse(reason);
-      receiving = null;
-      closing = true;
+  private void startExchange(ChannelHandlerContext context, HttpRequest head) {
+    var started = new HttpExchange(options, head, this::reserveHead);
+    exchange = started;
+    isReceivingBody = true;
+    isAnswered = false;
+    isClosing = !HttpUtil.isKeepAlive(head);
+    timer.restart();
+    if (!HttpUtil.is100ContinueExpected(head)) {
+      return;
+    }
+    if (started.getResponse() == null) {
+      var _ =
+          context.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    } else {
+      // The client may or may not send the body now, so the stream cannot be parsed further.
+      isReceivingBody = false;
+      isClosing = true;
+      advanceExchange(context);
     }
   }
 
-  private void writeResponses(ChannelHandlerContext context) {
-    while (!unanswered.isEmpty() && writeResponse(context, unanswered.element())) {
-      unanswered.remove();
-    }
-    if (closing && unanswered.isEmpty() && receiving == null) {
-      var _ = context.write(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    }
-    context.flush();
-    updateAutoRead(context);
-  }
-
-  /** Returns false if the exchange cannot be answered yet. */
-  private boolean writeResponse(ChannelHandlerContext context, HttpExchange exchange) {
-    RestResponse response = exchange.getResponse();
-    if (exchange.equals(receiving) && continuePending) {
-      continuePending = false;
-      if (response == null) {
-        var _ =
-            context.write(
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-      } else {
-        // The client may or may not send the body now, so the stream cannot be parsed further.
-        receiving = null;
-        closing = true;
-      }
-    }
-    // Only an oversized body is answered early: many clients then drop their pooled connection.
-    if (response == null || (exchange.equals(receiving) && response.status() != 413)) {
-      return false;
-    }
-    FullHttpResponse message;
-    try {
-      message = exchange.encodeResponse(response);
-    } catch (RuntimeException failure) {
-      message = exchange.encodeResponse(RestResponse.ofError(failure));
-    }
-    HttpUtil.setKeepAlive(
-        message.headers(), exchange.getHead().protocolVersion(), !closing || unanswered.size() > 1);
-    var _ = context.write(message);
-    return true;
-  }
-
-  /** Stops reading from a client that does not read its responses. */
+  /** Reading continues while a handler runs, so that a disconnect is noticed. */
   private void updateAutoRead(ChannelHandlerContext context) {
-    context
-        .channel()
-        .config()
-        .setAutoRead(unanswered.size() < MAX_PIPELINED_REQUESTS && context.channel().isWritable());
+    // Netty's epoll transport fails a read after the end of the input.
+    if (!((DuplexChannel) context.channel()).isInputShutdown()) {
+      context.channel().config().setAutoRead(!decoder.hasWaitingInput());
+    }
+  }
+
+  private void reserveHead() {
+    headMemory.resize(Math.max(0, decoder.estimateHeldBytes() - HttpServer.UNRESERVED_HEAD_BYTES));
+  }
+
+  private void abortReceiving(ConvoyException reason) {
+    if (exchange != null && isReceivingBody) {
+      exchange.refuse(reason);
+      isReceivingBody = false;
+      isClosing = true;
+    }
+  }
+
+  /** Starts the response when it is due, and moves to the next request when both are complete. */
+  private void advanceExchange(ChannelHandlerContext context) {
+    HttpExchange current = exchange;
+    if (current != null && (!isAnswered || isReceivingBody)) {
+      // Only an oversized body is answered early: many clients then drop their pooled connection.
+      if (!isAnswered
+          && writer == null
+          && current.getResponse() != null
+          && (!isReceivingBody || current.isOversized())) {
+        writeResponse(context, current);
+      }
+    } else if (isClosing) {
+      exchange = null;
+      var _ = context.close();
+    } else if (current != null) {
+      exchange = null;
+      decoder.resumeDecoding(context.channel());
+      updateAutoRead(context);
+    }
+  }
+
+  private void writeResponse(ChannelHandlerContext context, HttpExchange current) {
+    writer =
+        new ResponseWriter(
+            context,
+            current.openEncoder(),
+            options.workers(),
+            isReusable -> {
+              current.releaseMemory();
+              writer = null;
+              isAnswered = true;
+              isClosing |= !isReusable;
+              advanceExchange(context);
+            });
+    writer.start(current.getHead().protocolVersion(), !isClosing);
+  }
+
+  private void checkProgress(ChannelHandlerContext context) {
+    TransferTimer.Phase phase;
+    if (exchange == null) {
+      phase = decoder.hasIncompleteHead() ? TransferTimer.Phase.HEAD : TransferTimer.Phase.IDLE;
+    } else if (writer != null) {
+      phase = TransferTimer.Phase.RESPONSE;
+    } else {
+      phase = isReceivingBody ? TransferTimer.Phase.BODY : TransferTimer.Phase.HANDLER;
+    }
+    ConvoyException timeout =
+        timer.findTimeout(
+            phase,
+            writer == null ? decoder.getReceivedBytes() : writer.getSentBytes(),
+            exchange == null ? headMemory : exchange.getMemory(),
+            System.nanoTime());
+    if (timeout != null && phase == TransferTimer.Phase.BODY) {
+      abortReceiving(timeout);
+      advanceExchange(context);
+    } else if (timeout != null) {
+      exceptionCaught(context, timeout);
+    }
   }
 }

@@ -2,14 +2,19 @@ package dev.convoy.server.http;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.JsonTreeSize;
+import dev.convoy.model.MemoryAccount;
+import dev.convoy.model.MemoryBudget;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,10 +22,16 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One request from its headers to its response. Only the connection's I/O thread calls it. */
-final class HttpExchange {
-  /** Larger bodies are handled off the I/O thread, which other connections share. */
-  private static final int MAX_INLINE_BODY_BYTES = 1 << 20;
+/**
+ * One request from its headers to its response. Apart from the methods of {@link RequestContext},
+ * only the connection's I/O thread calls it.
+ */
+final class HttpExchange implements RequestContext {
+  // Larger bodies are handled off the I/O thread, which other connections share.
+  private static final int MAX_INLINE_WRITE_BYTES = 1 << 20;
+  private static final int MAX_INLINE_OTHER_BYTES = 16 << 10;
+
+  private static final int MAX_DEFLATE_RATIO = 1032;
 
   private static final Set<String> CONTENT_ENCODINGS = Set.of("identity", "gzip", "deflate");
   private static final Pattern UNSUPPORTED_MEDIA_TYPE = Pattern.compile("[/+](yaml|cbor|smile)");
@@ -31,13 +42,27 @@ final class HttpExchange {
   private Router.@Nullable Match match;
   private @Nullable Admission admission;
   private @Nullable RestResponse response;
+  private boolean isOversized;
 
-  /** Routes and authorizes the request. A refused request has its response at once. */
-  HttpExchange(HttpServer.Options options, HttpRequest head) {
+  // Both are replaced according to the route, before another thread can see this exchange.
+  private MemoryAccount bodyMemory;
+  private MemoryAccount responseMemory;
+
+  private volatile @Nullable Long cancellationNanos;
+
+  /**
+   * Routes and authorizes the request. A refused request has its response at once.
+   *
+   * @param headReservation throws if the node has no memory for {@code head}
+   */
+  HttpExchange(HttpServer.Options options, HttpRequest head, Runnable headReservation) {
     this.options = options;
     this.head = head;
+    bodyMemory = new MemoryAccount(options.budgets().readBodies);
+    responseMemory = new MemoryAccount(options.budgets().responses);
     try {
-      admission = admit();
+      headReservation.run();
+      admission = head.decoderResult().isSuccess() ? admit() : null;
     } catch (RuntimeException refusal) {
       refuse(refusal);
     }
@@ -51,9 +76,36 @@ final class HttpExchange {
     return response;
   }
 
-  /** Buffers a part of the body, or discards it if the request was refused. */
+  boolean isOversized() {
+    return isOversized;
+  }
+
+  /** Returns the account of the body, or that of the response once there is one. */
+  MemoryAccount getMemory() {
+    return response == null ? bodyMemory : responseMemory;
+  }
+
+  /** Cancels a read. Any other request runs to its end, whether or not its client waits. */
+  void cancelAfter(Duration delay) {
+    if (hasPrivilege(Privilege.READ) && (cancellationNanos == null || delay.isZero())) {
+      cancellationNanos = System.nanoTime() + delay.toNanos();
+    }
+  }
+
+  @Override
+  public boolean isCancelled() {
+    Long dueNanos = cancellationNanos;
+    return dueNanos != null && System.nanoTime() - dueNanos >= 0;
+  }
+
+  @Override
+  public void reserveResponse(long byteCount) {
+    responseMemory.resize(byteCount);
+  }
+
+  /** Buffers a part of the body. Discards it if the request was refused or needs no credential. */
   void appendContent(ByteBuf content) {
-    if (admission != null) {
+    if (admission != null && !hasPrivilege(Privilege.PUBLIC)) {
       try {
         admission.body.append(content);
       } catch (ConvoyException refusal) {
@@ -63,12 +115,11 @@ final class HttpExchange {
   }
 
   /** Answers a request that was not dispatched with an error. */
-  void refuse(Throwable reason) {
-    if (admission != null) {
-      admission.body.release();
-      admission = null;
-    }
-    response = RestResponse.ofError(reason);
+  void refuse(RuntimeException reason) {
+    admission = null;
+    isOversized =
+        reason instanceof ConvoyException error && error.hasCode(ErrorCode.CONTENT_TOO_LONG);
+    setResponse(RestResponse.ofError(reason));
   }
 
   /** Runs the handler unless the request was refused, then {@code onResponse} on the I/O thread. */
@@ -78,32 +129,65 @@ final class HttpExchange {
       return;
     }
     admission = null;
-    Executor executor =
-        admitted.body.getLength() > MAX_INLINE_BODY_BYTES ? options.workers() : Runnable::run;
+    long maxExpandedBytes =
+        (long) admitted.body.getLength()
+            * (getContentEncoding().equals("identity") ? 1 : MAX_DEFLATE_RATIO);
+    boolean isInline =
+        maxExpandedBytes
+            <= (hasPrivilege(Privilege.WRITE) ? MAX_INLINE_WRITE_BYTES : MAX_INLINE_OTHER_BYTES);
+    var treeMemory = new MemoryAccount(options.budgets().parsedBodies);
     var _ =
         CompletableFuture.completedFuture(admitted)
-            .thenComposeAsync(_ -> invokeHandler(admitted, ioThread), executor)
+            .thenComposeAsync(
+                _ -> invokeHandler(admitted, treeMemory, ioThread),
+                isInline ? Runnable::run : options.workers())
+            .thenApply(this::admitResponse)
             .exceptionally(RestResponse::ofError)
             .thenAcceptAsync(
                 result -> {
-                  admitted.body.release();
-                  response = result;
+                  treeMemory.close();
+                  setResponse(result);
                   onResponse.run();
                 },
                 ioThread);
   }
 
-  FullHttpResponse encodeResponse(RestResponse result) {
+  /** Must be called once, when there is a response, and be followed by {@link #releaseMemory}. */
+  ResponseEncoder openEncoder() {
+    RestResponse result = Objects.requireNonNull(response);
     if (match == null) {
-      return ResponseEncoder.encode(head, Map.of(), result);
+      return new ResponseEncoder(head, Map.of(), result);
     }
     options
         .observer()
         .onResponse(match.route(), result.status(), System.nanoTime() - receivedNanos);
-    return ResponseEncoder.encode(head, match.parameters(), result);
+    return new ResponseEncoder(head, match.parameters(), result);
+  }
+
+  void releaseMemory() {
+    responseMemory.close();
+  }
+
+  /** Only a read's response may be refused: the client of a change must learn its outcome. */
+  private RestResponse admitResponse(RestResponse result) {
+    if (hasPrivilege(Privilege.READ) || head.method().equals(HttpMethod.GET)) {
+      reserveResponse(result.buffer().length);
+    }
+    return result;
+  }
+
+  private void setResponse(RestResponse result) {
+    bodyMemory.close();
+    responseMemory.forceResize(result.buffer().length);
+    response = result;
+  }
+
+  private boolean hasPrivilege(Privilege privilege) {
+    return match != null && match.route().privilege() == privilege;
   }
 
   private Admission admit() {
+    options.hostPolicy().checkHost(head.headers().get(HttpHeaderNames.HOST));
     match = options.router().findRoute(head.method().name(), head.uri());
     Route route = match.route();
     Predicate<String> permittedNames =
@@ -115,30 +199,38 @@ final class HttpExchange {
         && head.headers().get(HttpHeaderNames.ACCEPT, "").matches("application/[^,]*json.*")) {
       match.parameters().putIfAbsent("format", "json");
     }
-    var body =
-        new BodyBuffer(
-            route.privilege() == Privilege.WRITE
-                ? options.budgets().writeBodies
-                : options.budgets().readBodies,
-            options.maxBodyBytes());
-    body.ensureCapacity(HttpUtil.getContentLength(head, 0L));
+    MemoryBudget budget = options.budgets().readBodies;
+    if (hasPrivilege(Privilege.WRITE)) {
+      // Unread results of writes hold back further writes, because they cannot be refused.
+      budget = options.budgets().writeBodies;
+      bodyMemory = new MemoryAccount(budget);
+      responseMemory = new MemoryAccount(budget);
+    }
+    long contentLength = hasPrivilege(Privilege.PUBLIC) ? 0 : HttpUtil.getContentLength(head, 0L);
+    var body = new BodyBuffer(budget, bodyMemory, options.maxBodyBytes(), contentLength);
     return new Admission(match, permittedNames, body);
   }
 
-  private CompletableFuture<RestResponse> invokeHandler(Admission admitted, Executor ioThread) {
+  private CompletableFuture<RestResponse> invokeHandler(
+      Admission admitted, MemoryAccount treeMemory, Executor ioThread) {
     String encoding = getContentEncoding();
     if (!encoding.equals("identity") && admitted.body.getLength() > 0) {
       admitted.body.decompress(encoding);
     }
     Route route = admitted.match.route();
+    byte[] body = admitted.body.toByteArray();
+    if (route.privilege() != Privilege.WRITE) {
+      treeMemory.reserve(JsonTreeSize.estimateBytes(body));
+    }
     var request =
         new RestRequest(
             route,
             admitted.match.parameters(),
-            admitted.body.toByteArray(),
+            body,
             admitted.permittedNames,
             receivedNanos,
-            ioThread);
+            ioThread,
+            this);
     return route.handler().handle(request);
   }
 

@@ -10,11 +10,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,14 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a {@link Router} over HTTP/1.1. */
 public final class HttpServer implements Closeable {
-  /** A {@code min_checkpoint} token takes about 18 characters per shard. */
-  private static final int MAX_REQUEST_LINE_BYTES = 128 << 10;
+  /** A connection holds this much for request lines and headers without a reservation. */
+  static final int UNRESERVED_HEAD_BYTES = 6 << 10;
 
-  private static final int MAX_HEADER_BYTES = 32 << 10;
-  private static final int MAX_CHUNK_BYTES = 1 << 20;
+  /** Keeps what connections hold without a reservation to a small part of the heap. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
+
   private static final int MAX_CONNECTIONS = 16_384;
   private static final int MAX_IO_THREADS = 8;
-  private static final int BODY_IDLE_TIMEOUT_SECONDS = 30;
 
   private final Options options;
 
@@ -102,6 +99,8 @@ public final class HttpServer implements Closeable {
       Router router,
       Authorizer authorizer,
       @Nullable SslContext sslContext,
+      HostPolicy hostPolicy,
+      ConnectionTimeouts timeouts,
       long maxBodyBytes,
       HeapBudgets budgets,
       Executor workers,
@@ -116,7 +115,8 @@ public final class HttpServer implements Closeable {
   private final class ConnectionInitializer extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
-      if (connections.size() >= MAX_CONNECTIONS) {
+      if (connections.size()
+          >= Math.min(MAX_CONNECTIONS, options.budgets().heapBytes / HEAP_BYTES_PER_CONNECTION)) {
         var _ = channel.close();
         return;
       }
@@ -125,18 +125,10 @@ public final class HttpServer implements Closeable {
       if (sslContext != null) {
         channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
       }
-      var decoderConfig =
-          new HttpDecoderConfig()
-              .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-              .setMaxHeaderSize(MAX_HEADER_BYTES)
-              .setMaxChunkSize(MAX_CHUNK_BYTES);
+      var decoder = new RequestDecoder();
       channel
           .pipeline()
-          .addLast(
-              new IdleStateHandler(BODY_IDLE_TIMEOUT_SECONDS, 0, 0),
-              new HttpRequestDecoder(decoderConfig),
-              new HttpResponseEncoder(),
-              new HttpConnection(options));
+          .addLast(decoder, new HttpResponseEncoder(), new HttpConnection(options, decoder));
     }
   }
 }

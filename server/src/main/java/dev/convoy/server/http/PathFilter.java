@@ -4,22 +4,18 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Wildcards;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Applies {@code filter_path}: comma-separated dotted paths with {@code *}, {@code **} and {@code
- * -} exclusions. The walk carries the unmatched suffixes of the paths; an empty one is a match.
+ * The state of {@code filter_path} at one position of a document. The parameter holds
+ * comma-separated dotted paths with {@code *}, {@code **} and {@code -} exclusions. Each set holds
+ * the unmatched suffixes of those paths; an empty suffix is a match.
  */
-final class PathFilter {
+record PathFilter(Set<List<String>> includes, Set<List<String>> excludes) {
   private static final int MAX_EXPRESSION_LENGTH = 2048;
-
-  private PathFilter() {}
+  private static final List<String> MATCH = List.of();
+  private static final PathFilter EVERYTHING = new PathFilter(Set.of(MATCH), Set.of());
+  private static final PathFilter NOTHING = new PathFilter(Set.of(), Set.of());
 
   static void validate(String expression) {
     if (expression.length() > MAX_EXPRESSION_LENGTH) {
@@ -28,7 +24,7 @@ final class PathFilter {
     }
   }
 
-  static JsonNode apply(String expression, JsonNode tree) {
+  static PathFilter parse(String expression) {
     Set<List<String>> includes = new HashSet<>();
     Set<List<String>> excludes = new HashSet<>();
     for (String path : expression.strip().split("\\s*,\\s*", -1)) {
@@ -38,43 +34,30 @@ final class PathFilter {
         includes.add(splitPath(path));
       }
     }
-    JsonNode result = filterNode(tree, excludes, false);
-    if (result != null && !includes.isEmpty()) {
-      result = filterNode(result, includes, true);
-    }
-    return result == null ? JsonNodeFactory.instance.objectNode() : result;
+    return new PathFilter(includes.isEmpty() ? EVERYTHING.includes : includes, excludes);
   }
 
-  private static @Nullable JsonNode filterNode(
-      JsonNode node, Set<List<String>> suffixes, boolean keepMatches) {
-    if (suffixes.contains(List.<String>of())) {
-      return keepMatches ? node : null;
+  /** Returns whether a scalar or an empty container at this position is kept. */
+  boolean keepsValue() {
+    return includes.contains(MATCH);
+  }
+
+  /** Returns the state inside the property {@code key}, whose dots separate names too. */
+  PathFilter enterProperty(String key) {
+    if (excludes.isEmpty() && (includes.isEmpty() || keepsValue())) {
+      return this;
     }
-    if (suffixes.isEmpty() || node.isEmpty()) {
-      return keepMatches ? null : node;
-    }
-    if (node instanceof ArrayNode array) {
-      ArrayNode result = array.arrayNode();
-      for (JsonNode element : array) {
-        JsonNode kept = filterNode(element, suffixes, keepMatches);
-        if (kept != null) {
-          result.add(kept);
-        }
-      }
-      return result.isEmpty() ? null : result;
-    }
-    ObjectNode result = JsonNodeFactory.instance.objectNode();
-    for (Map.Entry<String, JsonNode> property : node.properties()) {
-      Set<List<String>> remaining = suffixes;
-      for (String name : splitPath(property.getKey())) {
-        remaining = consumeName(remaining, name);
-      }
-      JsonNode kept = filterNode(property.getValue(), remaining, keepMatches);
-      if (kept != null) {
-        result.set(property.getKey(), kept);
+    PathFilter filter = this;
+    for (String name : splitPath(key)) {
+      filter =
+          new PathFilter(
+              filter.keepsValue() ? EVERYTHING.includes : consumeName(filter.includes, name),
+              consumeName(filter.excludes, name));
+      if (filter.includes.isEmpty() || filter.excludes.contains(MATCH)) {
+        return NOTHING;
       }
     }
-    return result.isEmpty() ? null : result;
+    return filter;
   }
 
   private static Set<List<String>> consumeName(Set<List<String>> suffixes, String name) {

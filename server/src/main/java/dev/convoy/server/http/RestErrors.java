@@ -26,7 +26,7 @@ public final class RestErrors {
       case ConvoyException expected -> expected;
       case JacksonException malformed ->
           new ConvoyException(
-              ErrorCode.JSON_PARSE, "malformed JSON: " + malformed.getOriginalMessage());
+              ErrorCode.JSON_PARSE, "malformed JSON: " + Json.describeError(malformed));
       default -> {
         LOGGER.error("request failed with an unexpected error", failure);
         yield new ConvoyException(ErrorCode.INTERNAL, failure.toString());

@@ -29,7 +29,8 @@ public record RestRequest(
     byte[] body,
     Predicate<String> permittedNames,
     long receivedNanos,
-    Executor executor) {
+    Executor executor,
+    RequestContext context) {
 
   /** Creates a request that belongs to no connection. */
   public RestRequest(
@@ -38,7 +39,14 @@ public record RestRequest(
       byte[] body,
       Predicate<String> permittedNames,
       long receivedNanos) {
-    this(route, parameters, body, permittedNames, receivedNanos, Runnable::run);
+    this(
+        route,
+        parameters,
+        body,
+        permittedNames,
+        receivedNanos,
+        Runnable::run,
+        RequestContext.DETACHED);
   }
 
   public @Nullable String findParameter(String name) {

@@ -60,7 +60,16 @@ public final class HeapBudgets {
   /** The bodies of all requests other than writes. */
   public final MemoryBudget readBodies;
 
+  /** The JSON trees of those bodies, and of the reads that other nodes send. */
+  public final MemoryBudget parsedBodies;
+
+  /** Unusually large request lines and headers, and pipelined requests that wait for their turn. */
+  public final MemoryBudget requestHeads;
+
   public final MemoryBudget searches;
+
+  /** What scrolls and points in time retain. */
+  public final MemoryBudget searchContexts;
 
   /** Encoded responses that their clients have yet to read. */
   public final MemoryBudget responses;
@@ -86,6 +95,9 @@ public final class HeapBudgets {
     preparedWrites = writes.createChild("prepared_writes", 10 * percent);
     reads = requests.createChild("reads", 24 * percent);
     readBodies = reads.createChild("read_bodies", percent);
+    parsedBodies = reads.createChild("parsed_bodies", 12 * percent);
+    requestHeads = requests.createChild("request_heads", 3 * percent);
+    searchContexts = reads.createChild("search_contexts", Math.min(256 << 20, 6 * percent));
     searches = reads.createChild("searches", 22 * percent);
     responses = reads.createChild("responses", 12 * percent);
     if (getTotalBytes() > MAX_TOTAL_PERCENT * percent) {
@@ -124,7 +136,10 @@ public final class HeapBudgets {
             preparedWrites,
             reads,
             readBodies,
+            parsedBodies,
+            requestHeads,
             searches,
+            searchContexts,
             responses)) {
       monitor.addGauge(
           "convoy.budget.used.bytes", budget::getUsedBytes, "budget", budget.getName());

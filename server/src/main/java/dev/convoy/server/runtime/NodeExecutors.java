@@ -17,6 +17,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -24,7 +25,7 @@ import java.util.function.ToLongFunction;
  * Threads start on first use. A component may shut down an executor that it created. Thread-safe.
  */
 public final class NodeExecutors implements Closeable {
-  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  public static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int ADMIN_QUEUE_CAPACITY = 10_000;
 
   private final MonitorRegistry monitor;
@@ -98,15 +99,15 @@ public final class NodeExecutors implements Closeable {
     return register(name, scheduler);
   }
 
-  /** One thread per core. It wakes its most recently idle thread, whose caches are still warm. */
-  public ForkJoinPool createForkJoinPool(String name) {
+  /** The pool wakes its most recently idle thread, whose caches are still warm. */
+  public ForkJoinPool createForkJoinPool(String name, int threadsPerCore) {
     ForkJoinPool.ForkJoinWorkerThreadFactory factory =
         owner -> {
           var thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(owner);
           thread.setName(name + "-" + thread.threadId());
           return thread;
         };
-    var pool = new ForkJoinPool(CORE_COUNT, factory, null, true);
+    var pool = new ForkJoinPool(threadsPerCore * CORE_COUNT, factory, null, true);
     pool.cancelDelayedTasksOnShutdown();
     return register(name, pool);
   }
@@ -119,6 +120,11 @@ public final class NodeExecutors implements Closeable {
   /** Returns an executor that passes each task to {@link #requestWorkers} after {@code delay}. */
   public Executor getDelayedExecutor(Duration delay) {
     return CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, requestWorkers);
+  }
+
+  /** Reports a queue that a component keeps in front of its executor. */
+  public void registerQueue(String name, Supplier<Number> length) {
+    monitor.addGauge("convoy.executor.queued.tasks", length, "executor", name);
   }
 
   /** Interrupts no task, because an interrupt closes the file channels that the task shares. */
@@ -134,11 +140,7 @@ public final class NodeExecutors implements Closeable {
           () -> sumByName(name, NodeExecutors::countActiveThreads),
           "executor",
           name);
-      monitor.addGauge(
-          "convoy.executor.queued.tasks",
-          () -> sumByName(name, NodeExecutors::countQueuedTasks),
-          "executor",
-          name);
+      registerQueue(name, () -> sumByName(name, NodeExecutors::countQueuedTasks));
     }
     executorNames.put(executor, name);
     executorNames

@@ -4,11 +4,11 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.transport.TransportException;
 import java.util.List;
-import java.util.Objects;
 import tools.jackson.core.JsonGenerator;
 
 /** The final outcome of a read over {@code shardCount} shards of {@code state}. */
@@ -96,6 +96,7 @@ record CompletedRead<R>(
   }
 
   private String getIndexName(ShardId shardId) {
-    return Objects.requireNonNull(state.indices().get(shardId.indexUuid())).getName();
+    IndexInfo index = state.indices().get(shardId.indexUuid());
+    return index == null ? ShardId.formatUuid(shardId.indexUuid()) : index.getName();
   }
 }

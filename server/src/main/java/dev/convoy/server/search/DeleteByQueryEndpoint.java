@@ -103,7 +103,7 @@ record DeleteByQueryEndpoint(
           .open(request, KEEP_ALIVE, true)
           .thenCompose(
               opened ->
-                  deleteRemaining(new Scroll(opened.getResult(), firstPage, -1))
+                  deleteRemaining(Scroll.start(opened, firstPage))
                       .whenComplete(
                           (_, _) -> {
                             var _ = services.pointsInTime.release(opened.getResult());
@@ -120,12 +120,7 @@ record DeleteByQueryEndpoint(
       RestRequest batchRequest = ReadRoutes.deriveRequest(request, Map.of(), System.nanoTime());
       return services
           .searches
-          .searchPointInTime(
-              batchRequest,
-              scroll.nextPage(),
-              scroll.pointInTime(),
-              KEEP_ALIVE,
-              CompletedRead::getResult)
+          .searchRemainingIndices(batchRequest, scroll.nextPage(), scroll.pointInTime(), KEEP_ALIVE)
           .thenCompose(
               page -> {
                 Scroll next = scroll.advance(page);

@@ -24,6 +24,7 @@ final class ExpiringContexts<V> {
   ExpiringContexts(Consumer<V> disposer) {
     contexts =
         Caffeine.newBuilder()
+            .executor(Runnable::run)
             .scheduler(Scheduler.systemScheduler())
             .expireAfter(Expiry.<UUID, Context<V>>writing((_, context) -> context.keepAlive))
             .removalListener(
@@ -69,9 +70,13 @@ final class ExpiringContexts<V> {
     return renewed.value;
   }
 
-  @Nullable V remove(UUID id) {
-    Context<V> removed = contexts.asMap().remove(id);
-    return removed == null ? null : removed.value;
+  @Nullable V find(UUID id) {
+    Context<V> context = contexts.getIfPresent(id);
+    return context == null ? null : context.value;
+  }
+
+  void remove(UUID id) {
+    contexts.invalidate(id);
   }
 
   void removeAll() {

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs reads on this node's copies, after checking that each copy may answer. */
@@ -39,9 +38,6 @@ record LocalReader(
   private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
 
   private static final long MAX_CREATION_WAIT_MILLIS = 100;
-
-  /** A read that takes longer on an I/O thread starts over on a search thread. */
-  private static final long MAX_INLINE_NANOS = Duration.ofMillis(5).toNanos();
 
   /**
    * Runs on the calling thread, unless a copy has to catch up or an I/O thread would be held up.
@@ -72,12 +68,16 @@ record LocalReader(
       }
     }
     if (waits.isEmpty()) {
-      return readWithoutWaiting(request, budget);
+      return executor.runShardRead(
+          request.read().isShort(), budget, attempt -> readSnapshots(request, attempt));
     }
     var caughtUp = CompletableFuture.allOf(waits.values().toArray(CompletableFuture<?>[]::new));
-    return caughtUp.handleAsync(
-        (_, _) -> readConfirmedShards(request, budget, waits),
-        caughtUp.isDone() && executor.isSearchThread() ? Runnable::run : executor);
+    return caughtUp
+        .handle((_, _) -> waits)
+        .thenCompose(
+            _ ->
+                executor.runShardRead(
+                    false, budget, attempt -> readConfirmedShards(request, attempt, waits)));
   }
 
   boolean hasStartedCopy(ShardId shardId) {
@@ -102,29 +102,13 @@ record LocalReader(
     var output = new ByteWriter(1_024);
     request.read().writeTo(output);
     var read = new SearchRead(SearchRequest.readFrom(new ByteReader(output.toByteArray())));
-    try (var budget = new SearchBudget(System.nanoTime() + SlowStart.MAX_DURATION.toNanos())) {
+    try (var budget =
+        executor.createBudget(System.nanoTime() + SlowStart.MAX_DURATION.toNanos(), () -> false)) {
       var outcome =
           readSnapshots(
               new NodeRequest<>(read, request.targets(), request.requirements(), false), budget);
       outcome.writeTo(output, read);
       return !outcome.results().isEmpty();
-    }
-  }
-
-  private <R> CompletableFuture<ReadOutcome<R>> readWithoutWaiting(
-      NodeRequest<R> request, SearchBudget budget) {
-    Supplier<ReadOutcome<R>> read = () -> readSnapshots(request, budget);
-    if (executor.isSearchThread()) {
-      return CompletableFuture.supplyAsync(read, Runnable::run);
-    }
-    try {
-      ReadOutcome<R> outcome =
-          request.read().isShort() ? budget.runTrial(MAX_INLINE_NANOS, read) : null;
-      return outcome == null
-          ? CompletableFuture.supplyAsync(read, executor)
-          : CompletableFuture.completedFuture(outcome);
-    } catch (RuntimeException failure) {
-      return CompletableFuture.failedFuture(failure);
     }
   }
 

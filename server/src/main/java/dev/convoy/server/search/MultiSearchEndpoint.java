@@ -17,7 +17,10 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code _msearch}: pairs of a header line and a search line. Each search fails alone. */
+/**
+ * {@code _msearch}: pairs of a header line and a search line. Each search fails alone, but the
+ * whole request is refused once its responses do not fit the heap.
+ */
 record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
   private static final int MAX_CONCURRENT_SEARCHES = 8;
   private static final Set<String> PARAMETERS =
@@ -44,17 +47,19 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
             request.getInt("max_concurrent_searches", MAX_CONCURRENT_SEARCHES),
             1,
             MAX_CONCURRENT_SEARCHES);
-    var budget = ReadOptions.parse(request, false).createBudget();
+    var _ = ReadOptions.parse(request, false);
+    // A timeout fails the remaining searches one by one, so this budget has none.
+    SearchBudget budget =
+        executor.createBudget(
+            System.nanoTime() + Long.MAX_VALUE / 2, request.context()::isCancelled);
+
     List<CompletableFuture<RestResponse>> responses = new ArrayList<>();
     for (Item item : items) {
       CompletableFuture<?> predecessor =
           responses.size() < concurrency
               ? CompletableFuture.completedFuture(item)
               : responses.get(responses.size() - concurrency);
-      responses.add(
-          predecessor
-              .thenComposeAsync(_ -> runItem(request, item, budget), executor)
-              .exceptionally(RestResponse::ofError));
+      responses.add(predecessor.thenComposeAsync(_ -> runItem(request, item, budget), executor));
     }
     return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
         .thenApply(
@@ -66,11 +71,13 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
       RestRequest request, Item item, SearchBudget budget) {
     RestRequest itemRequest =
         ReadRoutes.deriveRequest(request, item.parameters, request.receivedNanos());
-    return endpoints
-        .search(itemRequest, item.body, Map.of("status", 200))
+    budget.checkDeadline();
+    return CompletableFuture.completedFuture(item)
+        .thenCompose(_ -> endpoints.search(itemRequest, item.body, Map.of("status", 200)))
+        .exceptionally(RestResponse::ofError)
         .thenApply(
             response -> {
-              budget.reserveBytes(2L * response.length());
+              budget.reserveBytes((long) response.buffer().length + response.length());
               return response;
             });
   }

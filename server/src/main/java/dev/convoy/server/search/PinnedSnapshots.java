@@ -3,8 +3,11 @@ package dev.convoy.server.search;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.read.Freshness;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** The snapshots that points in time and scrolls hold on this node. Thread-safe. */
 final class PinnedSnapshots implements AutoCloseable {
@@ -21,9 +24,20 @@ final class PinnedSnapshots implements AutoCloseable {
     return contexts.renew(pin).acquireShard(shardId);
   }
 
-  /** Returns whether this node held any snapshot for {@code id}. */
-  boolean release(UUID id) {
-    return contexts.remove(id) != null;
+  /**
+   * Releases the snapshots of {@code id} that {@code filter} selects, and returns whether there
+   * were any.
+   */
+  boolean release(UUID id, Predicate<ShardId> filter) {
+    PinnedShards pinned = contexts.find(id);
+    if (pinned == null) {
+      return false;
+    }
+    boolean releasedAny = pinned.releaseShards(filter);
+    if (pinned.isEmpty()) {
+      contexts.remove(id);
+    }
+    return releasedAny;
   }
 
   @Override
@@ -60,10 +74,20 @@ final class PinnedSnapshots implements AutoCloseable {
       return new OpenShard(shard.index(), shard.shared(), freshness);
     }
 
+    synchronized boolean releaseShards(Predicate<ShardId> filter) {
+      List<ShardId> selected = shards.keySet().stream().filter(filter).toList();
+      selected.forEach(
+          shardId -> Objects.requireNonNull(shards.remove(shardId)).shard.shared().release());
+      return !selected.isEmpty();
+    }
+
+    synchronized boolean isEmpty() {
+      return shards.isEmpty();
+    }
+
     synchronized void releaseAll() {
       released = true;
-      shards.values().forEach(pinned -> pinned.shard.shared().release());
-      shards.clear();
+      releaseShards(_ -> true);
     }
   }
 }

@@ -10,9 +10,10 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.http.RestRequest;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -53,16 +54,25 @@ record PointInTime(UUID id, Map<ShardId, String> nodesByShard) {
         });
   }
 
-  /** Returns the shards, after checking that they still exist and that the caller may read them. */
-  Collection<ShardId> authorizeShards(ClusterState state, RestRequest request) {
-    for (ShardId shardId : nodesByShard.keySet()) {
-      IndexInfo index = state.indices().get(shardId.indexUuid());
-      if (index == null) {
-        throw ConvoyException.indexNotFound(ShardId.formatUuid(shardId.indexUuid()));
-      }
-      request.checkAccess(ClusterState.getAccessName(index));
-    }
-    return nodesByShard.keySet();
+  /** Returns the indices of the shards, apart from those that have been deleted. */
+  List<IndexInfo> listExistingIndices(ClusterState state) {
+    return listIndexUuids().stream().map(state.indices()::get).filter(Objects::nonNull).toList();
+  }
+
+  List<Long> listIndexUuids() {
+    return nodesByShard.keySet().stream().map(ShardId::indexUuid).distinct().toList();
+  }
+
+  /** Throws a 403 unless the caller may read every index that still exists. */
+  void checkAccess(ClusterState state, RestRequest request) {
+    listExistingIndices(state)
+        .forEach(index -> request.checkAccess(ClusterState.getAccessName(index)));
+  }
+
+  List<ShardId> listExistingShards(ClusterState state) {
+    return nodesByShard.keySet().stream()
+        .filter(shardId -> state.indices().containsKey(shardId.indexUuid()))
+        .toList();
   }
 
   @Override

@@ -1,6 +1,9 @@
 package dev.convoy.server.search;
 
 import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.WireLists;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
@@ -18,6 +21,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,7 +39,14 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
     remoteReader.registerHandler(
         Action.RELEASE_SNAPSHOTS,
         input -> {
-          boolean released = localReader.pins().release(Pin.readFrom(input).id());
+          UUID id = Pin.readFrom(input).id();
+          // The first release sends no indices.
+          Predicate<Long> isReleased =
+              input.remaining() == 0
+                  ? _ -> true
+                  : Set.copyOf(WireLists.readList(input, ByteReader::readLong))::contains;
+          boolean released =
+              localReader.pins().release(id, shardId -> isReleased.test(shardId.indexUuid()));
           return CompletableFuture.completedFuture(new byte[] {(byte) (released ? 1 : 0)});
         });
   }
@@ -81,13 +94,20 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
   /** Completes with whether any node held a snapshot. Those of an unreachable node expire. */
   CompletableFuture<Boolean> release(PointInTime pointInTime) {
     CompletableFuture<Boolean> anyReleased = CompletableFuture.completedFuture(false);
-    var pin = new Pin(pointInTime.id(), Duration.ZERO);
+    // A client can forge an id, so only the indices that it lists, and was checked for, are
+    // released.
+    List<Long> indexUuids = pointInTime.listIndexUuids();
+    Consumer<ByteWriter> payloadWriter =
+        output -> {
+          new Pin(pointInTime.id(), Duration.ZERO).writeTo(output);
+          WireLists.writeList(output, indexUuids, (uuid, _) -> output.writeLong(uuid));
+        };
     for (String name : Set.copyOf(pointInTime.nodesByShard().values())) {
       NodeInfo node = coordinator.metadata().getState().nodes().get(name);
       if (node != null) {
         CompletableFuture<Boolean> released =
             remoteReader
-                .sendRequest(node, Action.RELEASE_SNAPSHOTS, RELEASE_TIMEOUT, pin::writeTo)
+                .sendRequest(node, Action.RELEASE_SNAPSHOTS, RELEASE_TIMEOUT, payloadWriter)
                 .handle((response, _) -> response != null && response[0] != 0);
         anyReleased = anyReleased.thenCombine(released, Boolean::logicalOr);
       }
@@ -95,16 +115,20 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
     return anyReleased;
   }
 
-  /** Answers a request that closes scrolls or points in time, once every release has completed. */
-  static CompletableFuture<RestResponse> summarizeReleases(
-      List<CompletableFuture<Boolean>> releases, ObjectNode response) {
-    return CompletableFuture.allOf(releases.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            _ -> {
-              long freedCount = releases.stream().filter(CompletableFuture::join).count();
-              response.put("succeeded", true).put("num_freed", freedCount);
-              return RestResponse.ofJson(freedCount > 0 ? 200 : 404, response);
-            });
+  /** Closes scrolls or points in time one after another, and answers with how many existed. */
+  <T> CompletableFuture<RestResponse> releaseEach(
+      List<T> contexts, Function<T, CompletableFuture<Boolean>> release, ObjectNode response) {
+    CompletableFuture<Integer> freedCount = CompletableFuture.completedFuture(0);
+    for (T context : contexts) {
+      freedCount =
+          freedCount.thenComposeAsync(
+              count -> release.apply(context).thenApply(existed -> count + (existed ? 1 : 0)),
+              coordinator.executor());
+    }
+    return freedCount.thenApply(
+        count ->
+            RestResponse.ofJson(
+                count > 0 ? 200 : 404, response.put("succeeded", true).put("num_freed", count)));
   }
 
   private CompletableFuture<RestResponse> handleOpen(RestRequest request) {
@@ -137,7 +161,9 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
                 .addObject()
                 .put("successful", true)
                 .put("pit_id", id));
-    return summarizeReleases(
-        ids.stream().map(PointInTime::parse).map(this::release).toList(), response);
+    List<PointInTime> pointsInTime = ids.stream().map(PointInTime::parse).toList();
+    pointsInTime.forEach(
+        pointInTime -> pointInTime.checkAccess(coordinator.metadata().getState(), request));
+    return releaseEach(pointsInTime, this::release, response);
   }
 }

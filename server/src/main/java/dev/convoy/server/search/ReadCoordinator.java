@@ -54,7 +54,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       ReadOptions options,
       Function<ClusterState, Plan<R>> planner,
       Function<CompletedRead<R>, T> finisher) {
-    SearchBudget budget = options.createBudget();
+    SearchBudget budget = options.createBudget(executor);
     return CompletableFuture.completedFuture(budget)
         .thenCompose(_ -> runAttempt(options, planner, budget, true))
         .exceptionallyCompose(

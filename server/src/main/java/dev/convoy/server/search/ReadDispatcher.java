@@ -104,7 +104,11 @@ record ReadDispatcher(
                         }
                       });
         };
-    long delayNanos = attempt.isHedge ? LATER_HEDGE_DELAY_NANOS : FIRST_HEDGE_DELAY_NANOS;
+    // The snapshots that a losing node pins stay until their keep-alive ends.
+    long delayNanos =
+        attempt.isHedge || request.read() instanceof PinRead
+            ? LATER_HEDGE_DELAY_NANOS
+            : FIRST_HEDGE_DELAY_NANOS;
     Timeout timer = executor.scheduleCoarsely(hedge, delayNanos);
     var _ = response.whenComplete((_, _) -> timer.cancel());
     return outcome;
@@ -119,10 +123,12 @@ record ReadDispatcher(
         // Unlike exceptionallyAsync, this switches threads only after a failure.
         .exceptionallyCompose(
             failure ->
-                CompletableFuture.supplyAsync(() -> failAllTargets(request, failure), executor))
+                CompletableFuture.supplyAsync(
+                    () -> failAllTargets(attempt, request, failure), executor))
         .thenCompose(
             outcome -> {
               if (outcome.failures().isEmpty()
+                  || attempt.budget.isCancelled()
                   || SearchBudget.isExhaustion(outcome.failures().getFirst().error())) {
                 return CompletableFuture.completedFuture(outcome);
               }
@@ -138,15 +144,19 @@ record ReadDispatcher(
             });
   }
 
-  private static <R> ReadOutcome<R> failAllTargets(NodeRequest<R> request, Throwable failure) {
+  private static <R> ReadOutcome<R> failAllTargets(
+      Attempt attempt, NodeRequest<R> request, Throwable failure) {
     ConvoyException error = RestErrors.translate(failure);
-    if (error.getStatus() == 400) {
+    if (error.isInvalidRequest()) {
       throw error;
     }
     // An unreachable primary is about to be replaced.
     boolean isUnreachable = error instanceof TransportException;
     // A copy that closed during the read is being moved, rebuilt or deleted.
-    boolean hasClosed = !isUnreachable && error.getStatus() == 503;
+    // A node also cancels reads when any connection to their coordinator closes.
+    boolean hasClosed =
+        error.hasCode(ErrorCode.SHARD_UNAVAILABLE)
+            || (error.hasCode(ErrorCode.SEARCH_CANCELLED) && !attempt.budget.isCancelled());
     return ReadOutcome.ofFailures(
         request.targets().stream()
             .map(

@@ -1,21 +1,30 @@
 package dev.convoy.server.search;
 
+import dev.convoy.index.search.common.CountCache;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The threads that run reads. Limiting the reads in progress bounds their queue. */
 final class ReadExecutor implements Executor, AutoCloseable {
   static final int MAX_ACTIVE_READS = 4_096;
+
+  /** A read that takes longer on an I/O thread starts over on a search thread. */
+  private static final long MAX_INLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final int MAX_INLINE_REQUEST_BYTES = 2_048;
   private static final long MAX_BUSY_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -36,8 +45,27 @@ final class ReadExecutor implements Executor, AutoCloseable {
 
   private final ForkJoinPool pool;
 
-  ReadExecutor(NodeExecutors executors) {
-    pool = executors.createForkJoinPool("search");
+  private final SearchScheduler scheduler;
+  private final SearchResources resources;
+  private final HeapBudgets budgets;
+
+  ReadExecutor(HeapBudgets budgets, NodeExecutors executors) {
+    this.budgets = budgets;
+    pool = executors.createForkJoinPool("search", SearchScheduler.THREADS_PER_CORE);
+    ScheduledExecutorService timer = executors.createScheduler("search-quantum");
+    scheduler =
+        new SearchScheduler(
+            NodeExecutors.CORE_COUNT,
+            pool,
+            task -> {
+              var _ =
+                  timer.schedule(task, SearchScheduler.FIRST_QUANTUM_NANOS, TimeUnit.NANOSECONDS);
+            },
+            System::nanoTime);
+    executors.registerQueue("search-levels", scheduler::countWaitingTasks);
+    resources =
+        new SearchResources(
+            budgets.searches, new CountCache(budgets.searchCacheBytes), scheduler::checkPreemption);
   }
 
   /** Two token buckets of an I/O thread, each as the time at which it is no longer empty. */
@@ -48,7 +76,7 @@ final class ReadExecutor implements Executor, AutoCloseable {
 
   /** Starts a read on a search thread, or throws a 429 if too many are in progress. */
   <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read) {
-    return admit(read, pool);
+    return admit(read, scheduler);
   }
 
   /**
@@ -78,7 +106,42 @@ final class ReadExecutor implements Executor, AutoCloseable {
   }
 
   boolean isSearchThread() {
-    return pool.equals(ForkJoinTask.getPool());
+    return scheduler.isSchedulerThread();
+  }
+
+  HeapBudgets getBudgets() {
+    return budgets;
+  }
+
+  SearchBudget createBudget(long deadlineNanos, BooleanSupplier cancellation) {
+    return new SearchBudget(resources, deadlineNanos, cancellation);
+  }
+
+  /**
+   * Runs {@code read}, which must be repeatable, on this node's shards. An attempt that is given up
+   * releases its heap.
+   *
+   * @param isShort whether an I/O thread may try the read itself
+   */
+  <T> CompletableFuture<T> runShardRead(
+      boolean isShort, SearchBudget budget, Function<SearchBudget, T> read) {
+    Supplier<T> attempt =
+        () -> {
+          try (SearchBudget attemptBudget = budget.createChild()) {
+            T result = read.apply(attemptBudget);
+            budget.adoptMemory(attemptBudget);
+            return result;
+          }
+        };
+    try {
+      T result = isShort && !isSearchThread() ? budget.runTrial(MAX_INLINE_NANOS, attempt) : null;
+      return result == null
+          ? scheduler.runPreemptibly(
+              attempt, () -> budget.isCancelled() || budget.getRemainingNanos() < 0)
+          : CompletableFuture.completedFuture(result);
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
   }
 
   private <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read, Executor executor) {
@@ -94,23 +157,23 @@ final class ReadExecutor implements Executor, AutoCloseable {
   /** Runs the next step of a read that was admitted. */
   @Override
   public void execute(Runnable task) {
-    pool.execute(task);
+    scheduler.execute(task);
   }
 
   /** For a task that is usually cancelled: it runs up to 10 ms late, but no thread is woken now. */
   Timeout scheduleCoarsely(Runnable task, long delayNanos) {
-    return coarseTimer.newTimeout(_ -> pool.execute(task), delayNanos, TimeUnit.NANOSECONDS);
+    return coarseTimer.newTimeout(_ -> scheduler.execute(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   Future<?> schedule(Runnable task, long delayNanos) {
-    return pool.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    return pool.schedule(() -> scheduler.execute(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override
   public void close() {
     coarseTimer.stop();
     // An interrupt would close the file channels that a search shares with the shard's writer.
-    pool.cancelDelayedTasksOnShutdown();
+
     pool.shutdown();
   }
 }

@@ -8,6 +8,7 @@ import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.MinCheckpoint;
+import dev.convoy.server.http.RequestContext;
 import dev.convoy.server.http.RestRequest;
 import java.time.Duration;
 import java.util.Set;
@@ -18,6 +19,7 @@ import java.util.Set;
  * @param isRealtime whether a leader index is read from its primary
  */
 record ReadOptions(
+    RequestContext context,
     long receivedNanos,
     Duration timeout,
     ReadRequirements requirements,
@@ -43,6 +45,7 @@ record ReadOptions(
             request.getBoolean("allow_incomplete", false),
             token != null);
     return new ReadOptions(
+        request.context(),
         request.receivedNanos(),
         timeout,
         new ReadRequirements(promise, null),
@@ -66,13 +69,14 @@ record ReadOptions(
         : new FreshnessPromise(defaultBound.toNanos(), true, promise.waitsForLaggingCopy());
   }
 
-  SearchBudget createBudget() {
-    return new SearchBudget(receivedNanos + timeout.toNanos());
+  SearchBudget createBudget(ReadExecutor executor) {
+    return executor.createBudget(receivedNanos + timeout.toNanos(), context::isCancelled);
   }
 
   /** Returns options that read the snapshots of {@code pointInTime}. */
   ReadOptions withPointInTime(PointInTime pointInTime, Duration keepAlive) {
     return new ReadOptions(
+        context,
         receivedNanos,
         timeout,
         new ReadRequirements(FreshnessPromise.NONE, new Pin(pointInTime.id(), keepAlive)),

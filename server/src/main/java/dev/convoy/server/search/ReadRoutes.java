@@ -78,6 +78,7 @@ record ReadRoutes(Router router, ReadExecutor executor) {
         request.body(),
         request.permittedNames(),
         receivedNanos,
-        request.executor());
+        request.executor(),
+        request.context());
   }
 }

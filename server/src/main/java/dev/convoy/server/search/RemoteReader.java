@@ -5,20 +5,33 @@ import dev.convoy.index.search.common.WireLists;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.JsonTreeSize;
+import dev.convoy.model.MemoryAccount;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Both ends of a read on another node. A request is: version, the read, timeout, targets,
+ * Both ends of a read on another node. A request is: version, read id, the read, timeout, targets,
  * requirements and whether it may be declined. A response is a {@link ReadOutcome}.
  */
-record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor executor) {
+record RemoteReader(
+    Transport transport,
+    LocalReader localReader,
+    ReadExecutor executor,
+    RemoteCancellation cancellation) {
   private static final int VERSION = 2;
+
+  /** Adds the read id. */
+  private static final int CANCELLABLE_VERSION = 3;
+
   private static final int INITIAL_BUFFER_BYTES = 1_024;
   private static final int MAX_INLINE_RESPONSE_BYTES = 64 << 10;
 
@@ -26,9 +39,16 @@ record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor e
   void registerRead(Action action, Function<ByteReader, ShardRead<?>> parser) {
     transport.registerRequestHandler(
         action,
-        (_, payload) -> {
+        (peer, payload) -> {
           ByteReader input = openRequest(action, payload);
-          return executor.admitInline(payload.length, () -> serveRead(parser.apply(input), input));
+          long receivedNanos = System.nanoTime();
+          return cancellation.serveRead(
+              peer,
+              payload[0] == CANCELLABLE_VERSION ? input.readVarLong() : RemoteCancellation.NO_ID,
+              isCancelled ->
+                  admitRead(
+                      payload,
+                      () -> serveRead(parser.apply(input), input, receivedNanos, isCancelled)));
         });
   }
 
@@ -54,24 +74,41 @@ record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor e
   <R> CompletableFuture<ReadOutcome<R>> read(
       NodeInfo node, NodeRequest<R> request, SearchBudget budget) {
     long timeoutNanos = Math.max(1, budget.getRemainingNanos());
-    Consumer<ByteWriter> payloadWriter =
-        output -> {
-          request.read().writeTo(output);
-          output.writeVarLong(timeoutNanos);
-          WireLists.writeList(output, request.targets(), ShardTarget::writeTo);
-          request.requirements().writeTo(output);
-          output.writeBoolean(request.mayBeDeclined());
-        };
+    var output = new ByteWriter(INITIAL_BUFFER_BYTES);
+    long readId = RemoteCancellation.NO_ID;
+    if (FeatureLevel.BRANCHES.isActive(localReader.metadata().getState().cluster())) {
+      readId = cancellation.allocateReadId();
+      output.writeByte(CANCELLABLE_VERSION);
+      output.writeVarLong(readId);
+    } else {
+      output.writeByte(VERSION);
+    }
+    request.read().writeTo(output);
+    output.writeVarLong(timeoutNanos);
+    WireLists.writeList(output, request.targets(), ShardTarget::writeTo);
+    request.requirements().writeTo(output);
+    output.writeBoolean(request.mayBeDeclined());
+    CompletableFuture<byte[]> response =
+        transport.request(
+            node.getTransportAddress(),
+            request.read().getAction(),
+            output.toByteArray(),
+            Duration.ofNanos(timeoutNanos));
+    if (readId != RemoteCancellation.NO_ID) {
+      cancellation.watchRead(node, readId, budget, response);
+    }
     boolean isInline = request.read().isShort() && !executor.isSearchThread();
-    return sendRequest(
-            node, request.read().getAction(), Duration.ofNanos(timeoutNanos), payloadWriter)
+    return response
+        .thenApply(
+            payload -> {
+              // The decoded result and the rendered response take as much again.
+              budget.reserveBytes(2L * payload.length);
+              return payload;
+            })
         .thenCompose(
             payload ->
                 CompletableFuture.supplyAsync(
-                    () -> {
-                      budget.reserveBytes(payload.length);
-                      return ReadOutcome.readFrom(new ByteReader(payload), request.read());
-                    },
+                    () -> ReadOutcome.readFrom(new ByteReader(payload), request.read()),
                     isInline && payload.length <= MAX_INLINE_RESPONSE_BYTES
                         ? Runnable::run
                         : executor));
@@ -80,14 +117,30 @@ record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor e
   private static ByteReader openRequest(Action action, byte[] payload) {
     var input = new ByteReader(payload);
     int version = input.readByte();
-    if (version != VERSION) {
+    if (version != VERSION && version != CANCELLABLE_VERSION) {
       throw new CorruptDataException("unknown version " + version + " of action " + action);
     }
     return input;
   }
 
-  private <R> CompletableFuture<byte[]> serveRead(ShardRead<R> read, ByteReader input) {
-    var budget = new SearchBudget(System.nanoTime() + input.readVarLong());
+  /** Reserves the payload while it waits for a thread, and then the JSON tree that it may hold. */
+  private CompletableFuture<byte[]> admitRead(
+      byte[] payload, Supplier<CompletableFuture<byte[]>> read) {
+    var memory = new MemoryAccount(executor.getBudgets().parsedBodies);
+    memory.reserve(payload.length);
+    Supplier<CompletableFuture<byte[]>> reservedRead =
+        () -> {
+          memory.reserve(JsonTreeSize.estimateBytes(payload));
+          return read.get();
+        };
+    return CompletableFuture.completedFuture(memory)
+        .thenCompose(_ -> executor.admitInline(payload.length, reservedRead))
+        .whenComplete((_, _) -> memory.close());
+  }
+
+  private <R> CompletableFuture<byte[]> serveRead(
+      ShardRead<R> read, ByteReader input, long receivedNanos, BooleanSupplier isCancelled) {
+    SearchBudget budget = executor.createBudget(receivedNanos + input.readVarLong(), isCancelled);
     var request =
         new NodeRequest<>(
             read,
@@ -100,6 +153,7 @@ record RemoteReader(Transport transport, LocalReader localReader, ReadExecutor e
             outcome -> {
               var output = new ByteWriter(INITIAL_BUFFER_BYTES);
               outcome.writeTo(output, read);
+              budget.reserveBytes(output.array().length);
               return output.toByteArray();
             })
         .whenComplete((_, _) -> budget.close());

@@ -1,5 +1,8 @@
 package dev.convoy.server.search;
 
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.hit.Hit;
@@ -8,6 +11,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
+import dev.convoy.model.proto.IndexInfo;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,6 +44,23 @@ record Scroll(PointInTime pointInTime, SearchRequest nextPage, long matchCount) 
       body.set("sort", SEGMENT_ORDER);
     }
     return SearchRequest.parse(body.put("track_total_hits", true), nowMillis, null);
+  }
+
+  /** Returns the position before {@code firstPage}, a result of {@link #parseFirstPage}. */
+  static Scroll start(CompletedRead<PointInTime> opened, SearchRequest firstPage) {
+    PointInTime pointInTime = opened.getResult();
+    if (!SEGMENT_ORDER.equals(firstPage.body().get("sort"))
+        || pointInTime.listExistingIndices(opened.state()).stream()
+            .allMatch(Scroll::hasSegmentOrder)) {
+      return new Scroll(pointInTime, firstPage, -1);
+    }
+    ObjectNode body = ((ObjectNode) firstPage.body()).deepCopy().put("sort", "_doc");
+    return new Scroll(pointInTime, SearchRequest.parse(body, firstPage.nowMillis(), null), -1);
+  }
+
+  private static boolean hasSegmentOrder(IndexInfo index) {
+    MappedField field = Mapping.parse(index.getMappingJson()).findField(Mapping.TIMESTAMP_FIELD);
+    return field == null || (field.type() == FieldType.DATE && field.hasDocValues());
   }
 
   static Scroll readFrom(ByteReader input) {

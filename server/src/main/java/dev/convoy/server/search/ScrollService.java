@@ -8,16 +8,17 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
+import dev.convoy.model.MemoryAccount;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.transport.Action;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +39,8 @@ final class ScrollService {
   private final SearchService searches;
   private final PointInTimeService pointsInTime;
   private final RemoteReader remoteReader;
-  private final ExpiringContexts<AtomicReference<byte[]>> positions =
-      new ExpiringContexts<>(_ -> {});
+  private final ExpiringContexts<StoredPosition> positions =
+      new ExpiringContexts<>(stored -> stored.memory.close());
 
   /** An operation on a stored position. Each answers with the position. */
   private enum Operation {
@@ -48,6 +49,8 @@ final class ScrollService {
     UPDATE,
     REMOVE
   }
+
+  private record StoredPosition(AtomicReference<byte[]> bytes, MemoryAccount memory) {}
 
   private record Page(RestResponse response, Scroll next) {}
 
@@ -98,7 +101,9 @@ final class ScrollService {
             opened -> {
               PointInTime pointInTime = opened.getResult();
               var id = new ScrollId(pointInTime.id(), remoteReader.localReader().nodeName());
-              return readPage(request, id, new Scroll(pointInTime, firstPage, -1), keepAlive)
+              return CompletableFuture.completedFuture(opened)
+                  .thenCompose(
+                      _ -> readPage(request, id, Scroll.start(opened, firstPage), keepAlive))
                   .exceptionallyCompose(
                       failure ->
                           pointsInTime
@@ -137,6 +142,8 @@ final class ScrollService {
                       search.withExactCount(),
                       read.withResult(page.withMatchCount(next.matchCount())),
                       Map.of("_scroll_id", id.toString()));
+              // A refusal after the position has moved would make a retry skip this page.
+              request.context().reserveResponse(response.buffer().length);
               return new Page(response, next);
             })
         .thenCompose(
@@ -153,14 +160,25 @@ final class ScrollService {
             .map(ScrollId::parse)
             .toList();
     ReadRoutes.checkItemCount("scroll_id", ids.size());
-    List<CompletableFuture<Boolean>> releases = new ArrayList<>();
-    for (ScrollId id : ids) {
-      releases.add(
-          sendOperation(Operation.REMOVE, id, Duration.ZERO, null)
-              .thenCompose(scroll -> pointsInTime.release(scroll.pointInTime()))
-              .handle((_, failure) -> failure == null));
-    }
-    return PointInTimeService.summarizeReleases(releases, Json.MAPPER.createObjectNode());
+    return pointsInTime.releaseEach(
+        ids, id -> clearScroll(request, id), Json.MAPPER.createObjectNode());
+  }
+
+  /** Completes with whether the scroll existed, or fails if the caller may not read it. */
+  private CompletableFuture<Boolean> clearScroll(RestRequest request, ScrollId id) {
+    return sendOperation(Operation.LOAD, id, Duration.ZERO, null)
+        .handle((scroll, _) -> Optional.ofNullable(scroll))
+        .thenCompose(
+            found -> {
+              if (found.isEmpty()) {
+                return CompletableFuture.completedFuture(false);
+              }
+              PointInTime pointInTime = found.get().pointInTime();
+              pointInTime.checkAccess(searches.coordinator().metadata().getState(), request);
+              return sendOperation(Operation.REMOVE, id, Duration.ZERO, null)
+                  .thenCompose(_ -> pointsInTime.release(pointInTime))
+                  .handle((_, failure) -> failure == null);
+            });
   }
 
   private CompletableFuture<Scroll> sendOperation(
@@ -188,14 +206,21 @@ final class ScrollService {
     Pin pin = Pin.readFrom(input);
     byte[] position = Arrays.copyOfRange(input.array(), input.position(), input.array().length);
     if (operation == Operation.CREATE) {
-      positions.addIfAbsent(pin, () -> new AtomicReference<>(position));
+      positions.addIfAbsent(
+          pin,
+          () -> {
+            var memory = new MemoryAccount(remoteReader.executor().getBudgets().searchContexts);
+            memory.reserve(position.length);
+            return new StoredPosition(new AtomicReference<>(position), memory);
+          });
     }
-    AtomicReference<byte[]> stored = positions.renew(pin);
+    StoredPosition stored = positions.renew(pin);
     if (operation == Operation.UPDATE) {
-      stored.set(position);
+      stored.memory.resize(position.length);
+      stored.bytes.set(position);
     } else if (operation == Operation.REMOVE) {
       positions.remove(pin.id());
     }
-    return stored.get();
+    return stored.bytes.get();
   }
 }

@@ -32,10 +32,12 @@ public final class SearchModule implements Closeable {
       ShardService shards,
       HeapBudgets budgets,
       NodeExecutors executors) {
-    executor = new ReadExecutor(executors);
+    executor = new ReadExecutor(budgets, executors);
     slowStart = new SlowStart(executors);
     var localReader = new LocalReader(nodeName, metadata, shards, pins, executor, slowStart);
-    var remoteReader = new RemoteReader(transport, localReader, executor);
+    var remoteReader =
+        new RemoteReader(
+            transport, localReader, executor, new RemoteCancellation(transport, executor));
     var dispatcher =
         new ReadDispatcher(new CopySelector(nodeName, zone), localReader, remoteReader, executor);
     coordinator = new ReadCoordinator(metadata, dispatcher, executor);

@@ -4,16 +4,18 @@ import dev.convoy.index.search.FieldResolver;
 import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.rest.TargetResolver;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -44,16 +46,46 @@ record SearchService(ReadCoordinator coordinator) {
       PointInTime pointInTime,
       Duration keepAlive,
       Function<CompletedRead<PartialResult>, T> finisher) {
+    ReadOptions options = ReadOptions.parse(request, false).withPointInTime(pointInTime, keepAlive);
+    Set<ShardId> shardIds = pointInTime.nodesByShard().keySet();
+    return runSearch(
+        options,
+        search,
+        state -> {
+          pointInTime.checkAccess(state, request);
+          // Otherwise the shards of a deleted index are reported as failed.
+          if (!options.allowsPartialResults()
+              && pointInTime.listExistingShards(state).size() < shardIds.size()) {
+            throw new ConvoyException(
+                ErrorCode.INDEX_NOT_FOUND,
+                "an index of this scroll or point in time has been deleted");
+          }
+          return new ReadCoordinator.Plan<>(
+              createRead(
+                  search,
+                  state,
+                  FieldResolver.listIndices(state, pointInTime.nodesByShard().keySet())),
+              shardIds);
+        },
+        finisher);
+  }
 
+  /** Like {@link #searchPointInTime}, but treats an index that has been deleted as empty. */
+  CompletableFuture<PartialResult> searchRemainingIndices(
+      RestRequest request, SearchRequest search, PointInTime pointInTime, Duration keepAlive) {
     return runSearch(
         ReadOptions.parse(request, false).withPointInTime(pointInTime, keepAlive),
         search,
         state -> {
-          Collection<ShardId> shardIds = pointInTime.authorizeShards(state, request);
+          pointInTime.checkAccess(state, request);
           return new ReadCoordinator.Plan<>(
-              createRead(search, state, FieldResolver.listIndices(state, shardIds)), shardIds);
+              createRead(
+                  search,
+                  state,
+                  FieldResolver.listIndices(state, pointInTime.nodesByShard().keySet())),
+              pointInTime.listExistingShards(state));
         },
-        finisher);
+        CompletedRead::getResult);
   }
 
   /** Renders a search response that starts with {@code extraProperties}. */

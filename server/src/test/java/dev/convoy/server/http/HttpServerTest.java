@@ -5,20 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.convoy.model.Json;
+import dev.convoy.model.MemoryAccount;
 import dev.convoy.server.Mutations;
 import dev.convoy.server.runtime.HeapBudgets;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -34,7 +39,13 @@ class HttpServerTest {
   private static final int MAX_BODY_BYTES = 6000;
   private static final String CLOSE = "Connection: close";
 
-  private final HeapBudgets budgets = new HeapBudgets(100_000);
+  /** Larger than a socket's buffers, and than half of the budget of responses. */
+  private static final String LARGE_JSON =
+      "{\"values\":[" + "1.50,".repeat(6_000_000) + "0],\"last\":1}";
+
+  private final HeapBudgets budgets = new HeapBudgets(400 << 20);
+  private final BlockingQueue<RequestContext> waitingReads = new LinkedBlockingQueue<>();
+  private final CompletableFuture<RestResponse> readResult = new CompletableFuture<>();
   private final BlockingQueue<CompletableFuture<RestResponse>> deferred =
       new LinkedBlockingQueue<>();
   @AutoClose private HttpServer server;
@@ -64,6 +75,28 @@ class HttpServerTest {
           deferred.add(response);
           return response;
         });
+    router.addSynchronous(
+        "GET",
+        "/_large",
+        Privilege.READ,
+        Set.of(),
+        _ -> RestResponse.ofJson(200, LARGE_JSON.getBytes(ISO_8859_1)));
+    router.addSynchronous(
+        "GET",
+        "/_public",
+        Privilege.PUBLIC,
+        Set.of(),
+        request ->
+            RestResponse.ofText(RestResponse.TEXT_TYPE, "body length " + request.body().length));
+    router.add(
+        "GET",
+        "/_waiting",
+        Privilege.READ,
+        Set.of(),
+        request -> {
+          waitingReads.add(request.context());
+          return readResult;
+        });
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -71,6 +104,11 @@ class HttpServerTest {
                 router,
                 Authorizer.ALLOW_ALL,
                 null,
+                HostPolicy.create(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    "search.example.com:9200",
+                    false),
+                ConnectionTimeouts.DEFAULT,
                 MAX_BODY_BYTES,
                 budgets,
                 Thread::startVirtualThread,
@@ -117,7 +155,7 @@ class HttpServerTest {
   }
 
   @Test
-  void answersPipelinedRequestsInOrder() throws Exception {
+  void runsPipelinedRequestsOneAtATime() throws Exception {
     try (Socket socket =
         sendRequest(
             formatRequest("POST /_deferred", "")
@@ -125,8 +163,9 @@ class HttpServerTest {
                 + formatRequest("POST /_deferred", ""))) {
       socket.shutdownOutput();
       CompletableFuture<RestResponse> first = deferred.take();
-      deferred.take().complete(RestResponse.ofText(RestResponse.TEXT_TYPE, "third"));
+      assertThat(deferred.poll(300, TimeUnit.MILLISECONDS)).isNull();
       first.complete(RestResponse.ofText(RestResponse.TEXT_TYPE, "first"));
+      deferred.take().complete(RestResponse.ofText(RestResponse.TEXT_TYPE, "third"));
       assertThat(readUntilClosed(socket)).containsSubsequence("first", "malformed JSON", "third");
     }
   }
@@ -177,16 +216,91 @@ class HttpServerTest {
 
   @Test
   void refusesWritesButNotReadsWhileTheWriteBudgetIsExhausted() throws Exception {
-    try (var _ =
-        sendRequest(formatRequest("POST /_deferred", " ".repeat(MAX_BODY_BYTES)).repeat(2))) {
-      CompletableFuture<RestResponse> first = deferred.take();
-      CompletableFuture<RestResponse> second = deferred.take();
+    try (var others = new MemoryAccount(budgets.writeBodies)) {
+      others.forceResize(budgets.writeBodies.getLimitBytes());
       assertThat(
               exchange(
                   formatRequest("POST /_echo", "{}") + formatRequest("GET /a/_doc/x", "{}", CLOSE)))
           .containsSubsequence("HTTP/1.1 429", "Retry-After: 1", "HTTP/1.1 200");
-      first.complete(RestResponse.ofAcknowledgement());
-      second.complete(RestResponse.ofAcknowledgement());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "localhost:9200, 200",
+    "127.0.0.1:9200, 200",
+    "[::1]:9200, 200",
+    "search.example.com, 200",
+    "rebound.example.org:9200, 403",
+    "127.0.0.1.example.org, 403"
+  })
+  void refusesAHostThatAnotherPartyCouldResolveToLoopback(String host, int status)
+      throws IOException {
+    assertThat(
+            exchange(
+                "GET /a/_doc/x HTTP/1.1\r\nHost: %s\r\nOrigin: http://%s\r\n\r\n"
+                    .formatted(host, host)))
+        .startsWith("HTTP/1.1 " + status);
+  }
+
+  @Test
+  void discardsTheBodyOfARequestThatNeedsNoCredential() throws IOException {
+    try (var others = new MemoryAccount(budgets.readBodies)) {
+      others.forceResize(budgets.readBodies.getLimitBytes());
+      assertThat(exchange(formatRequest("GET /_public", "{}"))).endsWith("body length 0");
+    }
+  }
+
+  @Test
+  void cancelsAReadWhenItsClientDisconnects() throws Exception {
+    RequestContext read;
+    try (var _ = sendRequest(formatRequest("GET /_waiting", ""))) {
+      read = waitingReads.take();
+      assertThat(read.isCancelled()).isFalse();
+    }
+    await().atMost(Duration.ofMinutes(1)).until(read::isCancelled);
+    readResult.complete(RestResponse.ofAcknowledgement());
+  }
+
+  @Test
+  void streamsEachRepresentationOfALargeResponse() throws IOException {
+    assertThat(downloadLargeJson("", "identity").equals(LARGE_JSON)).isTrue();
+    assertThat(downloadLargeJson("", "gzip").equals(LARGE_JSON)).isTrue();
+    assertThat(downloadLargeJson("?filter_path=last", "identity")).isEqualTo("{\"last\":1}");
+    String pretty = downloadLargeJson("?pretty", "gzip");
+    assertThat(pretty.length()).isGreaterThan(LARGE_JSON.length());
+    assertThat(pretty.replace(" ", "").replace("\n", "").equals(LARGE_JSON)).isTrue();
+    assertThat(exchange("GET /_large?filter_path=last HTTP/1.0\r\n\r\n"))
+        .endsWith("\r\n\r\n{\"last\":1}");
+  }
+
+  @Test
+  void closesAStalledReaderOnceItsMemoryIsNeeded() throws IOException {
+    try (Socket stalled = sendRequest(formatRequest("GET /_large", ""))) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> budgets.responses.getUsedBytes() > 0);
+      assertThat(exchange(formatRequest("GET /_large", "")))
+          .startsWith("HTTP/1.1 429")
+          .contains("[responses]");
+      assertThat(exchange(formatRequest("GET /a/_doc/x", ""))).startsWith("HTTP/1.1 200");
+      await()
+          .atMost(ConnectionTimeouts.DEFAULT.response().minusSeconds(10))
+          .until(() -> exchange(formatRequest("GET /_large", "")).endsWith(LARGE_JSON));
+      assertThat(readUntilClosed(stalled).length()).isLessThan(LARGE_JSON.length());
+    }
+  }
+
+  @Test
+  void reservesIncompleteHeadersAndRefusesThoseThatDoNotFit() throws IOException {
+    String requestLine = "GET /a/_doc/" + "x".repeat(100_000);
+    try (var _ = sendRequest(requestLine)) {
+      await()
+          .atMost(Duration.ofSeconds(25))
+          .until(() -> budgets.requestHeads.getUsedBytes() > 90_000);
+    }
+    try (var others = new MemoryAccount(budgets.requestHeads)) {
+      others.forceResize(budgets.requestHeads.getLimitBytes() - 200_000);
+      assertThat(exchange(formatRequest(requestLine, ""))).startsWith("HTTP/1.1 429");
+      assertThat(exchange(formatRequest("GET /a/_doc/x", ""))).startsWith("HTTP/1.1 200");
     }
   }
 
@@ -215,6 +329,21 @@ class HttpServerTest {
     for (int i = 0; i < 2000; i++) {
       String request = new String(Mutations.mutateBytes(random, valid), ISO_8859_1);
       assertThat(exchange(request)).as("%s", request).doesNotContain("HTTP/1.1 500");
+    }
+  }
+
+  private String downloadLargeJson(String query, String encoding) throws IOException {
+    checkThatMemoryWasReleased();
+    var connection =
+        URI.create("http://127.0.0.1:" + server.getPort() + "/_large" + query)
+            .toURL()
+            .openConnection(Proxy.NO_PROXY);
+    connection.setRequestProperty("Accept-Encoding", encoding);
+    try (InputStream body =
+        encoding.equals("gzip")
+            ? new GZIPInputStream(connection.getInputStream())
+            : connection.getInputStream()) {
+      return new String(body.readAllBytes(), ISO_8859_1);
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.convoy.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.model.Json;
+import java.io.ByteArrayOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +27,24 @@ class PathFilterTest {
           items.**,-**.status | {"items":[{"index":{"a.b":2}}]}
           """)
   void keepsTheSelectedPaths(String expression, String expected) {
-    assertThat(PathFilter.apply(expression, Json.MAPPER.readTree(DOCUMENT))).hasToString(expected);
+    assertThat(reformatJson(DOCUMENT, expression, false)).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsTheTextOfNumbers() {
+    assertThat(reformatJson("{\"a\":[1e9999999999,1.10,-0],\"b\":{}}", "", true))
+        .isEqualTo("{\n  \"a\" : [ 1e9999999999, 1.10, -0 ],\n  \"b\" : { }\n}\n");
+  }
+
+  private static String reformatJson(String json, String expression, boolean isPretty) {
+    var output = new ByteArrayOutputStream();
+    var reformatter =
+        new JsonReformatter(
+            RestResponse.ofJson(200, json.getBytes(UTF_8)),
+            PathFilter.parse(expression),
+            isPretty,
+            output);
+    while (reformatter.copyTokens(1, 1)) {}
+    return output.toString(UTF_8);
   }
 }

@@ -298,7 +298,8 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
 
   @Test
   void executorRefusesReadsBeyondItsLimit() {
-    try (var executor = new ReadExecutor(TestRuntime.createExecutors())) {
+    try (var executor =
+        new ReadExecutor(TestRuntime.createBudgets(), TestRuntime.createExecutors())) {
       var pending = new CompletableFuture<String>();
       List<CompletableFuture<String>> admitted =
           Stream.generate(() -> executor.admit(() -> pending))

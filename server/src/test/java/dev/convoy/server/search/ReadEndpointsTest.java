@@ -4,6 +4,7 @@ import static dev.convoy.server.search.ReadCluster.DATA_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +96,68 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
     assertThat(cluster.sendRequest("b", "DELETE " + next, "").body().get("num_freed").asInt())
         .isOne();
     assertThat(cluster.sendRequest("b", "GET " + next, "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void onlyAReaderOfItsIndicesClosesAContext() {
+    String pitId =
+        cluster.sendRequest("a", "POST /events/_pit?keep_alive=1h", "").body().get("id").asString();
+    String scrollId =
+        cluster
+            .sendRequest("a", "POST /events/_search?scroll=1h", "")
+            .body()
+            .get("_scroll_id")
+            .asString();
+    var forged = new PointInTime(PointInTime.parse(pitId).id(), Map.of(new ShardId(99, 0), "a"));
+
+    cluster.permittedNames = "other"::equals;
+    assertThat(cluster.sendRequest("b", "DELETE /_pit", "{'id':'" + pitId + "'}").status())
+        .isEqualTo(403);
+    assertThat(cluster.sendRequest("b", "DELETE /_pit", "{'id':'" + forged + "'}").status())
+        .isEqualTo(404);
+    assertThat(cluster.sendRequest("b", "DELETE /_search/scroll/" + scrollId, "").status())
+        .isEqualTo(403);
+
+    cluster.permittedNames = ReadCluster.STREAM::equals;
+    assertThat(
+            cluster
+                .sendRequest("c", "POST /_search", "{'pit':{'id':'" + pitId + "'}}")
+                .listHitIds())
+        .containsExactly("first");
+    assertThat(cluster.sendRequest("c", "POST /_search/scroll/" + scrollId, "").listHitIds())
+        .isEmpty();
+  }
+
+  @Test
+  void deletedGenerationFailsAPointInTimeOnlyWithoutPartialResults() throws IOException {
+    cluster.rollOver(2);
+    cluster.indexDocument(2, "second", 8, DATA_NODES);
+    String id =
+        cluster.sendRequest("a", "POST /events/_pit?keep_alive=1h", "").body().get("id").asString();
+    cluster.metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addRemovedIndices(1)
+            .addRemovedShards(new ShardId(1, 0).toKey()));
+
+    String search = "{'pit':{'id':'" + id + "'}}";
+    assertThat(cluster.sendRequest("c", "POST /_search", search).formatError())
+        .isEqualTo("404 index_not_found_exception");
+    Response partial =
+        cluster.sendRequest("c", "POST /_search?allow_partial_search_results", search);
+    assertThat(partial.listHitIds()).containsExactly("second");
+    assertThat(partial.body().at("/_shards/failed").asInt()).isOne();
+  }
+
+  @Test
+  void scrollsAnIndexWhoseTimestampIsText() throws IOException {
+    cluster.rollOver(2);
+    cluster.updateIndex(
+        2,
+        index ->
+            index.setMappingJson(index.getMappingJson().replace("date", "text")).clearStream());
+    cluster.indexDocument(2, "second", 8, DATA_NODES);
+    assertThat(cluster.sendRequest("a", "POST /index-2/_search?scroll=1m", "").listHitIds())
+        .containsExactly("second");
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.convoy.index.search.SearchExecution;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.Json;
 import dev.convoy.model.RequestId;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
  * and without a network. Equal checksums show that two versions gave the same responses.
  */
 public final class SearchBenchmark implements Callable<Integer> {
+  private static final SearchResources RESOURCES = SearchResources.createUnlimited();
   private static final int BULK_SIZE = 1000;
   private static final long END_MILLIS = 1_800_000_000_000L;
 
@@ -163,7 +165,9 @@ public final class SearchBenchmark implements Callable<Integer> {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     SearchRequest request = SearchRequest.parse(Json.MAPPER.readTree(bodyBytes), END_MILLIS, null);
     List<ShardSnapshot> snapshots = new ArrayList<>();
-    try (var budget = new SearchBudget(System.nanoTime() + Duration.ofMinutes(1).toNanos())) {
+    try (var budget =
+        new SearchBudget(
+            RESOURCES, System.nanoTime() + Duration.ofMinutes(1).toNanos(), () -> false)) {
       var execution = new SearchExecution(request, budget);
       for (Generation generation : newestFirst) {
         snapshots.add(generation.copy.engine().acquireSnapshot());

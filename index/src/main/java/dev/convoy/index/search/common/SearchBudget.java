@@ -1,21 +1,21 @@
 package dev.convoy.index.search.common;
 
 import dev.convoy.model.ConvoyException;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.MemoryAccount;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The time and heap that one request may use on this node. All requests share one heap limit. */
 public final class SearchBudget implements AutoCloseable {
-  private static final String TIMEOUT_ERROR_TYPE = "search_timeout_exception";
-  private static final String MEMORY_ERROR_TYPE = "circuit_breaking_exception";
+  // Heap is reserved ahead, in steps that grow with the request, to spare the shared counter.
+  private static final long MIN_STEP_BYTES = 16 << 10;
+  private static final long MAX_STEP_BYTES = 256 << 10;
 
-  private static final long SHARED_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
-  private static final AtomicLong SHARED_RESERVED_BYTES = new AtomicLong();
-
-  /** A request touches the shared counter once per this many bytes, so a small one never does. */
-  private static final long RESERVATION_BYTES = 128 << 10;
-
+  private final SearchResources resources;
+  private final MemoryAccount memory;
+  private final BooleanSupplier cancellation;
   private final long deadlineNanos;
 
   /** Other threads may work on the same request meanwhile; the trial does not affect them. */
@@ -23,25 +23,55 @@ public final class SearchBudget implements AutoCloseable {
 
   private long trialEndNanos;
 
-  private long unreservedBytes;
-  private long reservedBytes;
+  private long spareBytes;
   private volatile boolean closed;
 
+  /** Creates a budget outside a node, which limits only the time. */
   public SearchBudget(long deadlineNanos) {
+    this(SearchResources.createUnlimited(), deadlineNanos, () -> false);
+  }
+
+  /** {@code cancellation} returns whether the result is no longer needed. */
+  public SearchBudget(SearchResources resources, long deadlineNanos, BooleanSupplier cancellation) {
+    this.resources = resources;
+    this.memory = new MemoryAccount(resources.memory(), ErrorCode.SEARCH_MEMORY_EXHAUSTED);
     this.deadlineNanos = deadlineNanos;
+    this.cancellation = cancellation;
   }
 
   /** Returns whether {@code error} says that a request ran out of time or heap. */
   public static boolean isExhaustion(ConvoyException error) {
-    return error.getType().equals(TIMEOUT_ERROR_TYPE) || error.getType().equals(MEMORY_ERROR_TYPE);
+    return error.hasCode(ErrorCode.SEARCH_TIMEOUT)
+        || error.hasCode(ErrorCode.SEARCH_MEMORY_EXHAUSTED);
   }
 
-  /** Returns a budget with the same deadline whose heap is released separately. */
+  /** Returns a budget that ends with this one, and whose heap is released separately. */
   public SearchBudget createChild() {
-    var child = new SearchBudget(deadlineNanos);
+    return createChild(() -> {});
+  }
+
+  /** Like {@link #createChild()}. Each deadline check of the child also runs {@code check}. */
+  public SearchBudget createChild(Runnable check) {
+    var child =
+        new SearchBudget(
+            resources,
+            deadlineNanos,
+            () -> {
+              check.run();
+              return isCancelled();
+            });
     child.trialThread = trialThread;
     child.trialEndNanos = trialEndNanos;
     return child;
+  }
+
+  /** Takes over the heap of {@code child}, whose results outlive it. */
+  public void adoptMemory(SearchBudget child) {
+    child.memory.transferTo(memory);
+  }
+
+  public CountCache getCountCache() {
+    return resources.counts();
   }
 
   /**
@@ -71,43 +101,53 @@ public final class SearchBudget implements AutoCloseable {
     return deadlineNanos - System.nanoTime();
   }
 
-  /** Throws a 504 after the deadline, and after {@link #close}, which cancels leftover work. */
+  /** Returns whether the client has left or this budget is closed. */
+  public boolean isCancelled() {
+    return closed || cancellation.getAsBoolean();
+  }
+
+  /** Throws after the deadline or a cancellation. Long work calls it about once a millisecond. */
   public void checkDeadline() {
     long nowNanos = System.nanoTime();
     if (nowNanos - trialEndNanos > 0) {
       abortTrial();
     }
-    if (closed || nowNanos - deadlineNanos > 0) {
-      throw new ConvoyException(504, TIMEOUT_ERROR_TYPE, "the search exceeded its [timeout]");
+    if (nowNanos - deadlineNanos > 0) {
+      throw new ConvoyException(ErrorCode.SEARCH_TIMEOUT, "the search exceeded its [timeout]");
     }
+    if (isCancelled()) {
+      throw new ConvoyException(
+          ErrorCode.SEARCH_CANCELLED,
+          "the search was cancelled because its client closed the connection");
+    }
+    resources.preemptionPoint().run();
   }
 
   /** Accounts for heap that stays in use until {@link #close}, or throws a 429. */
-  public synchronized void reserveBytes(long byteCount) {
-    unreservedBytes += byteCount;
-    if (unreservedBytes < RESERVATION_BYTES) {
-      return;
-    }
-    checkDeadline();
-    long sharedBytes = SHARED_RESERVED_BYTES.addAndGet(unreservedBytes);
-    reservedBytes += unreservedBytes;
-    unreservedBytes = 0;
-    if (sharedBytes > SHARED_LIMIT_BYTES) {
-      throw new ConvoyException(
-          429,
-          MEMORY_ERROR_TYPE,
-          "searches would use [%d] bytes, [%d] of them for this request, but the limit is [%d]"
-              .formatted(sharedBytes, reservedBytes, SHARED_LIMIT_BYTES));
+  public void reserveBytes(long byteCount) {
+    if (takeBytes(byteCount) > MIN_STEP_BYTES) {
+      checkDeadline();
     }
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
     closed = true;
-    if (reservedBytes != 0) {
-      SHARED_RESERVED_BYTES.addAndGet(-reservedBytes);
-      reservedBytes = 0;
+    memory.close();
+  }
+
+  /** Returns the number of bytes that it had to reserve in the shared budget. */
+  private synchronized long takeBytes(long byteCount) {
+    long stepBytes = 0;
+    if (byteCount > spareBytes) {
+      stepBytes =
+          Math.max(
+              byteCount - spareBytes,
+              Math.clamp(memory.getHeldBytes() / 4, MIN_STEP_BYTES, MAX_STEP_BYTES));
+      memory.reserve(stepBytes);
     }
+    spareBytes += stepBytes - byteCount;
+    return stepBytes;
   }
 
   private static final class TrialAbortedException extends RuntimeException {

@@ -1,0 +1,26 @@
+package dev.convoy.server.http;
+
+/** The link from a handler to its client's connection. Thread-safe. */
+public interface RequestContext {
+  /** The context of a request that belongs to no connection. */
+  RequestContext DETACHED =
+      new RequestContext() {
+        @Override
+        public boolean isCancelled() {
+          return false;
+        }
+
+        @Override
+        public void reserveResponse(long byteCount) {}
+      };
+
+  /** Returns whether the client of a read has disconnected. Other requests are never cancelled. */
+  boolean isCancelled();
+
+  /**
+   * Reserves {@code byteCount} in total for the response, or throws a 429. The server otherwise
+   * does this after the handler has finished, when it may already have allocated it or changed
+   * state.
+   */
+  void reserveResponse(long byteCount);
+}
