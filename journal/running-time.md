@@ -19,6 +19,11 @@ jump of 13 h on a primary ended a 12 h retention lease. The simulator had clock 
 The price is that a promoted follower's ages lack its own downtime. A follower that was dark for three days keeps the
 generations of that period up to three days longer.
 
+Adoption first kept the age that an index had on the new leader. Without a failover group, though, the former leader can
+write to that generation for days after the promotion rolled it over, and those events would have expired with it. The
+younger of the two ages now wins. It has its own field, because moving the rollover time would also have widened the
+retry window of every generation in between.
+
 The Raft leader stores its time every 10 s and with each creation, rollover and deletion. A second would have let nodes
 expire leases from the stored value, at the cost of a metadata delta per second for every node and follower. The
 controller expires leases and pins instead, which also removed the timers of idle primaries. One step of the monotonic

@@ -69,6 +69,7 @@ final class IndexAdoption {
     for (IndexInfo remote : source.indices().values()) {
       if (transaction.getState().indices().containsKey(remote.getUuid())) {
         mergeMapping(remote.getUuid(), remote);
+        IndexAges.mergeAges(transaction, remote.getUuid(), source.cluster(), remote);
         Generations.mergeTimeRanges(transaction, remote);
       }
     }
@@ -132,6 +133,7 @@ final class IndexAdoption {
       addIndex(index.setMergedInto(target.getUuid()), remote, target);
       transaction.putIndex(target.toBuilder().addMergedUuids(remote.getUuid()).build());
       mergeMapping(target.getUuid(), remote);
+      IndexAges.mergeAges(transaction, target.getUuid(), source.cluster(), remote);
     } else {
       addIndex(index.setName(selectFreeName(remote.getName(), remote)), remote, null);
       Aliases.addAdoptedTarget(transaction, index.getName(), remote.getName());
@@ -162,6 +164,7 @@ final class IndexAdoption {
         IndexAges.markRolledOver(transaction, index);
       }
       addIndex(index, generation, writeIndex);
+      IndexAges.mergeAges(transaction, index.getUuid(), source.cluster(), generation);
       uuids.add(position, index.getUuid());
     }
     StreamInfo base = local == null ? remote : local;

@@ -56,7 +56,35 @@ final class IndexAges {
               ? rolledOverMillis
               : selectMillis(RunningTime.getRolledOverMillis(local), rolledOverMillis));
     }
+    if (remote.hasRetentionStartRunningMillis()) {
+      converted.setRetentionStartRunningMillis(
+          remote.getRetentionStartRunningMillis() + offsetMillis);
+    }
     return converted.build();
+  }
+
+  /**
+   * Delays the retention of index {@code uuid}, which is about to receive the documents of {@code
+   * remote}, if that is younger. A former leader can write to a generation long after the promotion
+   * that ended it here.
+   */
+  static void mergeAges(Transaction transaction, long uuid, ClusterInfo source, IndexInfo remote) {
+    IndexInfo local = transaction.getIndex(uuid);
+    if (local.getCreatedMillis() == remote.getCreatedMillis()
+        && local.getRolledOverMillis() == remote.getRolledOverMillis()
+        && !remote.hasRetentionStartRunningMillis()) {
+      return;
+    }
+    long startMillis =
+        RunningTime.isRolledOver(local) && !RunningTime.isRolledOver(remote)
+            ? transaction.getRunningMillis()
+            : Math.min(
+                transaction.getRunningMillis(),
+                Retention.getAgeStartMillis(convertTimes(transaction, source, remote)));
+    if (startMillis > Retention.getAgeStartMillis(local)) {
+      RunningClock.storeTime(transaction);
+      transaction.putIndex(local.toBuilder().setRetentionStartRunningMillis(startMillis).build());
+    }
   }
 
   /** Returns whether {@code index} has a wall-clock time that the running clock has not reached. */
@@ -78,7 +106,11 @@ final class IndexAges {
   }
 
   static IndexInfo clearRunningTimes(IndexInfo index) {
-    return index.toBuilder().clearCreatedRunningMillis().clearRolledOverRunningMillis().build();
+    return index.toBuilder()
+        .clearCreatedRunningMillis()
+        .clearRolledOverRunningMillis()
+        .clearRetentionStartRunningMillis()
+        .build();
   }
 
   /** Neither time of the event precedes the real one, so either is safe. */

@@ -25,9 +25,13 @@ public final class Retention {
 
   /** Returns the running time from which the {@code min_age} of a delete phase counts. */
   public static long getAgeStartMillis(IndexInfo index) {
-    return RunningTime.isRolledOver(index)
-        ? RunningTime.getRolledOverMillis(index)
-        : RunningTime.getCreatedMillis(index);
+    long startMillis =
+        RunningTime.isRolledOver(index)
+            ? RunningTime.getRolledOverMillis(index)
+            : RunningTime.getCreatedMillis(index);
+    return index.hasRetentionStartRunningMillis()
+        ? Math.max(startMillis, index.getRetentionStartRunningMillis())
+        : startMillis;
   }
 
   /** Call it with every delta and the state after it. */

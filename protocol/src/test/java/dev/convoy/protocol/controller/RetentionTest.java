@@ -81,6 +81,7 @@ class RetentionTest {
     east.follow(home, "*");
     east.advance(Duration.ofHours(10));
     east.promote(2);
+    east.update(RoleChanges::finishChange);
     putPolicy(east, "policy", ROLLOVER, formatDeletePhase("60h"));
     assertDeletedAfter(east, FIRST, Duration.ofHours(30));
   }
@@ -102,6 +103,26 @@ class RetentionTest {
     updateCluster(home, cluster -> cluster.clearRunningMillis().clearFeatureLevel());
     restartWithOffset(Duration.ofHours(offsetHours));
     assertDeletedAfter(home, FIRST, Duration.ofHours(expectedRemainingHours));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void generationThatAFormerLeaderKeptWritingAgesFromItsEnd(boolean formerLeaderRollsOver) {
+    var east = new ControllerFixture("east", 3, "home");
+    east.follow(home, "*");
+    east.promote(2);
+    east.update(RoleChanges::finishChange);
+    home.advance(Duration.ofHours(50));
+    east.advance(Duration.ofHours(50));
+    if (formerLeaderRollsOver) {
+      home.rollOver("events-0");
+    }
+    east.adopt(home);
+    putPolicy(east, "policy", ROLLOVER, formatDeletePhase("60h"));
+
+    east.advance(Duration.ofHours(59));
+    assertThat(east.listBackingIndices("events-0")).hasSize(formerLeaderRollsOver ? 3 : 2);
+    assertDeletedAfter(east, FIRST, Duration.ofHours(1));
   }
 
   @Test
