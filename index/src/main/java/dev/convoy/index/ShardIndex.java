@@ -1,8 +1,8 @@
 package dev.convoy.index;
 
-import dev.convoy.index.document.LogLineage;
-import dev.convoy.model.HistorySlice;
+import dev.convoy.model.Branch;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.merge.ShardContents;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * may overlap with an apply. Every other method may be called by any thread. An idle instance holds
  * no thread, timer or open Lucene writer.
  */
-public interface ShardIndex extends Closeable {
+public interface ShardIndex extends ShardContents, Closeable {
   /** Returns the sequence number after the last applied operation. */
   long getAppliedEnd();
 
@@ -33,14 +33,11 @@ public interface ShardIndex extends Closeable {
    */
   void applyAndIndex(RecordBatch batch);
 
-  /** Returns a validator for a primary whose whole log is applied. It replaces any earlier one. */
+  /**
+   * Returns a validator for a primary whose whole log is applied. It replaces any earlier one.
+   * {@code term} is its first {@link Branch#incarnation}.
+   */
   ShardWriter openWriter(long epoch, long term);
-
-  /** Returns the lineage of exactly the applied records. */
-  LogLineage getLineage() throws IOException;
-
-  /** Returns the dictionary definitions of the operations from {@code fromSeqNo} to {@code end}. */
-  byte[] readDefinitions(long fromSeqNo, long end) throws IOException;
 
   ShardSnapshot acquireSnapshot() throws IOException;
 
@@ -51,13 +48,6 @@ public interface ShardIndex extends Closeable {
 
   /** Returns whether a snapshot was acquired since the previous call. Cheap. */
   boolean pollSearched();
-
-  /**
-   * Returns whole records from {@code fromSeqNo} on: at least one, then no more than {@code
-   * maxBytes}. At the applied end the batch is empty and the digest is the copy's current one.
-   * Returns null if no record starts at {@code fromSeqNo}.
-   */
-  @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) throws IOException;
 
   /** Returns the heap that a {@link #flush} would release, were the tail indexed. Never blocks. */
   long getUnflushedBytes();

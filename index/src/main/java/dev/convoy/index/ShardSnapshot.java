@@ -1,13 +1,13 @@
 package dev.convoy.index;
 
 import dev.convoy.model.ShardId;
-import java.io.Closeable;
+import dev.convoy.model.merge.RecordSnapshot;
 import java.io.IOException;
 import org.apache.lucene.index.IndexReader;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable, thread-safe view of exactly the operations below {@link #getEnd}. */
-public interface ShardSnapshot extends Closeable {
+public interface ShardSnapshot extends RecordSnapshot {
   /** The numeric doc values field that holds each document's sequence number. */
   String SEQ_NO_FIELD = "_seq_no";
 

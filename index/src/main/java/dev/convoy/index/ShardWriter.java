@@ -1,15 +1,16 @@
 package dev.convoy.index;
 
-import dev.convoy.index.document.Origin;
-import dev.convoy.index.write.ForeignOperation;
+import dev.convoy.model.Branch;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,21 +34,21 @@ public interface ShardWriter {
   List<WriteResult> recoverResults(RecordBatch record, List<WriteItem> items) throws IOException;
 
   /**
-   * Prepares another cluster's records unchanged, or nothing unless they start at {@link
-   * #getPreparedEnd}. The caller has checked that both logs are equal before them.
+   * Prepares what {@code step} plans, without results. After {@link MappingUpdateRequired} the step
+   * must run again.
    */
-  Prepared prepareFastForward(RecordBatch records);
+  Preparation prepareMerge(Consumer<MergeWriter> step, IndexInfo index) throws IOException;
 
   /**
-   * Re-applies operations of a forked log, which this log must lack, under their original ids. Each
-   * takes one sequence number and logs its origin. If any result is a failure, nothing is prepared.
-   * Writers of equal epoch and term prepare equal records after equal logs.
+   * Logs later operations in {@code branch}.
    *
-   * @param recordedConflicts failed earlier and were preserved elsewhere; they change no document
+   * @return false if the log has a later incarnation of that epoch, which this node has yet to
+   *     learn
    */
-  Preparation prepareReapply(
-      List<ForeignOperation> operations, Set<Origin> recordedConflicts, IndexInfo index)
-      throws IOException;
+  boolean enterBranch(Branch branch);
+
+  /** Returns the lineage as of {@link #getPreparedEnd}. */
+  LogLineage getLineage();
 
   /** Returns the live document with this id as of {@link #getPreparedEnd}. */
   ShardSnapshot.@Nullable StoredDocument findDocument(String id) throws IOException;

@@ -1,5 +1,7 @@
 package dev.convoy.model;
 
+import dev.convoy.model.proto.ClusterInfo;
+
 /**
  * A period in which one leader cluster writes and forgets nothing. A shard has one history per
  * branch, so a branch and a sequence number identify an operation.
@@ -16,6 +18,12 @@ public record Branch(long epoch, long incarnation) implements Comparable<Branch>
 
   /** Terms are below this, and {@link #deriveSibling} uses the values from here on. */
   private static final long TERM_LIMIT = MIN_INCARNATION / 2;
+
+  /** Returns the branch in which a primary of {@code term} logs. */
+  public static Branch of(ClusterInfo cluster, long term) {
+    return new Branch(
+        cluster.getEpoch(), cluster.getIncarnation() == 0 ? term : cluster.getIncarnation());
+  }
 
   public static Branch readFrom(ByteReader input) {
     return new Branch(input.readVarLong(), input.readVarLong());

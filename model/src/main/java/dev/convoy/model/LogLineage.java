@@ -93,6 +93,14 @@ public final class LogLineage {
     return lastBranch;
   }
 
+  /**
+   * Returns whether the next record may have {@code branch}. A primary can inherit records of an
+   * incarnation before its node learns of that incarnation.
+   */
+  public boolean allowsBranch(Branch branch) {
+    return branch.epoch() != lastBranch.epoch() || branch.incarnation() >= lastBranch.incarnation();
+  }
+
   /** Returns the branch of the record that holds {@code seqNo}, without a term. */
   public Branch getBranch(long seqNo) {
     if (earlierRecordEnds.isEmpty()) {
@@ -107,6 +115,13 @@ public final class LogLineage {
       }
     }
     return branch;
+  }
+
+  /** Returns the branch of a record of this log, with its term. */
+  public Branch getBranch(RecordCursor record) {
+    return record.continuesBranch()
+        ? getBranch(record.firstSeqNo())
+        : new Branch(record.epoch(), record.term());
   }
 
   /** Returns the end of each branch's last record. */

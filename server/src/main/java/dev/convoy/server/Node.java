@@ -146,7 +146,9 @@ public final class Node implements Closeable {
     WriteCoordinator writes =
         addComponent(
             new WriteCoordinator(config.nodeName(), metadata, forwarder, budgets, executors));
-    addComponent(Reconciler.start(config.nodeName(), metadata, shards, transport, writes));
+    addComponent(
+        Reconciler.start(
+            config.nodeName(), metadata, shards, transport, writes, executors, monitor));
 
     RootEndpoint.registerRoutes(router, config, metadata);
     new CatalogEndpoints(metadata).registerRoutes(router);

@@ -60,7 +60,7 @@ final class ControllerProcess {
         new Controller(
             region.name,
             region.getState(),
-            (current, update, _, _) -> update.isEmpty() ? current : update,
+            (current, update, _, _) -> SimulatedMappings.mergeJson(current, update),
             world.scheduler.random.split());
     failover = new FailoverHost(this, isBoot);
     catalog = new CatalogHost(this);

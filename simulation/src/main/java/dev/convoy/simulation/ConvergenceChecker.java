@@ -7,8 +7,12 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.VoterCounts;
+import dev.convoy.protocol.merge.Conflict;
+import dev.convoy.protocol.merge.ConflictErasure;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +85,26 @@ record ConvergenceChecker(World world) {
           0,
           world.scheduler.getNowNanos() + 1);
     }
+    eraseConflicts();
+    world.documents.checkDocuments(
+        world,
+        world.findLeader().getState(),
+        shardId -> findLeaderPrimary(shardId).orElseThrow().getApplied());
+  }
+
+  private void eraseConflicts() {
+    Set<Conflict> entries = world.documents.conflicts;
+    if (entries.isEmpty()) {
+      return;
+    }
+    var host =
+        new SimulatedMergeHost(
+            Objects.requireNonNull(world.findLeader().machines.getFirst().getProcess()));
+    host.runStep(
+        () ->
+            new ConflictErasure(host, List.copyOf(entries))
+                .findErasedEntries(erased -> erased.forEach(entries::remove)));
+    world.scheduler.runUntil(host::isIdle, 10 * Scheduler.SECOND);
   }
 
   private Optional<String> findShardDifference(

@@ -2,41 +2,81 @@ package dev.convoy.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.model.Branch;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Epochs;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.HistorySlice;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
-import java.math.BigInteger;
+import dev.convoy.model.RecordCursor;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.RecordSnapshot;
+import dev.convoy.model.merge.ShardContents;
+import dev.convoy.protocol.merge.Rollback;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
 
 /**
  * The immutable contents of a shard up to one record; it stands in for the search index. Only the
  * primary that logs a record creates its instance, so equal contents are identical objects.
  */
-final class History {
-  static final History EMPTY = new History(null, RecordBatch.empty(0), 0, 0);
+final class History implements ShardContents, RecordSnapshot {
+  static final History EMPTY = new History();
 
   final RecordBatch lastRecord;
-  final long epoch;
+  final Branch branch;
   final long digest;
+  final HighWaterMarks marks;
 
-  /** Identifies the last record's write, which a later leader may log again in another record. */
-  final int writeId;
+  /** The type of each field that the log has mapped. */
+  final Map<String, String> mapping;
+
+  /** The results of the request that the last record logs. */
+  final List<WriteResult> results;
+
+  /** The records that the last log record wrote. */
+  final Map<String, DocumentRecord> changes;
 
   private final @Nullable History parent;
-  private final BigInteger writeIdBits;
+  private final LogLineage lineage;
+  private final PMap<String, DocumentRecord> records;
 
-  private History(@Nullable History parent, RecordBatch lastRecord, long epoch, int writeId) {
-    this.parent = parent;
-    this.lastRecord = lastRecord;
-    this.epoch = epoch;
-    this.writeId = writeId;
-    digest = parent == null ? 0 : lastRecord.extendDigest(parent.digest);
-    writeIdBits = parent == null ? BigInteger.ZERO : parent.writeIdBits.setBit(writeId);
+  private History() {
+    lastRecord = RecordBatch.empty(0);
+    branch = Branch.NONE;
+    digest = 0;
+    marks = HighWaterMarks.EMPTY;
+    mapping = Map.of();
+    results = List.of();
+    changes = Map.of();
+    parent = null;
+    lineage = LogLineage.EMPTY;
+    records = TreePMap.empty();
   }
 
-  History append(RecordBatch record, long recordEpoch, int recordWriteId) {
-    return new History(this, record, recordEpoch, recordWriteId);
+  History(History parent, RecordBatch record, SimulatedRecord plan) {
+    RecordCursor cursor = record.openCursor();
+    cursor.next();
+    this.parent = parent;
+    lastRecord = record;
+    branch = plan.getBranch().dropTerm();
+    digest = record.extendDigest(parent.digest);
+    lineage = parent.lineage.addRecord(cursor).addMarks(plan.marks);
+    marks = lineage.getMarks();
+    mapping = plan.mapping;
+    results = plan.results;
+    changes = plan.changes;
+    records = parent.records.plusAll(changes);
   }
 
   long getEnd() {
@@ -47,12 +87,13 @@ final class History {
     return requireNonNull(parent);
   }
 
-  boolean containsWrite(int id) {
-    return writeIdBits.testBit(id);
+  /** {@link DocumentChecker} verifies that marks claim no write that the records lack. */
+  boolean containsWrites(History other) {
+    return marks.getEnd(other.branch) >= other.getEnd();
   }
 
-  boolean containsWrites(History other) {
-    return other.writeIdBits.andNot(writeIdBits).signum() == 0;
+  Stream<DocumentRecord> streamDocuments() {
+    return records.values().stream().filter(DocumentRecord::isLive);
   }
 
   /** Returns the prefixes that end after {@code seqNo}, shortest first. */
@@ -64,37 +105,77 @@ final class History {
     return prefixes.reversed();
   }
 
-  History findSharedPrefix(History other) {
-    History own = this;
-    History theirs = other;
-    while (!own.equals(theirs)) {
-      if (own.getEnd() > theirs.getEnd()) {
-        own = own.getParent();
-      } else {
-        theirs = theirs.getParent();
+  /**
+   * Returns what a {@link Rollback} replaces this history by, or null if it is a prefix of {@code
+   * upstream}. Throws a {@link ConvoyException} while {@code upstream} lacks its tail.
+   */
+  @Nullable History findReplacement(History upstream) {
+    History[] replacement = {EMPTY};
+    Rollback.Replacement target =
+        batch -> {
+          replacement[0] =
+              batch.end() == 0 ? EMPTY : upstream.listRecordsFrom(batch.end() - 1).getFirst();
+          return replacement[0];
+        };
+    try {
+      Rollback rollback =
+          Rollback.plan(this, request -> Rollback.answerRequest(upstream, request.build()));
+      if (rollback == null) {
+        return null;
       }
+      rollback.buildReplacement(target);
+      return replacement[0];
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
-    return own;
   }
 
-  /** Returns null if no record starts at {@code fromSeqNo}. */
-  @Nullable HistorySlice readSlice(long fromSeqNo, int maxBytes) {
+  @Override
+  public LogLineage getLineage() {
+    return lineage;
+  }
+
+  @Override
+  public @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) {
     List<History> suffix = listRecordsFrom(fromSeqNo);
     History prefix = suffix.isEmpty() ? this : suffix.getFirst().getParent();
     if (prefix.getEnd() != fromSeqNo) {
       return null;
     }
-    List<RecordBatch> records = new ArrayList<>(List.of(RecordBatch.empty(fromSeqNo)));
+    List<RecordBatch> batches = new ArrayList<>(List.of(RecordBatch.empty(fromSeqNo)));
     int byteCount = 0;
-    for (int index = 0; index < suffix.size() && byteCount < maxBytes; index++) {
-      records.add(suffix.get(index).lastRecord);
-      byteCount += records.getLast().bytes().length;
+    for (int index = 0; index < suffix.size() && (index == 0 || byteCount < maxBytes); index++) {
+      batches.add(suffix.get(index).lastRecord);
+      byteCount += batches.getLast().bytes().length;
     }
-    return new HistorySlice(prefix.digest, RecordBatch.concatenate(records));
+    return new HistorySlice(prefix.digest, RecordBatch.concatenate(batches));
   }
 
   @Override
+  public RecordSnapshot acquireRecords() {
+    return this;
+  }
+
+  @Override
+  public DocumentRecord findRecord(String id) {
+    return records.getOrDefault(id, DocumentRecord.createAbsent(id));
+  }
+
+  @Override
+  public Collection<String> listIds(RecordBatch batch) {
+    return listRecordsFrom(batch.firstSeqNo()).stream()
+        .takeWhile(prefix -> prefix.getEnd() <= batch.end())
+        .flatMap(prefix -> prefix.changes.keySet().stream())
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public void close() {}
+
+  @Override
   public String toString() {
-    return "history(end %d, epoch %d, digest %08x)".formatted(getEnd(), epoch, digest >>> 32);
+    return "history(end %d, branch %s/%x, digest %08x)"
+        .formatted(getEnd(), Epochs.format(branch.epoch()), branch.incarnation(), digest >>> 32);
   }
 }

@@ -2,6 +2,8 @@ package dev.convoy.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.model.Branch;
+import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.RecordBatch;
@@ -19,12 +21,12 @@ import java.util.TreeMap;
 /** Knows every record and acknowledgement in true time, and checks the copies against them. */
 final class HistoryChecker {
   private final Scheduler scheduler;
-  private final List<History> historiesByRequest = new ArrayList<>();
-  private final Map<ShardId, Integer> writeCounts = new HashMap<>();
+  private final List<History> allHistories = new ArrayList<>();
+
   private final Map<Position, History> committedRecords = new HashMap<>();
 
-  /** By shard, epoch and time: the longest history that had been acknowledged. */
-  private final Map<ShardId, TreeMap<Long, TreeMap<Long, History>>> acknowledgements =
+  /** By shard, branch and time: the longest history that had been acknowledged. */
+  private final Map<ShardId, TreeMap<Branch, TreeMap<Long, History>>> acknowledgements =
       new TreeMap<>();
 
   /** The records that were first committed after a later epoch had acknowledged a write. */
@@ -32,28 +34,35 @@ final class HistoryChecker {
 
   private long writableEpoch;
 
-  private record Position(ShardId shardId, long epoch, long seqNo) {}
+  private record Position(ShardId shardId, Branch branch, long seqNo) {}
 
   HistoryChecker(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  int allocateWriteId(ShardId shardId) {
-    return writeCounts.merge(shardId, 1, Integer::sum);
+  /** Returns {@code log} extended with a new record, whose body identifies the result. */
+  History createRecord(History log, int operationCount, RequestId requestId, SimulatedRecord plan) {
+    var body = new ByteWriter(8);
+    body.writeLong(allHistories.size());
+    RecordBatch record =
+        RecordBatch.ofNextRecord(
+            log.getLineage(), operationCount, plan.getBranch(), requestId, body);
+    allHistories.add(new History(log, record, plan));
+    return allHistories.getLast();
   }
 
-  /** Returns {@code log} extended with a new, unique record. */
-  History createRecord(History log, long epoch, long term, int writeId) {
-    var body = new ByteWriter(8);
-    body.writeLong(scheduler.random.nextLong());
-    var requestId = new RequestId(0, historiesByRequest.size());
-    int operationCount = scheduler.random.nextBoolean() ? 1 : scheduler.random.nextInt(1, 4);
-    historiesByRequest.add(
-        log.append(
-            RecordBatch.ofRecord(log.getEnd(), operationCount, epoch, term, requestId, body),
-            epoch,
-            writeId));
-    return historiesByRequest.getLast();
+  /** Returns the history that ends with each record of {@code batch}. */
+  List<History> listRecords(RecordBatch batch) {
+    var records = new ArrayList<History>();
+    for (RecordCursor cursor = batch.openCursor(); cursor.next(); ) {
+      records.add(getHistory(cursor));
+    }
+    return records;
+  }
+
+  private History getHistory(RecordCursor record) {
+    return allHistories.get(
+        (int) new ByteReader(record.array(), record.bodyOffset(), record.bodyLength()).readLong());
   }
 
   /**
@@ -63,7 +72,7 @@ final class HistoryChecker {
     History result = prefix;
     for (RecordCursor cursor = batch.openCursor(); cursor.next(); ) {
       History previous = result;
-      History next = historiesByRequest.get((int) cursor.requestId().number());
+      History next = getHistory(cursor);
       Invariant.GAP_FREE_PREFIX.check(
           next.getParent().equals(previous)
               && cursor.end() == next.getEnd()
@@ -85,10 +94,10 @@ final class HistoryChecker {
         !recordsCommittedLate.contains(getPosition(copy.shardId, history)),
         () ->
             "%s acknowledges %s after a write of epoch %d".formatted(copy, history, writableEpoch));
-    writableEpoch = Math.max(writableEpoch, history.epoch);
+    writableEpoch = Math.max(writableEpoch, history.branch.epoch());
     acknowledgements
         .computeIfAbsent(copy.shardId, _ -> new TreeMap<>())
-        .computeIfAbsent(history.epoch, _ -> new TreeMap<>())
+        .computeIfAbsent(history.branch, _ -> new TreeMap<>())
         .put(scheduler.getNowNanos(), history);
   }
 
@@ -96,7 +105,10 @@ final class HistoryChecker {
   void checkHoldsWrites(Invariant invariant, SimulatedCopy copy, long minEpoch, long beforeNanos) {
     History history = copy.getApplied();
     for (TreeMap<Long, History> byTime :
-        acknowledgements.getOrDefault(copy.shardId, new TreeMap<>()).tailMap(minEpoch).values()) {
+        acknowledgements
+            .getOrDefault(copy.shardId, new TreeMap<>())
+            .tailMap(new Branch(minEpoch, 0))
+            .values()) {
       Map.Entry<Long, History> latest = byTime.lowerEntry(beforeNanos);
       if (latest != null) {
         invariant.check(
@@ -118,10 +130,10 @@ final class HistoryChecker {
    */
   void checkCatalogFreshness(ClusterState state, long freshAtNanos) {
     acknowledgements.forEach(
-        (shardId, byEpoch) ->
+        (shardId, byBranch) ->
             Invariant.NO_SILENT_GAP.check(
                 state.shards().containsKey(shardId)
-                    || byEpoch.tailMap(state.cluster().getEpoch()).values().stream()
+                    || byBranch.tailMap(new Branch(state.cluster().getEpoch(), 0)).values().stream()
                         .allMatch(byTime -> byTime.firstKey() >= freshAtNanos),
                 () ->
                     "the catalog of %s is fresh at %.6f s but lacks %s"
@@ -139,9 +151,14 @@ final class HistoryChecker {
   }
 
   long getAcknowledgedEnd(ShardId shardId, long epoch) {
-    TreeMap<Long, History> byTime =
-        acknowledgements.getOrDefault(shardId, new TreeMap<>()).get(epoch);
-    return byTime == null ? 0 : byTime.lastEntry().getValue().getEnd();
+    return acknowledgements
+        .getOrDefault(shardId, new TreeMap<>())
+        .subMap(new Branch(epoch, 0), new Branch(epoch + 1, 0))
+        .values()
+        .stream()
+        .mapToLong(byTime -> byTime.lastEntry().getValue().getEnd())
+        .max()
+        .orElse(0);
   }
 
   Set<ShardId> getWrittenShards() {
@@ -149,7 +166,7 @@ final class HistoryChecker {
   }
 
   private void recordCommitted(SimulatedCopy copy, History history) {
-    if (history.epoch < writableEpoch && !isCommitted(copy.shardId, history)) {
+    if (history.branch.epoch() < writableEpoch && !isCommitted(copy.shardId, history)) {
       recordsCommittedLate.add(getPosition(copy.shardId, history));
     }
     History committed =
@@ -161,6 +178,6 @@ final class HistoryChecker {
   }
 
   private static Position getPosition(ShardId shardId, History history) {
-    return new Position(shardId, history.epoch, history.lastRecord.firstSeqNo());
+    return new Position(shardId, history.branch, history.lastRecord.firstSeqNo());
   }
 }

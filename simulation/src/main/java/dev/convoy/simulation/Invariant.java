@@ -29,6 +29,12 @@ enum Invariant {
    * group a leader that acknowledges without it.
    */
   ACKNOWLEDGED_CATALOG_CHANGES_STAY,
+  /** In the end, each id has the one document that its operations give in origin order. */
+  DOCUMENTS_ARE_SEQUENTIAL,
+  /** A merge appends no document that violates the leader's mapping. */
+  DOCUMENTS_MATCH_MAPPING,
+  /** The conflict stream has every value that was overwritten unseen, and none that was deleted. */
+  CONFLICTS_ARE_RECORDED,
   /** Once faults stop, writes succeed, and all copies become equal and fresh. */
   LIVENESS,
   /** The protocol throws no exception, including those of its own assertions. */

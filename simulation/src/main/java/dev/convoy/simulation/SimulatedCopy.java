@@ -82,7 +82,7 @@ final class SimulatedCopy implements CopyHost {
     }
     store.uploadIfDue();
     if (writer != null) {
-      writer.requestTails();
+      writer.runMerges();
       if (world.scheduler.sampleBoolean(0.2)) {
         checkRealtimeRead();
       }
@@ -136,7 +136,7 @@ final class SimulatedCopy implements CopyHost {
   @Override
   public void readHistory(long fromSeqNo, int maxBytes, Consumer<@Nullable HistorySlice> callback) {
     world.countEvent("history reads");
-    HistorySlice slice = applied.readSlice(fromSeqNo, maxBytes);
+    HistorySlice slice = applied.readHistory(fromSeqNo, maxBytes);
     node.loop.schedule(
         sampleIndexDelay(),
         () -> {

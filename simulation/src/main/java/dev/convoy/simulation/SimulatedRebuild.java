@@ -39,12 +39,11 @@ final class SimulatedRebuild implements RebuildHost {
         client.sampleTransferNanos(),
         () -> {
           SimulatedCopy upstream =
-              request.diverged() ? source.region.findCopy(source.host.name, copy.shardId) : null;
-          History shared =
-              upstream == null
-                  ? History.EMPTY
-                  : copy.getApplied().findSharedPrefix(upstream.getApplied());
-          if (shared.getEnd() == 0) {
+              source.region.findCopy(source.host.name, copy.shardId);
+History shared;
+try { shared = copy.getApplied().findReplacement(upstream == null ? History.EMPTY : upstream.getApplied()); }
+catch (ConvoyException unmerged) { failStep(callback, unmerged.getReason()); return; }
+if (shared == null) {
             completeStep(callback, false);
           } else {
             world.countEvent("rollbacks");

@@ -1,22 +1,32 @@
 package dev.convoy.simulation;
 
-import dev.convoy.model.proto.RemoteShard;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.RequestId;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.merge.TailRecovery;
+import dev.convoy.protocol.merge.TailTask;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** One writable period of a primary: logs client writes, and the tails of former leaders. */
 final class SimulatedWriter {
+  final long term;
+
   private final SimulatedCopy copy;
   private final NodeProcess node;
   private final World world;
   private final long epoch;
-  private final long term;
+
   private final long inheritedEnd;
   private final Queue<History> unacknowledged = new ArrayDeque<>();
+  private final SimulatedMergeHost mergeHost;
+  private final Map<TailTask, TailRecovery> recoveries = new HashMap<>();
   private @Nullable History logged;
 
   SimulatedWriter(SimulatedCopy copy, long term, long inheritedEnd) {
@@ -25,19 +35,33 @@ final class SimulatedWriter {
     this.inheritedEnd = inheritedEnd;
     node = copy.node;
     world = node.world;
+    mergeHost = new SimulatedMergeHost(node);
     epoch = node.getState().cluster().getEpoch();
   }
 
   /** Handles a client's write. The client does not retry, so a refusal has no effect. */
   void writeRecord() {
-    History log = findWritableLog();
-    if (log != null) {
-      History extended =
-          world.histories.createRecord(
-              log, epoch, term, world.histories.allocateWriteId(copy.shardId));
-      unacknowledged.add(extended);
-      appendRecord(extended);
+    SimulatedRecord plan = startRecord();
+    if (plan != null) {
+      world.workload.sampleItems(copy, requireNonNull(logged)).forEach(plan::addItem);
+      for (History extended : plan.createRecords(RequestId.INTERNAL)) {
+        unacknowledged.add(extended);
+        appendRecord(extended);
+      }
     }
+  }
+
+  /** Returns a plan for the next record, or null if this primary cannot log one now. */
+  @Nullable SimulatedRecord startRecord() {
+    History log = findWritableLog();
+    Branch branch = Branch.of(node.getState().cluster(), term);
+    return log != null && branch.epoch() == epoch && log.getLineage().allowsBranch(branch)
+        ? new SimulatedRecord(copy, log, branch)
+        : null;
+  }
+
+  long getLoggedEnd() {
+    return logged == null ? inheritedEnd : logged.getEnd();
   }
 
   void acknowledgeWrites(long committedEnd) {
@@ -54,15 +78,15 @@ final class SimulatedWriter {
     }
   }
 
-  void requestTails() {
-    for (RemoteShard source : copy.getPlacement().getTailSourcesList()) {
-      if (source.getCluster().equals(node.machine.region.name)) {
-        importTail(source.getCluster(), copy.getApplied());
-      } else if (!source.getTransportAddress().isEmpty()) {
-        Machine machine = world.getMachine(source.getTransportAddress());
-        world.network.send(
-            node.machine.host, machine.host, () -> machine.execute(this::answerTailRequest));
-      }
+  void runMerges() {
+    List<TailTask> tasks =
+        TailTask.listTasks(node.getState(), copy.shardId, node.machine.host.name);
+    recoveries.keySet().retainAll(tasks);
+    if (!tasks.isEmpty() && mergeHost.isIdle()) {
+      TailRecovery recovery =
+          recoveries.computeIfAbsent(
+              world.scheduler.sampleElement(tasks), task -> new TailRecovery(mergeHost, task));
+      mergeHost.runStep(() -> recovery.startAttempt(() -> {}));
     }
   }
 
@@ -90,46 +114,7 @@ final class SimulatedWriter {
         () -> "%s acknowledges %s with %d durable copies".formatted(copy, history, durableCount));
   }
 
-  private void answerTailRequest(NodeProcess remote) {
-    SimulatedCopy source = remote.copies.get(copy.shardId);
-    if (source != null
-        && remote.getState().cluster().getEpoch() == epoch
-        && source
-            .getStatus()
-            .isSettledPrimary(source.getPlacement().getTerm(), source.getAppliedEnd())) {
-      History history = source.getApplied();
-      world.network.send(
-          remote.machine.host, node.loop, () -> importTail(remote.machine.region.name, history));
-    }
-  }
-
-  /** Fast-forwards as far as the logs agree, and logs any other missing write again. */
-  private void importTail(String cluster, History source) {
-    History log = findWritableLog();
-    if (log == null) {
-      return;
-    }
-    if (copy.getApplied().containsWrites(source)) {
-      node.report(
-          List.of(
-              ShardReport.newBuilder()
-                  .setKey(copy.shardId.toKey())
-                  .setTerm(term)
-                  .setTailRecovered(cluster)
-                  .build()));
-      return;
-    }
-    for (History record : source.listRecordsFrom(0)) {
-      if (!log.containsWrite(record.writeId)) {
-        boolean extendsLog = record.getParent().equals(log);
-        world.countEvent(extendsLog ? "fast-forwarded records" : "reapplied records");
-        log = extendsLog ? record : world.histories.createRecord(log, epoch, term, record.writeId);
-        appendRecord(log);
-      }
-    }
-  }
-
-  private @Nullable History findWritableLog() {
+  @Nullable History findWritableLog() {
     if (!equals(copy.getWriter()) || !node.hasWriteLease() || copy.getAppliedEnd() < inheritedEnd) {
       return null;
     }
@@ -145,7 +130,7 @@ final class SimulatedWriter {
     return logged;
   }
 
-  private void appendRecord(History extended) {
+  void appendRecord(History extended) {
     logged = extended;
     world.scheduler.trace(copy, () -> "logs " + extended);
     node.callReplication(replication -> replication.append(copy.shardId, extended.lastRecord));

@@ -18,6 +18,8 @@ final class World {
   final Scenario scenario;
   final Network network;
   final HistoryChecker histories;
+  final DocumentChecker documents = new DocumentChecker();
+  final DocumentWorkload workload;
   final CatalogChecker catalogs = new CatalogChecker();
   final List<Region> regions = new ArrayList<>();
 
@@ -33,6 +35,7 @@ final class World {
     this.scenario = scenario;
     this.network = new Network(scheduler);
     this.histories = new HistoryChecker(scheduler);
+    this.workload = new DocumentWorkload(this);
     for (String name : REGION_NAMES) {
       var region = new Region(this, name, scenario.nodeCounts().get(regions.size()));
       regions.add(region);

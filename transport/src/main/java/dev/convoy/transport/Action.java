@@ -17,7 +17,9 @@ public enum Action {
   SHARD_ADMIN(13, Purpose.ADMINISTRATION, false),
   TAIL_FETCH(17, Purpose.FOLLOWING, true),
   FORK_FETCH(18, Purpose.FOLLOWING, true),
+  /** Only the first release sends or answers it. */
   PRIMARY_LOOKUP(19, Purpose.FORWARDING, false),
+  RECORD_LOOKUP(45, Purpose.FORWARDING, false),
 
   SEARCH(20, Purpose.SEARCH, false),
   GET(21, Purpose.SEARCH, false),

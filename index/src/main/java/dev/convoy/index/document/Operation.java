@@ -1,8 +1,13 @@
 package dev.convoy.index.document;
 
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.Branch;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.GeneratedId;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.Origin;
 import dev.convoy.model.PackedId;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
@@ -29,7 +34,7 @@ public final class Operation {
   /** The version, and the distance to the replaced sequence number or 0. */
   static final int HAS_VERSION = 1 << 3;
 
-  /** The epoch and sequence number of an {@link Origin}. */
+  /** The epoch and sequence number of an {@link Origin}. Only the first release wrote it. */
   static final int HAS_ORIGIN = 1 << 4;
 
   /** A {@link CompressedBlock} of the text that the dictionary does not cover. */
@@ -46,6 +51,9 @@ public final class Operation {
 
   /** The length of a large source, in units of {@link #SOURCE_LENGTH_UNIT}. */
   static final int HAS_SOURCE_LENGTH = 1 << 9;
+
+  /** A byte array that holds a {@link MergeSection}. From format version 4. */
+  static final int HAS_MERGE_SECTION = 1 << 10;
 
   static final int SOURCE_LENGTH_UNIT = 256;
   static final int MAX_SMALL_SOURCE_BYTES = 768;
@@ -66,6 +74,7 @@ public final class Operation {
   private int mappingOffset;
   private int attachmentOffset;
   private int largeSourceLength;
+  private int mergeSectionOffset;
   private int bitStreamOffset;
 
   /** Passes each operation of the cursor's current record to {@code consumer}, in a reused view. */
@@ -105,7 +114,7 @@ public final class Operation {
     int prefix = input.readVarInt();
     endOffset = input.position() + (prefix >>> 1);
     flags = (prefix & 1) == 0 ? 0 : input.readVarInt();
-    if (flags >= HAS_SOURCE_LENGTH << 1) {
+    if (flags >= HAS_MERGE_SECTION << 1) {
       throw new CorruptDataException("unknown flags " + flags + " at seqNo " + seqNo);
     }
     idOffset = hasFlag(HAS_ID) ? input.position() : ABSENT;
@@ -115,12 +124,16 @@ public final class Operation {
     version = hasFlag(HAS_VERSION) ? input.readVarLong() : 1;
     long distance = hasFlag(HAS_VERSION) ? input.readVarLong() : 0;
     replacedSeqNo = distance == 0 ? NO_SEQ_NO : seqNo - distance;
-    origin = hasFlag(HAS_ORIGIN) ? new Origin(input.readVarLong(), input.readVarLong()) : null;
+    origin =
+        hasFlag(HAS_ORIGIN)
+            ? new Origin(new Branch(input.readVarLong(), 0), input.readVarLong())
+            : null;
     literalsOffset = skipSection(HAS_LITERALS, input);
     definitionsOffset = skipSection(HAS_DEFINITIONS, input);
     mappingOffset = skipSection(HAS_MAPPING, input);
     attachmentOffset = skipSection(HAS_ATTACHMENT, input);
     largeSourceLength = hasFlag(HAS_SOURCE_LENGTH) ? input.readVarInt() * SOURCE_LENGTH_UNIT : 0;
+    mergeSectionOffset = skipSection(HAS_MERGE_SECTION, input);
     bitStreamOffset = input.position();
   }
 
@@ -150,12 +163,17 @@ public final class Operation {
     return input == null ? null : PackedId.readFrom(input);
   }
 
-  /** Returns the explicit or generated id, given the record that holds this operation. */
-  public String resolveId(ShardId shardId, RecordCursor record) {
+  /** Returns false for an operation that only raises marks. */
+  public boolean hasDocumentId() {
+    return hasFlag(HAS_ID) || !hasFlag(IS_NOOP);
+  }
+
+  /** Returns the explicit or generated id, given the branch of the operation's record. */
+  public String resolveId(ShardId shardId, Branch branch) {
     String id = id();
     return id != null
         ? id
-        : new GeneratedId(shardId, record.epoch(), record.term(), seqNo).toString();
+        : new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo).toString();
   }
 
   /**
@@ -174,9 +192,32 @@ public final class Operation {
     return hasFlag(HAS_VERSION) ? replacedSeqNo : NO_SEQ_NO;
   }
 
-  /** Returns the origin of an operation that was re-applied after a region failover. */
-  public @Nullable Origin origin() {
+  /** Returns the origin of an operation that the first release re-applied from a tail. */
+  @Nullable Origin reappliedOrigin() {
     return hasFlag(HAS_ORIGIN) ? origin : null;
+  }
+
+  public @Nullable MergeSection readMergeSection() {
+    ByteReader input = openSection(mergeSectionOffset);
+    return input == null ? null : MergeSection.readFrom(new ByteReader(input.readByteArray()));
+  }
+
+  /** Returns whether {@link #raiseMarks} can have an effect. */
+  boolean hasMarks() {
+    return hasFlag(HAS_ORIGIN | IS_NOOP);
+  }
+
+  /** Returns {@code lineage} with the marks that this operation raises. */
+  public LogLineage raiseMarks(LogLineage lineage) {
+    Origin reapplied = reappliedOrigin();
+    if (reapplied != null) {
+      return lineage.addMarks(
+          HighWaterMarks.EMPTY.raise(reapplied.branch(), reapplied.seqNo() + 1));
+    }
+    return hasFlag(IS_NOOP)
+            && readMergeSection() instanceof MergeSection.Marks(HighWaterMarks marks)
+        ? lineage.addMarks(marks)
+        : lineage;
   }
 
   public @Nullable ByteReader openAttachment() {
@@ -189,6 +230,11 @@ public final class Operation {
 
   public boolean hasMapping() {
     return hasFlag(HAS_MAPPING);
+  }
+
+  /** Requires {@link #hasMapping}. The ordinals of the result are not the shard's. */
+  public Mapping readMapping() {
+    return readMapping(VersionedMapping.NONE).mapping();
   }
 
   VersionedMapping readMapping(VersionedMapping previous) {
@@ -228,7 +274,7 @@ public final class Operation {
     return flags == 0 || start == ABSENT ? null : new ByteReader(bytes, start, endOffset - start);
   }
 
-  /** Only {@link #INDEX} has a document. {@link #NOOP} takes a sequence number and nothing else. */
+  /** Only {@link #INDEX} has a document. {@link #NOOP} changes at most origins or marks. */
   public enum Kind {
     INDEX,
     DELETE,

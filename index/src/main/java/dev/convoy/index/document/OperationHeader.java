@@ -8,4 +8,4 @@ public record OperationHeader(
     @Nullable String id,
     long version,
     long replacedSeqNo,
-    @Nullable Origin origin) {}
+    @Nullable MergeSection mergeSection) {}

@@ -3,6 +3,7 @@ package dev.convoy.index.document;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,14 +13,14 @@ import java.util.function.Consumer;
  * Decodes one shard's log. One thread at a time scans the records in order; any thread may then
  * decode any scanned operation. The containers of records and of saved states verify checksums.
  */
-public final class RecordDecoder {
+public final class RecordDecoder implements DocumentSource {
 
   private final Dictionary dictionary = new Dictionary();
 
   /** For each operation with definitions: its sequence number and the definitions. */
   private final ByteWriter definitionLog = new ByteWriter(0);
 
-  private LogLineage lineage = new LogLineage();
+  private volatile LogLineage lineage = LogLineage.EMPTY;
   private volatile VersionedMapping logged = VersionedMapping.NONE;
 
   /** Restores the decoder that returned {@code state} from {@link #saveState}. */
@@ -27,15 +28,17 @@ public final class RecordDecoder {
     var decoder = new RecordDecoder();
     var input = new ByteReader(state);
 
-    var fieldNames = new ArrayList<String>();
-    for (int count = input.readCount(); count > 0; count--) {
-      fieldNames.add(input.readString());
-    }
-    decoder.logged = VersionedMapping.readFrom(input, fieldNames);
-    decoder.lineage = LogLineage.parse(input.readByteArray());
+    decoder.readStateHeader(input);
     decoder.definitionLog.writeBytes(state, input.position(), input.remaining());
     decoder.replayDefinitions(decoder.dictionary);
     return decoder;
+  }
+
+  /** Returns the lineage in a {@link #saveState}, without restoring the dictionary. */
+  public static LogLineage loadLineage(byte[] state) {
+    var decoder = new RecordDecoder();
+    decoder.readStateHeader(new ByteReader(state));
+    return decoder.lineage;
   }
 
   /** Serializes the state after the scanned records. */
@@ -61,7 +64,7 @@ public final class RecordDecoder {
           absorbOperation(operation);
           consumer.accept(operation);
         });
-    lineage.addRecord(record.epoch(), record.end());
+    lineage = lineage.addRecord(record);
   }
 
   /** Returns the newest scanned mapping. Later ones keep its fields and their ordinals. */
@@ -74,48 +77,38 @@ public final class RecordDecoder {
     return logged.version();
   }
 
-  /** Returns a copy of the lineage of the scanned records. */
-  public synchronized LogLineage getLineage() {
-    return LogLineage.parse(lineage.toBytes());
+  /** Returns the lineage of the scanned records. */
+  public LogLineage getLineage() {
+    return lineage;
   }
 
-  /** Returns the definitions of the operations from {@code fromSeqNo} up to {@code end}. */
-  public synchronized byte[] readDefinitions(long fromSeqNo, long end) {
-    var output = new ByteWriter(0);
-    var input = new ByteReader(definitionLog.array(), 0, definitionLog.length());
-    while (input.remaining() > 0) {
-      int start = input.position();
-      long seqNo = input.readVarLong();
-      input.skip(input.readVarInt());
-      if (seqNo >= fromSeqNo && seqNo < end) {
-        output.writeBytes(input.array(), start, input.position() - start);
-      }
-    }
-    return output.toByteArray();
-  }
-
-  /**
-   * Skips records, given their {@link #readDefinitions}. Afterwards only {@link #scanRecord} and
-   * {@link #readSource} are valid.
-   */
-  public synchronized void skipRecords(byte[] definitions) {
-    applyDefinitions(new ByteReader(definitions), dictionary);
-  }
-
-  /** Returns the bytes that the client sent. */
+  @Override
   public byte[] readSource(Operation operation) {
     return DocumentReader.getForCurrentThread().readSource(dictionary, operation);
   }
 
-  /** Visits the document's indexable values. {@code visitor} must not call a decoder. */
+  @Override
   public void visitValues(Operation operation, FieldVisitor visitor) {
     DocumentReader.getForCurrentThread().visitValues(dictionary, getMapping(), operation, visitor);
+  }
+
+  VersionedMapping getLoggedMapping() {
+    return logged;
   }
 
   synchronized Dictionary copyDictionary() {
     var copy = new Dictionary();
     replayDefinitions(copy);
     return copy;
+  }
+
+  private void readStateHeader(ByteReader input) {
+    var fieldNames = new ArrayList<String>();
+    for (int count = input.readCount(); count > 0; count--) {
+      fieldNames.add(input.readString());
+    }
+    logged = VersionedMapping.readFrom(input, fieldNames);
+    lineage = LogLineage.parse(input.readByteArray());
   }
 
   private void absorbOperation(Operation operation) {
@@ -128,17 +121,13 @@ public final class RecordDecoder {
       definitionLog.writeVarLong(operation.seqNo());
       definitionLog.writeByteArray(definitions);
     }
-    Origin origin = operation.origin();
-    if (origin != null) {
-      lineage.addReapplied(origin);
+    if (operation.hasMarks()) {
+      lineage = operation.raiseMarks(lineage);
     }
   }
 
   private void replayDefinitions(Dictionary target) {
-    applyDefinitions(new ByteReader(definitionLog.array(), 0, definitionLog.length()), target);
-  }
-
-  private static void applyDefinitions(ByteReader input, Dictionary target) {
+    var input = new ByteReader(definitionLog.array(), 0, definitionLog.length());
     while (input.remaining() > 0) {
       long seqNo = input.readVarLong();
       target.applyDefinitions(new ByteReader(input.readByteArray()), seqNo);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Validates documents and encodes the operations that continue one shard's log. Every encoded
  * operation must be logged, in order, or else the encoder must be discarded. Not thread-safe.
  */
-public final class RecordEncoder {
+public final class RecordEncoder implements DocumentSource {
   /** Buffers that grow with the largest document are kept per thread, not per shard. */
   private static final ThreadLocal<Workspace> WORKSPACE = ThreadLocal.withInitial(Workspace::new);
 
@@ -27,14 +27,23 @@ public final class RecordEncoder {
   private VersionedMapping current;
 
   private @Nullable String catalogMappingJson;
+  private FeatureLevel level = FeatureLevel.INITIAL;
 
   /** Continues after the records that {@code decoder} has scanned. */
   public RecordEncoder(RecordDecoder decoder) {
     dictionary = decoder.copyDictionary();
     documentEncoder = new DocumentEncoder(dictionary);
     matcher = new LayoutMatcher(dictionary.getRoot());
-    logged = new VersionedMapping(decoder.getMappingVersion(), decoder.getMapping());
+    logged = decoder.getLoggedMapping();
     current = logged;
+  }
+
+  /** A {@link MergeSection} requires {@link FeatureLevel#BRANCHES}. */
+  public void setLevel(FeatureLevel newLevel) {
+    if (level != newLevel) {
+      level = newLevel;
+      matcher = new LayoutMatcher(dictionary.getRoot());
+    }
   }
 
   /** Continues after {@code records}, which another encoder appended to the same log. */
@@ -70,6 +79,7 @@ public final class RecordEncoder {
       // Readers derive ordinals from logged mappings only, so the encoder must too.
       current =
           new VersionedMapping(
+              current.formatVersion(),
               Math.max(current.version() + 1, catalogVersion),
               Mapping.parse(mergedJson).withOrdinals(logged.mapping().listFieldNames()));
       matcher = new LayoutMatcher(dictionary.getRoot());
@@ -88,8 +98,7 @@ public final class RecordEncoder {
     return WORKSPACE
         .get()
         .parser
-        .parseSource(
-            buffer, offset, length, baseMapping, index, FeatureLevel.INITIAL, usableMatcher);
+        .parseSource(buffer, offset, length, baseMapping, index, level, usableMatcher);
   }
 
   /**
@@ -111,7 +120,16 @@ public final class RecordEncoder {
     if (document != null) {
       flags |= writeDocument(seqNo, document, workspace);
     }
-    if (current.version() != logged.version()) {
+    int minFormatVersion =
+        level == FeatureLevel.INITIAL
+            ? VersionedMapping.INITIAL_FORMAT
+            : VersionedMapping.BRANCHES_FORMAT;
+    if (current.version() != logged.version() || logged.formatVersion() < minFormatVersion) {
+      current =
+          new VersionedMapping(
+              Math.max(logged.formatVersion(), minFormatVersion),
+              current.version(),
+              current.mapping());
       flags |= Operation.HAS_MAPPING;
       var content = new ByteWriter(current.mapping().toJson().length());
       current.writeTo(content);
@@ -126,6 +144,12 @@ public final class RecordEncoder {
     if (sourceLength > Operation.MAX_SMALL_SOURCE_BYTES) {
       flags |= Operation.HAS_SOURCE_LENGTH;
       sections.writeVarLong(Math.ceilDiv(sourceLength, Operation.SOURCE_LENGTH_UNIT));
+    }
+    if (header.mergeSection() != null) {
+      flags |= Operation.HAS_MERGE_SECTION;
+      var content = new ByteWriter(32);
+      header.mergeSection().writeTo(content);
+      sections.writeByteArray(content.toByteArray());
     }
     if (sourceLength > ValueConverter.MAX_RETAINED_BUFFER_BYTES) {
       WORKSPACE.remove();
@@ -143,7 +167,13 @@ public final class RecordEncoder {
     body.writeBytes(sections.array(), 0, sections.length());
   }
 
-  /** Returns the source of an operation that this encoder wrote. */
+  @Override
+  public void visitValues(Operation operation, FieldVisitor visitor) {
+    DocumentReader.getForCurrentThread()
+        .visitValues(dictionary, logged.mapping(), operation, visitor);
+  }
+
+  @Override
   public byte[] readSource(Operation operation) {
     return DocumentReader.getForCurrentThread().readSource(dictionary, operation);
   }
@@ -176,11 +206,7 @@ public final class RecordEncoder {
       sections.writeVarLong(header.version());
       sections.writeVarLong(replaces ? seqNo - header.replacedSeqNo() : 0);
     }
-    if (header.origin() != null) {
-      flags |= Operation.HAS_ORIGIN;
-      sections.writeVarLong(header.origin().epoch());
-      sections.writeVarLong(header.origin().seqNo());
-    }
+
     return flags;
   }
 

@@ -8,6 +8,7 @@ import dev.convoy.index.engine.segment.DecoderState;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
@@ -29,6 +30,9 @@ final class LoadedShard {
   private List<Segment> segments;
   private SeqNoSet flushedDeletions;
   private Tail tail;
+
+  /** Null until a record is applied, so that loading a shard reads no decoder state. */
+  private @Nullable LogLineage lineage;
 
   /** A tail that takes no more records, with the shard's state at its end. */
   record FrozenTail(Tail tail, History history, SeqNoSet deletions, DecoderState decoderState) {}
@@ -78,6 +82,7 @@ final class LoadedShard {
         freezeTail();
       }
     }
+    lineage = pinnedDecoder.getLineage();
     if (record.end() != batch.end()) {
       throw new CorruptDataException(
           "batch with end " + batch.end() + " has records up to " + record.end());
@@ -128,6 +133,10 @@ final class LoadedShard {
 
   List<Segment> getSegments() {
     return segments;
+  }
+
+  LogLineage getLineage() {
+    return ShardCapture.resolveLineage(lineage, segments);
   }
 
   RecordDecoder getDecoder() {
@@ -195,7 +204,8 @@ final class LoadedShard {
     } else if (!segments.isEmpty()) {
       mapping = segments.getLast().getMapping();
     }
-    return new ShardCapture(segments, tails, tail.getDeletions(), decoder.copyReference(), mapping);
+    return new ShardCapture(
+        segments, tails, tail.getDeletions(), decoder.copyReference(), lineage, mapping);
   }
 
   private ShardSnapshot.LoggedMapping getTailMapping() {

@@ -5,6 +5,7 @@ import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.tail.TailIndexer;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ record ShardCapture(
     List<TailView> tails,
     SeqNoSet deletions,
     DecoderReference decoder,
+    @Nullable LogLineage appliedLineage,
     ShardSnapshot.@Nullable LoggedMapping mapping) {
   record TailView(Tail tail, History history) {}
 
@@ -36,6 +38,17 @@ record ShardCapture(
               0));
     }
     return new ShardView(shardId, leaves, this);
+  }
+
+  static LogLineage resolveLineage(@Nullable LogLineage appliedLineage, List<Segment> segments) {
+    if (appliedLineage != null) {
+      return appliedLineage;
+    }
+    return segments.isEmpty() ? LogLineage.EMPTY : segments.getLast().getLineage();
+  }
+
+  LogLineage getLineage() {
+    return resolveLineage(appliedLineage, segments);
   }
 
   RecordDecoder getDecoder() {

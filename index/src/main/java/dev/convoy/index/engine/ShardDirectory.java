@@ -33,6 +33,10 @@ final class ShardDirectory {
     this.segments = List.copyOf(segments);
   }
 
+  static ShardDirectory createEmpty(Path path) {
+    return new ShardDirectory(path, List.of());
+  }
+
   /** Finds the last commit and deletes what a crash left over. Ignores unknown files. */
   static ShardDirectory open(Path path) throws IOException {
     var segments = new ArrayList<SegmentName>();

@@ -6,7 +6,6 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardStatistics;
 import dev.convoy.index.ShardWriter;
-import dev.convoy.index.document.LogLineage;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
@@ -18,8 +17,11 @@ import dev.convoy.index.write.DocumentLookup;
 import dev.convoy.index.write.PrimaryWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HistorySlice;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.model.merge.RecordSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -80,7 +82,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   /** The sum of {@link #estimateIndexingCost} over the applied batches. */
   private volatile long appliedCost;
 
-  private record IdleSummary(long end, long digest, ShardStatistics statistics) {}
+  private record IdleSummary(
+      long end, long digest, ShardStatistics statistics, LogLineage lineage) {}
 
   private record Merge(List<Segment> sources, SegmentWriter.@Nullable Purge purge) {}
 
@@ -105,6 +108,12 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   public static ShardEngine open(Path directory, ShardId shardId, EngineResources resources)
       throws IOException {
     return new ShardEngine(shardId, ShardDirectory.open(directory), resources);
+  }
+
+  /** Like {@link #open}, without file system access. {@code directory} must not exist. */
+  public static ShardEngine createEmpty(
+      Path directory, ShardId shardId, EngineResources resources) {
+    return new ShardEngine(shardId, ShardDirectory.createEmpty(directory), resources);
   }
 
   @Override
@@ -141,18 +150,13 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public LogLineage getLineage() throws IOException {
-    // During an update the decoder is ahead of the applied end.
-    updateLock.lock();
-    try {
-      return readShard(shard -> shard.getDecoder().getLineage());
-    } finally {
-      updateLock.unlock();
-    }
+    IdleSummary summary = idleSummary;
+    return summary != null ? summary.lineage : readShard(LoadedShard::getLineage);
   }
 
   @Override
-  public byte[] readDefinitions(long fromSeqNo, long end) throws IOException {
-    return readShard(LoadedShard::getDecoder).readDefinitions(fromSeqNo, end);
+  public RecordSnapshot acquireRecords() throws IOException {
+    return acquireScopedSnapshot(lookupViews);
   }
 
   @Override
@@ -288,7 +292,10 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       if (isIdle && loadedShard != null) {
         idleSummary =
             new IdleSummary(
-                appliedEnd, loadedShard.getFlushedDigest(), loadedShard.computeStatistics());
+                appliedEnd,
+                loadedShard.getFlushedDigest(),
+                loadedShard.computeStatistics(),
+                loadedShard.getLineage());
         unloadShard();
       }
       return isIdle;
@@ -403,6 +410,9 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   private void checkNoApplyFailure() {
+    if (applyFailure instanceof UnsupportedFormatException unsupported) {
+      throw unsupported;
+    }
     if (applyFailure != null) {
       throw new MalformedRecordException(
           "shard " + shardId + " failed to apply the batch at " + appliedEnd, applyFailure);
@@ -462,6 +472,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
               frozen.history(),
               columns,
               0,
+              frozen.history().end(),
               frozen.tail().copyReplacedSeqNos(),
               frozen.decoderState());
       directory.prepareFirstSegment();

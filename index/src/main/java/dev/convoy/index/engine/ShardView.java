@@ -1,24 +1,36 @@
 package dev.convoy.index.engine;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.MergeSection;
 import dev.convoy.index.document.Operation;
+import dev.convoy.index.document.RecordFold;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.engine.column.TombstoneIndex;
 import dev.convoy.index.engine.segment.Segment;
+import dev.convoy.model.Branch;
 import dev.convoy.model.GeneratedId;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.DocumentRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.util.Bits;
@@ -40,9 +52,20 @@ final class ShardView {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile @Nullable IndexReader reader;
   private volatile @Nullable Object attachment;
+  private volatile @Nullable List<TombstoneIndex> tombstones;
 
   /** A segment or tail. Its columns lack {@code purgedCount} deleted documents. */
-  record Leaf(History history, ColumnSet columns, int purgedCount) {}
+  record Leaf(History history, ColumnSet columns, int purgedCount) {
+    boolean hasTombstones() {
+      return history.operationCount() > columns.getDocumentCount() + purgedCount;
+    }
+
+    TombstoneIndex loadTombstones() {
+      return columns instanceof Segment segment
+          ? segment.getTombstones()
+          : TombstoneIndex.build(history);
+    }
+  }
 
   /** {@code leaves} are in sequence number order. */
   ShardView(ShardId shardId, List<Leaf> leaves, ShardCapture capture) {
@@ -111,9 +134,47 @@ final class ShardView {
     return operation;
   }
 
+  private Operation readOperation(long seqNo) {
+    return readOperation(getHistory(seqNo), seqNo);
+  }
+
   private GeneratedId createGeneratedId(History history, long seqNo) {
-    History.Origin origin = history.getOrigin(seqNo);
-    return new GeneratedId(shardId, origin.epoch(), origin.term(), seqNo);
+    History.Origin header = history.getOrigin(seqNo);
+    Branch branch =
+        header.epoch() == 0
+            ? capture.getDecoder().getLineage().getBranch(seqNo)
+            : new Branch(header.epoch(), header.term());
+    return new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo);
+  }
+
+  private List<TombstoneIndex> getTombstones() {
+    List<TombstoneIndex> result = tombstones;
+    if (result == null) {
+      result = leaves.stream().filter(Leaf::hasTombstones).map(Leaf::loadTombstones).toList();
+      tombstones = result;
+    }
+    return result;
+  }
+
+  /** Returns, lazily, what {@link RecordFold} needs. {@code liveSeqNo} may be -1. */
+  private Iterator<Operation> iterateOperations(String id, long liveSeqNo) {
+    LongStream.Builder seqNos = LongStream.builder();
+    for (long seqNo = liveSeqNo; seqNo >= 0; ) {
+      seqNos.add(seqNo);
+      Operation operation = readOperation(seqNo);
+      boolean isUpdate = operation.readMergeSection() instanceof MergeSection.Update;
+      seqNo = isUpdate ? operation.replacedSeqNo() : Operation.NO_SEQ_NO;
+    }
+    long key = TombstoneIndex.computeKey(id);
+    // The replaced document gives a tombstone its timestamp.
+    getTombstones().stream()
+        .flatMapToLong(index -> index.listCandidates(key))
+        .mapToObj(this::readOperation)
+        .filter(operation -> id.equals(operation.id()))
+        .forEach(operation -> seqNos.add(operation.seqNo()).add(operation.replacedSeqNo()));
+    return Arrays.stream(seqNos.build().filter(seqNo -> seqNo >= 0).sorted().toArray())
+        .mapToObj(this::readOperation)
+        .iterator();
   }
 
   private boolean isLive(GeneratedId id) {
@@ -166,6 +227,36 @@ final class ShardView {
     @Override
     public long getEnd() {
       return end;
+    }
+
+    @Override
+    public LogLineage getLineage() {
+      return capture.getLineage();
+    }
+
+    @Override
+    public DocumentRecord findRecord(String id) {
+      return RecordFold.applyOperations(
+          DocumentRecord.createAbsent(id),
+          iterateOperations(id, findSeqNo(id)),
+          capture.getLineage(),
+          capture.getDecoder());
+    }
+
+    @Override
+    public Collection<String> listIds(RecordBatch records) {
+      var ids = new LinkedHashSet<String>();
+      for (RecordCursor record = records.openCursor(); record.next(); ) {
+        Branch branch = capture.getLineage().getBranch(record);
+        Operation.forEachInRecord(
+            record,
+            operation -> {
+              if (operation.hasDocumentId() && !deletions.contains(operation.seqNo())) {
+                ids.add(operation.resolveId(shardId, branch));
+              }
+            });
+      }
+      return ids;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.convoy.index.write;
 
 import dev.convoy.index.ShardSnapshot.StoredDocument;
+import dev.convoy.index.ShardStatistics;
+import dev.convoy.model.merge.RecordSnapshot;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -11,4 +13,8 @@ public interface DocumentLookup {
 
   /** Returns the live document with this explicit or generated id. */
   @Nullable StoredDocument findDocument(String id) throws IOException;
+
+  RecordSnapshot acquireRecords() throws IOException;
+
+  ShardStatistics getStatistics() throws IOException;
 }

@@ -3,39 +3,79 @@ package dev.convoy.index.write;
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordEncoder;
+import dev.convoy.index.document.RecordFold;
+import dev.convoy.model.Branch;
 import dev.convoy.model.GeneratedId;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.DocumentView;
+import dev.convoy.model.merge.RecordSnapshot;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Finds documents by id in the records that were prepared but not applied, then in the index. */
+/** A primary's log: the records that were prepared but not applied, on top of the index. */
 final class PreparedDocuments {
   private final ShardId shardId;
   private final RecordEncoder encoder;
   private final DocumentLookup applied;
   private final NavigableMap<Long, RecordBatch> recordsByFirstSeqNo = new TreeMap<>();
 
-  /** The last operation on each explicit id, in sequence number order. */
+  /** The last put or delete of each explicit id, in sequence number order. */
   private final SequencedMap<String, Long> seqNosById = new LinkedHashMap<>();
 
-  PreparedDocuments(ShardId shardId, RecordEncoder encoder, DocumentLookup applied) {
+  private LogLineage lineage;
+
+  PreparedDocuments(
+      ShardId shardId, RecordEncoder encoder, DocumentLookup applied, LogLineage lineage) {
+    this.lineage = lineage;
     this.shardId = shardId;
     this.encoder = encoder;
     this.applied = applied;
   }
 
-  void addRecord(RecordBatch record) {
-    recordsByFirstSeqNo.put(record.firstSeqNo(), record);
+  LogLineage getLineage() {
+    return lineage;
   }
 
-  void addOperation(@Nullable String explicitId, long seqNo) {
-    if (explicitId != null) {
+  /** Adds a record that raises no marks. The caller adds its operations. */
+  void addRecord(RecordBatch record) {
+    recordsByFirstSeqNo.put(record.firstSeqNo(), record);
+    RecordCursor cursor = record.openCursor();
+    cursor.next();
+    lineage = lineage.addRecord(cursor);
+  }
+
+  /** Adds the records of a merge, with their operations and marks. */
+  void addMergedRecords(RecordBatch records) {
+    for (RecordCursor record = records.openCursor(); record.next(); ) {
+      addRecord(record.copyRecord());
+      Operation.forEachInRecord(
+          record,
+          operation -> {
+            addOperation(operation.kind(), operation.id(), operation.seqNo());
+            lineage = operation.raiseMarks(lineage);
+          });
+    }
+  }
+
+  void addMarks(HighWaterMarks marks) {
+    lineage = lineage.addMarks(marks);
+  }
+
+  void addOperation(Operation.Kind kind, @Nullable String explicitId, long seqNo) {
+    if (explicitId != null && kind != Operation.Kind.NOOP) {
       seqNosById.putLast(explicitId, seqNo);
     }
   }
@@ -60,6 +100,41 @@ final class PreparedDocuments {
     return document != null && document.id().equals(id) ? document : applied.findDocument(id);
   }
 
+  /** Returns the records of {@code snapshot} after the prepared operations that it lacks. */
+  DocumentView createView(RecordSnapshot snapshot) {
+    Map<String, List<Operation>> operationsById = new HashMap<>();
+    for (RecordBatch batch : recordsByFirstSeqNo.tailMap(snapshot.getLineage().getEnd()).values()) {
+      RecordCursor record = batch.openCursor();
+      record.next();
+      Branch branch = lineage.getBranch(record);
+      Operation.forEachInRecord(
+          record,
+          operation -> {
+            if (operation.hasDocumentId()) {
+              operationsById
+                  .computeIfAbsent(operation.resolveId(shardId, branch), _ -> new ArrayList<>())
+                  .add(
+                      new Operation().readAt(batch.bytes(), operation.offset(), operation.seqNo()));
+            }
+          });
+    }
+    return new DocumentView() {
+      @Override
+      public LogLineage getLineage() {
+        return lineage;
+      }
+
+      @Override
+      public DocumentRecord findRecord(String id) {
+        return RecordFold.applyOperations(
+            snapshot.findRecord(id),
+            operationsById.getOrDefault(id, List.of()).iterator(),
+            lineage,
+            encoder);
+      }
+    };
+  }
+
   /** Returns null unless {@code seqNo} is a prepared operation that writes a document. */
   private @Nullable StoredDocument readDocument(long seqNo) {
     var entry = recordsByFirstSeqNo.floorEntry(seqNo);
@@ -76,10 +151,11 @@ final class PreparedDocuments {
     if (operation.kind() != Operation.Kind.INDEX) {
       return null;
     }
+    Branch branch = lineage.getBranch(record);
     return new StoredDocument(
-        operation.resolveId(shardId, record),
+        operation.resolveId(shardId, branch),
         seqNo,
-        record.term(),
+        branch.incarnation(),
         operation.version(),
         encoder.readSource(operation));
   }

@@ -1,22 +1,20 @@
 package dev.convoy.index.write;
 
 import dev.convoy.index.ShardSnapshot.StoredDocument;
+import dev.convoy.index.ShardStatistics;
 import dev.convoy.index.ShardWriter;
-import dev.convoy.index.ShardWriter.MappingUpdateRequired;
-import dev.convoy.index.ShardWriter.Preparation;
-import dev.convoy.index.ShardWriter.Prepared;
-import dev.convoy.index.document.Operation;
+import dev.convoy.index.document.MergeSection;
 import dev.convoy.index.document.Operation.Kind;
-import dev.convoy.index.document.Origin;
 import dev.convoy.index.document.ParsedDocument;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.document.RecordEncoder;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.Branch;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.GeneratedId;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
-import dev.convoy.model.RecordCursor;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
@@ -24,11 +22,15 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.WriteResult.Failure;
 import dev.convoy.model.WriteResult.Outcome;
 import dev.convoy.model.WriteResult.Success;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,22 +43,39 @@ public final class PrimaryWriter implements ShardWriter {
       new Failure(
           new ConvoyException(ErrorCode.INDEX_ROLLED_OVER, "the backing index was rolled over"));
 
+  private static final Failure RECORD_FULL =
+      new Failure(
+          new ConvoyException(ErrorCode.RECORD_FULL, "the updated sources exceed one record"));
+
+  /** Bounds a record, because a small update can rewrite a large source. */
+  private static final int MAX_UPDATED_SOURCE_BYTES = 4 << 20;
+
   private final ShardId shardId;
-  private final long epoch;
-  private final long term;
+  private final DocumentLookup lookup;
   private final RecordEncoder encoder;
   private final PreparedDocuments preparedDocuments;
-  private long preparedEnd;
+  private Branch branch;
 
   /** {@code decoder} must have scanned exactly the applied records. */
   public PrimaryWriter(
       ShardId shardId, long epoch, long term, RecordDecoder decoder, DocumentLookup lookup) {
     this.shardId = shardId;
-    this.epoch = epoch;
-    this.term = term;
+    this.branch = new Branch(epoch, term);
+    this.lookup = lookup;
     this.encoder = new RecordEncoder(decoder);
-    this.preparedDocuments = new PreparedDocuments(shardId, encoder, lookup);
-    this.preparedEnd = lookup.getAppliedEnd();
+    this.preparedDocuments = new PreparedDocuments(shardId, encoder, lookup, decoder.getLineage());
+  }
+
+  @Override
+  public boolean enterBranch(Branch newBranch) {
+    boolean isAllowed = getLineage().allowsBranch(newBranch);
+    branch = isAllowed ? newBranch : branch;
+    return isAllowed;
+  }
+
+  @Override
+  public LogLineage getLineage() {
+    return preparedDocuments.getLineage();
   }
 
   @Override
@@ -66,7 +85,10 @@ public final class PrimaryWriter implements ShardWriter {
     var results = new ArrayList<WriteResult>(items.size());
     for (WriteItem item : items) {
       try {
-        results.add(planItem(plan, item, index));
+        results.add(
+            plan.updatedSourceBytes > MAX_UPDATED_SOURCE_BYTES
+                ? RECORD_FULL
+                : planItem(plan, item, index));
       } catch (ConvoyException e) {
         results.add(new Failure(e));
       }
@@ -79,7 +101,7 @@ public final class PrimaryWriter implements ShardWriter {
 
   @Override
   public List<WriteResult> recoverResults(RecordBatch record, List<WriteItem> items) {
-    List<WriteResult> results = RecordResults.recoverResults(record);
+    List<WriteResult> results = RecordResults.recoverResults(record, getLineage());
     if (results.size() != items.size()) {
       throw new IllegalStateException(
           "the record at seqNo %d of shard %s has %d results, but the retry has %d items"
@@ -89,53 +111,25 @@ public final class PrimaryWriter implements ShardWriter {
   }
 
   @Override
-  public Prepared prepareFastForward(RecordBatch records) {
-    if (records.firstSeqNo() != preparedEnd) {
+  public Preparation prepareMerge(Consumer<MergeWriter> step, IndexInfo index) throws IOException {
+    RecordPlan plan = startPlan(index);
+    MergePlan merge;
+    try (RecordSnapshot snapshot = lookup.acquireRecords()) {
+      merge = new MergePlan(plan, index, preparedDocuments.createView(snapshot));
+      step.accept(merge);
+    }
+    if (merge.isDiscarded()) {
       return new Prepared(null, List.of());
     }
-    preparedDocuments.removeApplied();
-    encoder.skipRecords(records);
-    for (RecordCursor record = records.openCursor(); record.next(); ) {
-      preparedDocuments.addRecord(record.copyRecord());
-      Operation.forEachInRecord(
-          record, operation -> preparedDocuments.addOperation(operation.id(), operation.seqNo()));
+    RecordBatch records = merge.getUnchangedRecords();
+    if (records != null) {
+      encoder.skipRecords(records);
+      preparedDocuments.addMergedRecords(records);
+      return new Prepared(records, List.of());
     }
-    preparedEnd = records.end();
-    return new Prepared(records, List.of());
-  }
-
-  @Override
-  public Preparation prepareReapply(
-      List<ForeignOperation> operations, Set<Origin> recordedConflicts, IndexInfo index)
-      throws IOException {
-    // Drops the encoder's statistics, so that the record depends on the log alone.
-    encoder.skipRecords(RecordBatch.empty(preparedEnd));
-    return planReapply(operations, recordedConflicts, index);
-  }
-
-  private Preparation planReapply(
-      List<ForeignOperation> operations, Set<Origin> recordedConflicts, IndexInfo index)
-      throws IOException {
-    RecordPlan plan = startPlan(index);
-    var results = new ArrayList<WriteResult>(operations.size());
-    boolean hasFailure = false;
-    for (ForeignOperation operation : operations) {
-      try {
-        results.add(
-            recordedConflicts.contains(operation.origin())
-                ? ReapplyRules.planNoop(plan, operation)
-                : ReapplyRules.planOperation(plan, operation));
-      } catch (ConvoyException conflict) {
-        results.add(new Failure(conflict));
-        hasFailure = true;
-      }
-    }
-    if (mapFieldsLocally(plan, index)) {
-      return planReapply(operations, recordedConflicts, index);
-    }
-    return hasFailure
-        ? new Prepared(null, results)
-        : finishPlan(plan, RequestId.INTERNAL, results, new byte[0]);
+    return mapFieldsLocally(plan, index)
+        ? prepareMerge(step, index)
+        : finishPlan(plan, RequestId.INTERNAL, List.of(), new byte[0]);
   }
 
   @Override
@@ -145,17 +139,34 @@ public final class PrimaryWriter implements ShardWriter {
 
   @Override
   public long getPreparedEnd() {
-    return preparedEnd;
+    return getLineage().getEnd();
   }
 
-  private RecordPlan startPlan(IndexInfo index) {
+  private RecordPlan startPlan(IndexInfo index) throws IOException {
     preparedDocuments.removeApplied();
-    return new RecordPlan(encoder, preparedDocuments, index, epoch, term, preparedEnd);
+    if (!branch.isInitialLevel()) {
+      encoder.setLevel(FeatureLevel.BRANCHES);
+    }
+    return new RecordPlan(encoder, preparedDocuments, index, branch, computeDocumentCapacity());
+  }
+
+  /** Returns a number of documents that can be added before Lucene refuses to read the shard. */
+  private long computeDocumentCapacity() throws IOException {
+    long end = getPreparedEnd();
+    if (end < IndexWriter.MAX_DOCS / 2) {
+      return IndexWriter.MAX_DOCS - end;
+    }
+    long unappliedCount = end - lookup.getAppliedEnd();
+    ShardStatistics statistics = lookup.getStatistics();
+    return IndexWriter.MAX_DOCS
+        - unappliedCount
+        - statistics.documentCount()
+        - statistics.deletedCount();
   }
 
   /**
-   * After a fast-forward the log can hold an object where the catalog has a leaf field. The catalog
-   * cannot take that object's new properties, so this shard maps them alone.
+   * After a region failover the log can hold an object where the catalog has a leaf field. The
+   * catalog cannot take that object's new properties, so this shard maps them alone.
    */
   private boolean mapFieldsLocally(RecordPlan plan, IndexInfo index) {
     Mapping required = plan.getRequiredMapping();
@@ -176,11 +187,7 @@ public final class PrimaryWriter implements ShardWriter {
     if (requiredMapping != null) {
       return new MappingUpdateRequired(requiredMapping.toJson());
     }
-    RecordBatch record = plan.encodeRecord(requestId, attachment);
-    if (record != null) {
-      preparedEnd = record.end();
-    }
-    return new Prepared(record, results);
+    return new Prepared(plan.encodeRecord(requestId, attachment), results);
   }
 
   private WriteResult planItem(RecordPlan plan, WriteItem item, IndexInfo index)
@@ -198,38 +205,55 @@ public final class PrimaryWriter implements ShardWriter {
     return switch (item.type()) {
       case CREATE, INDEX -> {
         var document = plan.parseSource(item.buffer(), item.sourceOffset(), item.sourceLength());
-        yield plan.addOperation(Kind.INDEX, id, current, document, null);
+        yield plan.addOperation(Kind.INDEX, id, current, document, 1, null);
       }
-      case UPDATE -> planUpdate(plan, item, current);
-      case DELETE -> plan.addOperation(Kind.DELETE, id, current, null, null);
+      case UPDATE -> planUpdate(plan, item, current, index);
+      case DELETE -> plan.addOperation(Kind.DELETE, id, current, null, 1, null);
     };
   }
 
-  private Success planUpdate(RecordPlan plan, WriteItem item, @Nullable StoredDocument current) {
+  /** A backing index logs an update as a put, so that removing a duplicate leaves no fragment. */
+  private Success planUpdate(
+      RecordPlan plan, WriteItem item, @Nullable StoredDocument current, IndexInfo index) {
     UpdateBody body = UpdateBody.parse(item);
     byte[] source = current == null ? body.getUpsertSource() : body.applyTo(current.source());
+    MergeSection section = null;
+    if (!branch.isInitialLevel() && index.getStream().isEmpty()) {
+      section = new MergeSection.Update(body.listPaths(current == null));
+    }
     if (source != null) {
       ParsedDocument document = plan.parseSource(source, 0, source.length);
-      return plan.addOperation(Kind.INDEX, item.id(), current, document, null);
+      plan.updatedSourceBytes += source.length;
+      return plan.addOperation(Kind.INDEX, item.id(), current, document, 1, section);
     }
     if (current == null) {
       throw new ConvoyException(
           ErrorCode.DOCUMENT_MISSING, "[" + item.id() + "]: document missing");
     }
+    if (!branch.isInitialLevel()) {
+      // A tail may hold an earlier write of other values, which this update must override.
+      plan.addNoop(current, section);
+    }
     return new Success(
-        Outcome.NOOP, epoch, current.primaryTerm(), current.seqNo(), current.version());
+        Outcome.NOOP, branch.epoch(), current.primaryTerm(), current.seqNo(), current.version());
   }
 
   private void checkNotReserved(String id) {
 
     GeneratedId generated = GeneratedId.parse(id, shardId.indexUuid());
-    if (generated != null
-        && (generated.epoch() > epoch
-            || (generated.epoch() == epoch
-                && generated.term() >= term
-                && generated.seqNo() >= preparedEnd))) {
+    if (generated != null && mayGenerateLater(generated)) {
       throw createValidationError("id [" + id + "] is reserved for a later generated id");
     }
+  }
+
+  private boolean mayGenerateLater(GeneratedId id) {
+    if (!branch.isInitialLevel()) {
+      return id.term() == branch.incarnation() && id.seqNo() >= getPreparedEnd();
+    }
+    return id.epoch() > branch.epoch()
+        || (id.epoch() == branch.epoch()
+            && id.term() >= branch.incarnation()
+            && id.seqNo() >= getPreparedEnd());
   }
 
   private static void checkPreconditions(
@@ -239,6 +263,9 @@ public final class PrimaryWriter implements ShardWriter {
           id, "document already exists (current version [" + current.version() + "])");
     }
     if (item.ifSeqNo() == WriteItem.UNCONDITIONAL
+        || (current == null
+            && item.type() == WriteItem.Type.UPDATE
+            && UpdateBody.parse(item).getUpsertSource() == null)
         || (current != null
             && current.seqNo() == item.ifSeqNo()
             && current.primaryTerm() == item.ifPrimaryTerm())) {

@@ -1,13 +1,16 @@
 package dev.convoy.index.write;
 
 import dev.convoy.index.ShardSnapshot.StoredDocument;
+import dev.convoy.index.document.MergeSection;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.OperationHeader;
-import dev.convoy.index.document.Origin;
 import dev.convoy.index.document.ParsedDocument;
 import dev.convoy.index.document.RecordEncoder;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.Branch;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteResult.Success;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,32 +31,38 @@ final class RecordPlan {
   private static final int ESTIMATED_OPERATION_BYTES = 64;
   private static final byte[] NO_ATTACHMENT = new byte[0];
 
+  /** The total length of the sources that the planned updates produce. */
+  long updatedSourceBytes;
+
   private final RecordEncoder encoder;
   private final PreparedDocuments preparedDocuments;
   private final IndexInfo index;
-  private final long epoch;
-  private final long term;
+  private final Branch branch;
   private final long firstSeqNo;
   private final Mapping initialMapping;
   private final List<PlannedOperation> operations = new ArrayList<>();
   private final Map<String, PlannedOperation> operationsById = new HashMap<>();
   private Mapping mapping;
+  private long documentCapacity;
 
   RecordPlan(
       RecordEncoder encoder,
       PreparedDocuments preparedDocuments,
       IndexInfo index,
-      long epoch,
-      long term,
-      long firstSeqNo) {
+      Branch branch,
+      long documentCapacity) {
     this.encoder = encoder;
     this.preparedDocuments = preparedDocuments;
     this.index = index;
-    this.epoch = epoch;
-    this.term = term;
-    this.firstSeqNo = firstSeqNo;
+    this.branch = branch;
+    this.documentCapacity = documentCapacity;
+    this.firstSeqNo = preparedDocuments.getLineage().getEnd();
     this.initialMapping = encoder.updateMapping(index);
     this.mapping = initialMapping;
+  }
+
+  Branch getBranch() {
+    return branch;
   }
 
   /** Returns the live document as of the planned operations. */
@@ -64,28 +74,39 @@ final class RecordPlan {
     return planned.document == null
         ? null
         : new StoredDocument(
-            id, planned.seqNo, term, planned.header.version(), planned.document.copySource());
+            id,
+            planned.seqNo,
+            branch.incarnation(),
+            planned.header.version(),
+            planned.document.copySource());
   }
 
   /** Validates a source, or throws a 400. */
   ParsedDocument parseSource(byte[] buffer, int offset, int length) {
+    if (documentCapacity <= 0) {
+      throw ConvoyException.illegalArgument(
+          "Number of documents in the shard cannot exceed [" + IndexWriter.MAX_DOCS + "]");
+    }
     return encoder.parseSource(buffer, offset, length, mapping, index);
   }
 
   /**
-   * Adds an operation.
+   * Adds a put or a delete.
    *
    * @param replaced the result of {@link #findDocument}
+   * @param minVersion the operation's version, unless that of {@code replaced} requires a higher
+   *     one
    */
   Success addOperation(
       Operation.Kind kind,
       @Nullable String id,
       @Nullable StoredDocument replaced,
       @Nullable ParsedDocument document,
-      @Nullable Origin origin) {
-    long version = replaced == null ? 1 : replaced.version() + 1;
+      long minVersion,
+      @Nullable MergeSection section) {
+    long version = Math.max(minVersion, replaced == null ? 1 : replaced.version() + 1);
     long replacedSeqNo = replaced == null ? Operation.NO_SEQ_NO : replaced.seqNo();
-    var header = new OperationHeader(kind, id, version, replacedSeqNo, origin);
+    var header = new OperationHeader(kind, id, version, replacedSeqNo, section);
     var operation = new PlannedOperation(firstSeqNo + operations.size(), header, document);
     operations.add(operation);
     if (id != null) {
@@ -93,9 +114,26 @@ final class RecordPlan {
     }
     if (document != null) {
       mapping = document.getMapping();
+      documentCapacity--;
     }
     return new Success(
-        RecordResults.deriveOutcome(kind, replacedSeqNo), epoch, term, operation.seqNo, version);
+        RecordResults.deriveOutcome(kind, replacedSeqNo),
+        branch.epoch(),
+        branch.incarnation(),
+        operation.seqNo,
+        version);
+  }
+
+  /** Adds an operation that leaves {@code document} its sequence number and version. */
+  void addNoop(@Nullable StoredDocument document, @Nullable MergeSection section) {
+    var header =
+        new OperationHeader(
+            Operation.Kind.NOOP,
+            document == null ? null : document.id(),
+            document == null ? 1 : document.version(),
+            Operation.NO_SEQ_NO,
+            section);
+    operations.add(new PlannedOperation(firstSeqNo + operations.size(), header, null));
   }
 
   /** Returns the mapping with the operations' dynamic fields, or null if they add none. */
@@ -116,9 +154,15 @@ final class RecordPlan {
           operation.document,
           operation.seqNo == firstSeqNo ? attachment : NO_ATTACHMENT,
           body);
-      preparedDocuments.addOperation(operation.header.id(), operation.seqNo);
+      preparedDocuments.addOperation(
+          operation.header.kind(), operation.header.id(), operation.seqNo);
+      if (operation.header.mergeSection() instanceof MergeSection.Marks(HighWaterMarks marks)) {
+        preparedDocuments.addMarks(marks);
+      }
     }
-    var record = RecordBatch.ofRecord(firstSeqNo, operations.size(), epoch, term, requestId, body);
+    var record =
+        RecordBatch.ofNextRecord(
+            preparedDocuments.getLineage(), operations.size(), branch, requestId, body);
     preparedDocuments.addRecord(record);
     return record;
   }

@@ -1,9 +1,11 @@
 package dev.convoy.index.write;
 
 import dev.convoy.index.document.Operation;
+import dev.convoy.model.Branch;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.WriteResult;
@@ -14,9 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Rebuilds a request's results from its record. Logged items have theirs in their operations. The
- * record's attachment holds the others (failures and no-ops), because they depended on a state that
- * no longer exists when a retry arrives.
+ * Rebuilds a request's results from its record. Puts and deletes have theirs in their operations.
+ * The record's attachment holds the others (failures and no-ops), because they depended on a state
+ * that no longer exists when a retry arrives.
  */
 final class RecordResults {
   private RecordResults() {}
@@ -46,20 +48,24 @@ final class RecordResults {
     return output.toByteArray();
   }
 
-  static List<WriteResult> recoverResults(RecordBatch record) {
+  static List<WriteResult> recoverResults(RecordBatch record, LogLineage lineage) {
     RecordCursor cursor = record.openCursor();
     cursor.next();
+    Branch branch = lineage.getBranch(cursor);
     var logged = new ArrayList<WriteResult>();
     Operation.forEachInRecord(
         cursor,
-        operation ->
+        operation -> {
+          if (operation.kind() != Operation.Kind.NOOP) {
             logged.add(
                 new Success(
                     deriveOutcome(operation.kind(), operation.replacedSeqNo()),
-                    cursor.epoch(),
-                    cursor.term(),
+                    branch.epoch(),
+                    branch.incarnation(),
                     operation.seqNo(),
-                    operation.version())));
+                    operation.version()));
+          }
+        });
     var first = new Operation().readAt(cursor.array(), cursor.bodyOffset(), cursor.firstSeqNo());
     var results = new ArrayList<WriteResult>();
     int loggedIndex = 0;
@@ -67,7 +73,7 @@ final class RecordResults {
       int loggedCount = input.readVarInt();
       results.addAll(logged.subList(loggedIndex, loggedIndex + loggedCount));
       loggedIndex += loggedCount;
-      results.add(readUnloggedResult(input, cursor.epoch()));
+      results.add(readUnloggedResult(input, branch.epoch()));
     }
     results.addAll(logged.subList(loggedIndex, logged.size()));
     return results;

@@ -5,6 +5,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.SourceObject;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.merge.FieldPath;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,11 @@ final class UpdateBody {
   /** Returns the source to index if the document does not exist, or null if that is an error. */
   byte @Nullable [] getUpsertSource() {
     return upsert == null ? null : upsert.toBytes();
+  }
+
+  /** Returns the paths that the update sets. An upsert sets those of its whole source. */
+  List<FieldPath> listPaths(boolean isUpsert) {
+    return FieldPath.listPaths(isUpsert && upsert != null ? upsert : changes);
   }
 
   /** Returns the merged source, or null if the update is a detected no-op. */

@@ -3,6 +3,7 @@ package dev.convoy.index.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.index.ShardSnapshot.StoredDocument;
+import dev.convoy.index.ShardStatistics;
 import dev.convoy.index.ShardWriter.MappingUpdateRequired;
 import dev.convoy.index.ShardWriter.Preparation;
 import dev.convoy.index.ShardWriter.Prepared;
@@ -12,14 +13,18 @@ import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.document.WordSequence;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -157,6 +162,35 @@ public final class InMemoryShard implements DocumentLookup {
     return liveDocuments.get(id);
   }
 
+  @Override
+  public RecordSnapshot acquireRecords() {
+    LogLineage lineage = decoder.getLineage();
+    return new RecordSnapshot() {
+      @Override
+      public LogLineage getLineage() {
+        return lineage;
+      }
+
+      @Override
+      public DocumentRecord findRecord(String id) {
+        throw new UnsupportedOperationException("records with origins need the engine");
+      }
+
+      @Override
+      public Collection<String> listIds(RecordBatch records) {
+        return liveDocuments.keySet();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public ShardStatistics getStatistics() {
+    return new ShardStatistics(liveDocuments.size(), 0, 0, 0);
+  }
+
   Prepared prepareWithMappingUpdates(ThrowingSupplier<Preparation> attempt) {
     Preparation preparation = Assertions.assertDoesNotThrow(attempt);
     if (preparation instanceof MappingUpdateRequired(String mappingJson)) {
@@ -177,7 +211,7 @@ public final class InMemoryShard implements DocumentLookup {
   private void applyOperation(RecordCursor record, Operation operation) {
     long seqNo = operation.seqNo();
     operations.add(new Operation().readAt(record.array(), operation.offset(), seqNo));
-    String id = operation.resolveId(SHARD_ID, record);
+    String id = operation.resolveId(SHARD_ID, decoder.getLineage().getBranch(record));
     StoredDocument replaced =
         switch (operation.kind()) {
           case INDEX ->

@@ -144,7 +144,8 @@ class PrimaryWriterTest {
     RecordBatch tail = formerLeader.prepare(createItem(CREATE, "a", "{'f':{'x':1}}")).record();
     shard.putMapping(toJson("{'properties':{'f':{'type':'long'},'e':{'type':'long'}}}"));
 
-    shard.writer.prepareFastForward(tail);
+    shard.prepareWithMappingUpdates(
+        () -> shard.writer.prepareMerge(merge -> merge.appendUnchanged(tail), shard.index));
     Prepared update = shard.prepare(createItem(UPDATE, "a", "{'doc':{'f':{'y':2},'e':3}}"));
     shard.apply(tail);
     shard.apply(update.record());

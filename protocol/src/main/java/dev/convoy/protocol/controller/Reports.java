@@ -30,9 +30,18 @@ final class Reports {
       case COMMIT -> transaction.putShard(shard.setCommit(report.getCommit()));
       case TAIL_RECOVERY_STARTED ->
           TailSources.recordRecoveryStart(transaction, current, report.getTailRecoveryStarted());
-      case TAIL_RECOVERED -> TailSources.remove(transaction, current, report.getTailRecovered());
+      
       case WRITTEN_AFTER_DELETION ->
           PendingDeletions.applyReport(transaction, current, report.getWrittenAfterDeletion());
+      case TAIL_RECOVERED -> {
+        if (report.getReportRound()
+            == MemberReports.getRound(transaction.getCluster(), report.getTailRecovered())) {
+          TailSources.recordRecovered(
+              transaction, current, report.getTailRecovered(), report.getLackingEpochsList());
+        }
+      }
+      case OBSERVED_INCARNATION ->
+          Incarnations.observeIncarnation(transaction, report.getObservedIncarnation());
       case KIND_NOT_SET ->
           throw ConvoyException.illegalArgument("the shard report has no known kind");
     }

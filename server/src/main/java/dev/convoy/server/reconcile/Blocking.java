@@ -1,5 +1,8 @@
 package dev.convoy.server.reconcile;
 
+import com.google.protobuf.Message;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -21,6 +24,10 @@ final class Blocking {
           }
         },
         Thread::startVirtualThread);
+  }
+
+  static byte[] sendRequest(Transport transport, String address, Action action, Message request) {
+    return transport.request(address, action, request.toByteArray(), REQUEST_TIMEOUT).join();
   }
 
   @FunctionalInterface

@@ -1,17 +1,41 @@
 package dev.convoy.server.reconcile;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.Origin;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.RecordSnapshot;
+import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.merge.Conflict;
+import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.write.BulkItem;
+import dev.convoy.server.write.WriteCoordinator;
+import dev.convoy.server.write.WriteOptions;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes conflicts to a searchable data stream, which replicates like any other. */
@@ -30,38 +54,143 @@ final class ConflictStream {
          "source": {"type": "text"}}}}}
       """;
 
-  private ConflictStream() {}
+  private static final int PAGE_BYTES = 64 << 10;
+
+  /**
+   * Shard, epoch, sequence number, incarnation, key and part. The first release had no incarnation
+   * or key.
+   */
+  private static final Pattern ENTRY_ID =
+      Pattern.compile(
+          "(\\p{XDigit}{16}-\\d{1,9})-(\\d{1,18})-(\\d{1,18})(?:-(\\d{1,18})-\\p{XDigit}+)?-\\d+");
+
+  private final MetadataService metadata;
+  private final WriteCoordinator coordinator;
+  private final LongAdder conflictCount = new LongAdder();
+
+  ConflictStream(MetadataService metadata, WriteCoordinator coordinator, MonitorRegistry monitor) {
+    this.metadata = metadata;
+    this.coordinator = coordinator;
+    monitor.addCounter("convoy.merge.conflicts", conflictCount::sum);
+  }
+
+  static List<ShardPlacement> listShards(ClusterState state) {
+    var shards = new ArrayList<ShardPlacement>();
+    for (long uuid :
+        state.streams().getOrDefault(NAME, StreamInfo.getDefaultInstance()).getIndexUuidsList()) {
+      for (int shard = 0;
+          shard < requireNonNull(state.indices().get(uuid)).getShardCount();
+          shard++) {
+        shards.add(requireNonNull(state.shards().get(new ShardId(uuid, shard))));
+      }
+    }
+    return shards;
+  }
+
+  /** Returns the entries below {@code end}, without sources. The key of each is its document id. */
+  static List<Conflict> readEntries(ShardContents contents, long end) throws IOException {
+    var entries = new ArrayList<Conflict>();
+    try (RecordSnapshot snapshot = contents.acquireRecords()) {
+      for (long seqNo = 0; seqNo < end; ) {
+        RecordBatch page = contents.readPage(seqNo, PAGE_BYTES).batch();
+        for (String id : snapshot.listIds(page)) {
+          Matcher parts = ENTRY_ID.matcher(id);
+          DocumentRecord record = snapshot.findRecord(id);
+          if (parts.matches() && record.isLive()) {
+            entries.add(parseEntry(parts, record));
+          }
+        }
+        seqNo = page.end();
+      }
+    }
+    return entries;
+  }
+
+  /** Deletes results of {@link #readEntries} from their backing index. */
+  void deleteEntries(IndexInfo index, List<Conflict> entries) {
+    writeItems(
+        entries.stream()
+            .map(
+                entry ->
+                    createItem(index.getName(), WriteItem.Type.DELETE, entry.key(), new byte[0]))
+            .toList());
+  }
 
   /** Returns once the conflicts are committed. Recording a conflict again changes nothing. */
-  static void recordConflicts(NodeServices node, List<Conflict> conflicts) {
+  void recordConflicts(List<Conflict> found) {
+    ClusterState state = metadata.getState();
+    // Two leaders' entries of one conflict differ only in the time at which each found it.
+    List<Conflict> conflicts =
+        found.stream()
+            .filter(conflict -> !getIndex(state, conflict).getStream().equals(NAME))
+            .toList();
     if (conflicts.isEmpty()) {
       return;
     }
-    ClusterState state = node.metadata().getState();
     if (state.findResource(Resource.Kind.INDEX_TEMPLATE, NAME) == null) {
       var template =
           Resource.newBuilder()
               .setKind(Resource.Kind.INDEX_TEMPLATE)
               .setName(NAME)
               .setJson(TEMPLATE);
-      node.submitCommand(Command.newBuilder().setPutResource(template));
+      metadata.submit(Command.newBuilder().setPutResource(template).build()).join();
     }
     var items = new ArrayList<BulkItem>();
     conflicts.forEach(conflict -> addEntries(state, conflict, items));
-    node.writeItems(items);
+    writeItems(items);
+    conflictCount.add(conflicts.size());
   }
 
-  private static void addEntries(ClusterState state, Conflict conflict, List<BulkItem> items) {
-    String source = new String(conflict.source(), UTF_8);
+  /** Writes like a client. Throws any failure but a version conflict. */
+  private void writeItems(List<BulkItem> items) {
+    coordinator.write(items, new WriteOptions(Blocking.REQUEST_TIMEOUT, false, _ -> true)).join();
+    for (BulkItem item : items) {
+      if (item.getResult() instanceof WriteResult.Failure(var error)
+          && !error.hasCode(ErrorCode.VERSION_CONFLICT)) {
+        throw error;
+      }
+    }
+  }
+
+  private static Conflict parseEntry(Matcher id, DocumentRecord entry) {
+    var branch =
+        new Branch(
+            Long.parseLong(id.group(2)),
+            Long.parseLong(Objects.requireNonNullElse(id.group(4), "0")));
+    String documentId = Json.MAPPER.readTree(entry.source().toByteArray()).path("id").asString("");
+    return new Conflict(
+        ShardId.parse(id.group(1)),
+        documentId,
+        new Origin(branch, Long.parseLong(id.group(3))),
+        entry.id(),
+        ByteString.EMPTY,
+        "");
+  }
+
+  /** Returns the index under whose name users know the document. */
+  private static IndexInfo getIndex(ClusterState state, Conflict conflict) {
     IndexInfo index =
         state
             .indices()
             .getOrDefault(conflict.shardId().indexUuid(), IndexInfo.getDefaultInstance());
+    return state.indices().getOrDefault(index.getMergedInto(), index);
+  }
+
+  private static BulkItem createItem(String target, WriteItem.Type type, String id, byte[] source) {
+    return new BulkItem(
+        target,
+        new WriteItem(
+            type, id, WriteItem.UNCONDITIONAL, WriteItem.UNCONDITIONAL, source, 0, source.length));
+  }
+
+  private static void addEntries(ClusterState state, Conflict conflict, List<BulkItem> items) {
+    String source = conflict.source().toStringUtf8();
+    Origin version = conflict.version();
     ObjectNode entry =
         Json.MAPPER
             .createObjectNode()
             .put("@timestamp", Instant.now().toString())
-            .put("index", index.getName())
+            .put("index", getIndex(state, conflict).getName())
             .put("id", conflict.documentId())
             .put("action", source.isEmpty() ? "delete" : "index")
             .put("reason", conflict.reason());
@@ -71,18 +200,17 @@ final class ConflictStream {
       entry.put(
           "source", source.substring(start, Math.min(source.length(), start + MAX_PART_CHARS)));
       byte[] json = Json.MAPPER.writeValueAsBytes(entry);
-      String id = conflict.shardId() + "-" + conflict.key() + "-" + part;
-      items.add(
-          new BulkItem(
-              NAME,
-              new WriteItem(
-                  WriteItem.Type.CREATE,
-                  id,
-                  WriteItem.UNCONDITIONAL,
-                  WriteItem.UNCONDITIONAL,
-                  json,
-                  0,
-                  json.length)));
+      String id =
+          Stream.of(
+                  conflict.shardId(),
+                  version.branch().epoch(),
+                  version.seqNo(),
+                  version.branch().incarnation(),
+                  conflict.key(),
+                  part)
+              .map(String::valueOf)
+              .collect(Collectors.joining("-"));
+      items.add(createItem(NAME, WriteItem.Type.CREATE, id, json));
     }
   }
 }

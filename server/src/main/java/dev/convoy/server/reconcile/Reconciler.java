@@ -1,22 +1,27 @@
 package dev.convoy.server.reconcile;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.Message;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.model.proto.PrimaryLookupRequest;
+import dev.convoy.model.proto.RecordRequest;
+import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
-import dev.convoy.protocol.controller.RoleChanges;
+import dev.convoy.protocol.merge.RecordLookup;
+import dev.convoy.protocol.merge.Rollback;
+import dev.convoy.protocol.merge.TailExport;
+import dev.convoy.protocol.merge.TailRecovery;
+import dev.convoy.protocol.merge.TailTask;
 import dev.convoy.server.copy.Corruption;
 import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.metadata.MetadataService;
-import dev.convoy.server.reconcile.TailRecovery.Task;
+import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Peer;
@@ -29,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -46,13 +52,22 @@ public final class Reconciler implements Closeable {
   private static final int MAX_BACKOFF_DOUBLINGS = 7;
   private static final int ATTEMPTS_PER_WARNING = 16;
 
+  private static final long ERASURE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Erasure pauses for this multiple of its last duration, up to a maximum. */
+  private static final int ERASURE_PAUSE_FACTOR = 20;
+
+  private static final long MAX_ERASURE_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
   private final String nodeName;
   private final NodeServices node;
+  private final Executor executor;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_RECOVERIES, true);
   private final Set<ShardId> runningShards = new HashSet<>();
   private volatile boolean isClosed;
 
-  private Reconciler(String nodeName, NodeServices node) {
+  private Reconciler(String nodeName, NodeServices node, Executor executor) {
+    this.executor = executor;
     this.nodeName = nodeName;
     this.node = node;
   }
@@ -62,9 +77,14 @@ public final class Reconciler implements Closeable {
       MetadataService metadata,
       ShardService shards,
       Transport transport,
-      WriteCoordinator coordinator) {
-    var node = new NodeServices(metadata, shards, transport, coordinator);
-    var reconciler = new Reconciler(nodeName, node);
+      WriteCoordinator coordinator,
+      NodeExecutors executors,
+      MonitorRegistry monitor) {
+    var node =
+        new NodeServices(
+            metadata, shards, transport, new ConflictStream(metadata, coordinator, monitor));
+    var reconciler =
+        new Reconciler(nodeName, node, executors.createVirtualThreadExecutor("reconcile"));
     reconciler.registerHandler(
         Action.TAIL_FETCH,
         (_, bytes) -> reconciler.answerTailRequest(TailRequest.parseFrom(bytes)));
@@ -72,8 +92,9 @@ public final class Reconciler implements Closeable {
         Action.FORK_FETCH,
         (sender, bytes) -> reconciler.answerForkRequest(sender, ForkRequest.parseFrom(bytes)));
     reconciler.registerHandler(
-        Action.PRIMARY_LOOKUP,
-        (_, bytes) -> PrimaryLookup.answerRequest(node, PrimaryLookupRequest.parseFrom(bytes)));
+        Action.RECORD_LOOKUP,
+        (_, bytes) -> reconciler.answerRecordRequest(RecordRequest.parseFrom(bytes)));
+    reconciler.executor.execute(reconciler::eraseConflicts);
     metadata.addListener(reconciler::onStateChanged);
     ClusterState state = metadata.getState();
     reconciler.onStateChanged(state, state.toSnapshot());
@@ -92,20 +113,38 @@ public final class Reconciler implements Closeable {
       if (placement.getTailSourcesCount() > 0
           && !listTasks(state, shardId).isEmpty()
           && runningShards.add(shardId)) {
-        Thread.ofVirtual().name("reconcile-" + shardId).start(() -> recoverShard(shardId));
+        executor.execute(() -> recoverShard(shardId));
       }
     }
   }
 
+  private void eraseConflicts() {
+    var sweeper = new ConflictSweeper(nodeName, node);
+    while (!isClosed) {
+      long startNanos = System.nanoTime();
+      try {
+        sweeper.eraseEntries();
+      } catch (IOException | RuntimeException failure) {
+        LOGGER.debug("the erasure of conflict entries failed and is retried", failure);
+      }
+      long pauseNanos = ERASURE_PAUSE_FACTOR * (System.nanoTime() - startNanos);
+      LockSupport.parkNanos(
+          Math.clamp(pauseNanos, ERASURE_INTERVAL_NANOS, MAX_ERASURE_INTERVAL_NANOS));
+    }
+  }
+
   private void recoverShard(ShardId shardId) {
-    Map<Task, TailRecovery> recoveries = new HashMap<>();
-    List<Task> tasks = listTasksOrStop(shardId);
+    var host = new BlockingMergeHost(node);
+    Map<TailTask, TailRecovery> recoveries = new HashMap<>();
+    List<TailTask> tasks = listTasksOrStop(shardId);
     for (int attempt = 1; !tasks.isEmpty(); attempt++) {
       recoveries.keySet().retainAll(tasks);
-      for (Task task : tasks) {
+      for (TailTask task : tasks) {
         permits.acquireUninterruptibly();
         try {
-          recoveries.computeIfAbsent(task, _ -> new TailRecovery(node, task)).recoverTail();
+          TailRecovery recovery =
+              recoveries.computeIfAbsent(task, _ -> new TailRecovery(host, task));
+          host.runAttempt(() -> recovery.startAttempt(() -> {}));
         } catch (IOException | RuntimeException failure) {
           LOGGER
               .atLevel(attempt % ATTEMPTS_PER_WARNING == 0 ? Level.WARN : Level.DEBUG)
@@ -119,51 +158,30 @@ public final class Reconciler implements Closeable {
     }
   }
 
-  private synchronized List<Task> listTasksOrStop(ShardId shardId) {
-    List<Task> tasks = listTasks(node.metadata().getState(), shardId);
+  private synchronized List<TailTask> listTasksOrStop(ShardId shardId) {
+    List<TailTask> tasks = listTasks(node.metadata().getState(), shardId);
     if (tasks.isEmpty()) {
       runningShards.remove(shardId);
     }
     return tasks;
   }
 
-  private List<Task> listTasks(ClusterState state, ShardId shardId) {
-    ShardPlacement placement = state.shards().get(shardId);
-    if (isClosed || placement == null || !placement.getPrimary().equals(nodeName)) {
-      return List.of();
-    }
-    return placement.getTailSourcesList().stream()
-        .filter(
-            source ->
-                !source.getTransportAddress().isEmpty()
-                    || source.getCluster().equals(state.cluster().getName()))
-        .map(
-            source ->
-                new Task(
-                    shardId,
-                    state.cluster().getEpoch(),
-                    placement.getTerm(),
-                    source.getCluster(),
-                    source.getTransportAddress()))
-        .toList();
+  private List<TailTask> listTasks(ClusterState state, ShardId shardId) {
+    return isClosed ? List.of() : TailTask.listTasks(state, shardId, nodeName);
   }
 
   private TailResponse answerTailRequest(TailRequest request) throws IOException {
-    ClusterState state = node.metadata().getState();
-    if (state.cluster().getEpoch() != request.getEpoch()
-        || RoleChanges.isPending(state.cluster())) {
-      throw ConvoyException.shardUnavailable(
-          "the source has not finished entering epoch " + request.getEpoch());
-    }
-    PrimaryAccess primary = openPrimary(state, ShardId.fromKey(request.getKey()));
+    ShardId shardId = ShardId.fromKey(request.getKey());
+    LocalCopy copy = node.shards().findCopy(shardId);
     try {
-      return TailExport.readTail(primary.getIndex(), request);
+      return TailExport.answerRequest(new BlockingMergeHost(node), request);
     } catch (IOException | RuntimeException failure) {
-      primary.copy().reportFailure(failure);
+      if (copy == null || failure instanceof ConvoyException) {
+        throw failure;
+      }
+      copy.reportFailure(failure);
       // With several voters this copy is discarded, and another one answers the retry.
-      if (Corruption.isCauseOf(failure)
-          && requireNonNull(state.shards().get(primary.copy().getShardId())).getVotersCount()
-              == 1) {
+      if (Corruption.isCauseOf(failure) && getPlacement(shardId).getVotersCount() == 1) {
         return TailResponse.newBuilder().setCorruption(failure.toString()).build();
       }
       throw failure;
@@ -171,14 +189,22 @@ public final class Reconciler implements Closeable {
   }
 
   private Message answerForkRequest(Peer sender, ForkRequest request) throws IOException {
-    sender.followScope().checkIndex(node.metadata().getState(), request.getKey().getIndexUuid());
-    var primary = openPrimary(node.metadata().getState(), ShardId.fromKey(request.getKey()));
-    return PrefixRollback.findFork(primary.getIndex(), request);
+    ShardId shardId = ShardId.fromKey(request.getKey());
+    sender.followScope().checkIndex(node.metadata().getState(), shardId.indexUuid());
+    return Rollback.answerRequest(
+        new BlockingMergeHost(node).openPrimary(shardId, getPlacement(shardId).getTerm()), request);
   }
 
-  private PrimaryAccess openPrimary(ClusterState state, ShardId shardId) {
-    long term = state.shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance()).getTerm();
-    return PrimaryAccess.open(node.shards(), shardId, term);
+  private RecordResponse answerRecordRequest(RecordRequest request) throws IOException {
+    var host = new BlockingMergeHost(node);
+    return host.computeResult(responder -> RecordLookup.answerRequest(host, request, responder));
+  }
+
+  private ShardPlacement getPlacement(ShardId shardId) {
+    return node.metadata()
+        .getState()
+        .shards()
+        .getOrDefault(shardId, ShardPlacement.getDefaultInstance());
   }
 
   private void registerHandler(Action action, BlockingHandler handler) {

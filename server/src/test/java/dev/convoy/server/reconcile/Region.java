@@ -2,87 +2,144 @@ package dev.convoy.server.reconcile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.ShardEngine;
-import dev.convoy.model.Json;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.proto.ForkRequest;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.RecordRequest;
+import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
+import dev.convoy.protocol.merge.Conflict;
+import dev.convoy.protocol.merge.MergeHost;
+import dev.convoy.protocol.merge.RecordLookup;
+import dev.convoy.protocol.merge.Rollback;
+import dev.convoy.protocol.merge.TailExport;
+import dev.convoy.protocol.merge.TailRecovery;
+import dev.convoy.protocol.merge.TailTask;
 import dev.convoy.server.copy.WriterTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Function;
 
-/** One region's copy of a shard, with the real engine and writer but no replication. */
-final class Region implements Closeable {
+/** One region's copy of a shard, with the real engine, writer and merge but no replication. */
+final class Region implements MergeHost, Closeable {
   static final ShardId SHARD_ID = new ShardId(0x1234_5678_9ABCL, 0);
 
-  final List<Conflict> conflicts = new ArrayList<>();
+  final Map<String, Conflict> conflicts = new LinkedHashMap<>();
+  final ShardId shardId;
   ShardIndex index;
   long receivedBytes;
+  int receivedDocumentCount;
+  boolean delaysApply;
+
+  /** Runs before every effect of a merge, and interrupts the merge by throwing. */
+  Runnable faultInjector = () -> {};
 
   private final Path directory;
-  private IndexInfo catalogEntry = IndexInfo.getDefaultInstance();
+  private final ClusterInfo.Builder cluster = ClusterInfo.newBuilder();
+  private final Queue<Continuation> steps = new ArrayDeque<>();
+  private final List<RecordBatch> unappliedRecords = new ArrayList<>();
+  private IndexInfo catalogEntry;
   private ShardWriter writer;
+  private Region holder;
 
-  Region(Path directory) throws IOException {
+  Region(Path directory, ShardId shardId) throws IOException {
     this.directory = directory;
+    this.shardId = shardId;
     this.index = openEmptyIndex();
+    this.catalogEntry = IndexInfo.newBuilder().setUuid(shardId.indexUuid()).build();
   }
 
+  /** Leads at the initial feature level. */
   void startTerm(long epoch, long term) {
+    cluster.setEpoch(epoch);
     writer = index.openWriter(epoch, term);
   }
 
+  void startEpoch(long epoch) {
+    cluster.setFeatureLevel(FeatureLevel.BRANCHES.getNumber()).setIncarnation((1L << 50) + epoch);
+    startTerm(epoch, cluster.getIncarnation());
+  }
+
+  void mergeMapping(String json) {
+    Mapping merged = Mapping.parse(catalogEntry.getMappingJson()).mergeDynamic(Mapping.parse(json));
+    catalogEntry = catalogEntry.toBuilder().setMappingJson(merged.toJson()).build();
+  }
+
+  void applyPrepared() {
+    unappliedRecords.forEach(index::apply);
+    unappliedRecords.clear();
+  }
+
+  /** {@code source} has single quotes. */
   WriteResult write(WriteItem.Type type, String id, String source) {
-    byte[] bytes = source.getBytes(UTF_8);
+    byte[] bytes = source.replace('\'', '"').getBytes(UTF_8);
     var items = List.of(new WriteItem(type, id, -1, -1, bytes, 0, bytes.length));
     return runTask((taskWriter, entry) -> taskWriter.prepare(new RequestId(1, 1), items, entry))
         .getFirst();
   }
 
-  /** Returns the field {@code v} of the live document, or null if there is none. */
-  String findValue(String id) throws IOException {
+  /** Returns the source of the live document with single quotes, or null if there is none. */
+  String findSource(String id) throws IOException {
     try (ShardSnapshot snapshot = index.acquireSnapshot()) {
       long seqNo = snapshot.findSeqNo(id);
       return seqNo < 0
           ? null
-          : Json.MAPPER.readTree(snapshot.readDocument(seqNo).source()).path("v").asString();
+          : new String(snapshot.readDocument(seqNo).source(), UTF_8).replace('"', '\'');
     }
+  }
+
+  /** Returns the id and the source of each conflict entry. */
+  List<String> listConflicts() {
+    return conflicts.values().stream()
+        .map(
+            conflict -> conflict.documentId() + conflict.source().toStringUtf8().replace('"', '\''))
+        .toList();
   }
 
   long readDigest() throws IOException {
     return index.readHistory(index.getAppliedEnd(), 0).digestBefore();
   }
 
-  /** Rolls back and replays, then takes up to {@code recordCount} of the leader's records. */
+  /** Rolls back if necessary, then takes up to {@code recordCount} of the leader's records. */
   void follow(Region leader, int recordCount) throws IOException {
-    long fork = index.getLineage().findFork(leader.index.getLineage());
-    if (fork < index.getAppliedEnd()) {
-      ShardIndex prefix = openEmptyIndex();
-      PrefixRollback.copyPrefix(index, prefix, fork);
-      var request =
-          ForkRequest.newBuilder().setLineage(ByteString.copyFrom(index.getLineage().toBytes()));
-      new TailReplay(index, prefix)
-          .replayTail(
-              end ->
-                  countBytes(
-                      PrefixRollback.findFork(leader.index, request.setFromSeqNo(end).build())));
+    Rollback rollback =
+        Rollback.plan(
+            index, request -> countBytes(Rollback.answerRequest(leader.index, request.build())));
+    if (rollback != null) {
+      ShardIndex replacement = openEmptyIndex();
+      rollback.buildReplacement(
+          records -> {
+            replacement.apply(records);
+            return replacement;
+          });
       index.close();
-      index = prefix;
+      index = replacement;
     }
     for (int count = 0;
         count < recordCount && index.getAppliedEnd() < leader.index.getAppliedEnd();
@@ -91,34 +148,78 @@ final class Region implements Closeable {
     }
   }
 
-  /** {@code faultInjector} runs before every effect, and interrupts the import by throwing. */
-  void importTail(Region source, Runnable faultInjector) throws IOException {
-    var effects =
-        new TailImport.Effects() {
-          @Override
-          public List<WriteResult> runAndApply(WriterTask task) {
-            faultInjector.run();
-            return runTask(task);
-          }
+  void importTail(Region source) throws IOException {
+    importTail(source, /* isFromJoiner= */ false);
+  }
 
-          @Override
-          public TailResponse fetchTail(TailRequest.Builder request) throws IOException {
-            faultInjector.run();
-            return countBytes(TailExport.readTail(source.index, request.build()));
-          }
+  void importTail(Region source, boolean isFromJoiner) throws IOException {
+    holder = source;
+    holder.cluster.setEpoch(cluster.getEpoch());
+    mergeMapping(source.catalogEntry.getMappingJson());
+    var task =
+        new TailTask(
+            shardId, cluster.getEpoch(), 0, "holder", source.shardId, "address", isFromJoiner, 0);
+    new TailRecovery(this, task).startAttempt(() -> {});
+    while (!steps.isEmpty()) {
+      steps.remove().run();
+    }
+  }
 
-          @Override
-          public void recordStart(long seqNo) {
-            faultInjector.run();
-          }
+  @Override
+  public ClusterState getState() {
+    MetadataDelta.Builder delta =
+        MetadataDelta.newBuilder().setVersion(1).setCluster(cluster).addIndices(catalogEntry);
+    delta.addShardsBuilder().setKey(shardId.toKey()).addTailSourcesBuilder().setCluster("holder");
+    return ClusterState.EMPTY.apply(delta.build());
+  }
 
-          @Override
-          public void recordConflicts(List<Conflict> found) {
-            faultInjector.run();
-            conflicts.addAll(found);
-          }
-        };
-    new TailImport(SHARD_ID, index, effects).importTail();
+  @Override
+  public ShardContents openPrimary(ShardId openedShardId, long term) {
+    return index;
+  }
+
+  @Override
+  public long getFollowerEnd(ShardId primaryShardId) {
+    return 0;
+  }
+
+  @Override
+  public <T> void runOnWriter(
+      ShardId primaryShardId, long term, Function<MergeWriter, T> step, Callback<T> next) {
+    faultInjector.run();
+    var results = new ArrayList<T>();
+    runTask(
+        (taskWriter, entry) ->
+            taskWriter.prepareMerge(plan -> results.add(step.apply(plan)), entry));
+    steps.add(() -> next.accept(results.getLast()));
+  }
+
+  @Override
+  public void fetchTail(String address, TailRequest request, Callback<TailResponse> next) {
+    faultInjector.run();
+    steps.add(
+        () -> {
+          TailResponse response = countBytes(TailExport.answerRequest(holder, request));
+          receivedDocumentCount += response.getDocumentsCount();
+          next.accept(response);
+        });
+  }
+
+  @Override
+  public void requestRecords(String address, RecordRequest request, Callback<RecordResponse> next) {
+    steps.add(() -> RecordLookup.answerRequest(this, request, next));
+  }
+
+  @Override
+  public void submitCommand(Command command, Continuation next) {
+    steps.add(next);
+  }
+
+  @Override
+  public void recordConflicts(List<Conflict> found, Continuation next) {
+    faultInjector.run();
+    found.forEach(conflict -> conflicts.putIfAbsent(conflict.key(), conflict));
+    steps.add(next);
   }
 
   @Override
@@ -132,7 +233,7 @@ final class Region implements Closeable {
   }
 
   private ShardIndex openEmptyIndex() throws IOException {
-    return ShardEngine.open(Files.createTempDirectory(directory, "copy"), SHARD_ID);
+    return ShardEngine.open(Files.createTempDirectory(directory, "copy"), shardId);
   }
 
   private List<WriteResult> runTask(WriterTask task) {
@@ -144,7 +245,10 @@ final class Region implements Closeable {
         }
         case ShardWriter.Prepared prepared -> {
           if (prepared.record() != null) {
-            index.apply(prepared.record());
+            unappliedRecords.add(prepared.record());
+          }
+          if (!delaysApply) {
+            applyPrepared();
           }
           yield prepared.results();
         }

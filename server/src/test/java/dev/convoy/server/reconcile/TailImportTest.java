@@ -3,122 +3,170 @@ package dev.convoy.server.reconcile;
 import static dev.convoy.model.WriteItem.Type.CREATE;
 import static dev.convoy.model.WriteItem.Type.DELETE;
 import static dev.convoy.model.WriteItem.Type.INDEX;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.convoy.model.WriteItem.Type.UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.model.GeneratedId;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteResult;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.apache.lucene.util.IOUtils;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TailImportTest {
-  private static final int ALL_RECORDS = Integer.MAX_VALUE;
-
-  private final Map<String, String> expectedValues = new HashMap<>();
-  private Region home;
-  private Region east;
-  private Region west;
-
-  @BeforeEach
-  void createRegions(@TempDir Path directory) throws IOException {
-    home = new Region(directory);
-    east = new Region(directory);
-    west = new Region(directory);
-    home.startTerm(1, 1);
-  }
-
-  @AfterEach
-  void closeRegions() throws IOException {
-    IOUtils.close(home, east, west);
-  }
+class TailImportTest extends ThreeRegionTestCase {
+  private final Map<String, String> expectedSources = new HashMap<>();
 
   @Test
   void unforkedLogFastForwardsAndItsWriterContinues() throws IOException {
-    home.write(INDEX, "a", "{\"v\":1}");
+    home.startEpoch(1);
+    home.write(INDEX, "a", "{'v':1}");
     promoteEast();
-    home.write(INDEX, "b", "{\"v\":2,\"added\":\"text 1\"}");
+    home.write(INDEX, "b", "{'v':2,'added':'text 1'}");
 
-    east.importTail(home, () -> {});
+    east.importTail(home);
 
     assertThat(east.readDigest()).isEqualTo(home.readDigest());
-    east.write(INDEX, "b", "{\"v\":30,\"added\":\"text 2\"}");
-    assertThat(east.findValue("b")).isEqualTo("30");
+    east.write(INDEX, "b", "{'v':30,'added':'text 2'}");
+    assertThat(east.findSource("b")).isEqualTo("{'v':30,'added':'text 2'}");
   }
 
   @Test
-  void forkedLogKeepsTheNewLeadersWritesAndPreservesConflicts() throws IOException {
-    for (String id : List.of("updated", "deleted", "retried", "contested", "revived", "removed")) {
-      home.write(INDEX, id, "{\"v\":0}");
+  void unforkedLogWithAnotherFieldTypeIsIndexedAgain() throws IOException {
+    home.startEpoch(1);
+    promoteEast();
+    home.write(INDEX, "number", "{'weight':'5'}");
+    home.write(INDEX, "word", "{'weight':'heavy'}");
+    east.mergeMapping("{\"properties\":{\"weight\":{\"type\":\"long\"}}}");
+
+    east.importTail(home);
+
+    expectedSources.put("number", "{'weight':'5'}");
+    assertContents(east);
+    assertThat(east.listConflicts()).containsExactly("word{'weight':'heavy'}");
+    try (ShardSnapshot snapshot = east.index.acquireSnapshot()) {
+      assertThat(snapshot.getMapping().json()).contains("long").doesNotContain("text");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterOriginWinsWhateverTheContent(boolean hasInitialLevelTail) throws IOException {
+    if (hasInitialLevelTail) {
+      home.startTerm(1, 1);
+    } else {
+      home.startEpoch(1);
+    }
+    for (String id : List.of("updated", "deleted", "restored", "revived")) {
+      home.write(INDEX, id, "{'v':0}");
     }
     promoteEast();
-    for (String id : List.of("updated", "retried", "contested", "removed")) {
-      home.write(INDEX, id, "{\"v\":1}");
+    for (String id : List.of("updated", "restored", "retried", "unseen")) {
+      home.write(INDEX, id, "{'v':1}");
     }
     home.write(DELETE, "deleted", "");
     home.write(DELETE, "revived", "");
-    home.write(CREATE, "mistyped", "{\"w\":\"text\"}");
-    east.write(INDEX, "retried", "{\"v\":1}");
-    east.write(INDEX, "contested", "{\"v\":2,\"w\":2}");
-    east.write(INDEX, "revived", "{\"v\":2}");
-    east.write(DELETE, "removed", "");
+    east.write(INDEX, "restored", "{'v':2}");
+    east.write(INDEX, "restored", "{'v':0}");
+    east.write(INDEX, "revived", "{'v':0}");
+    east.write(CREATE, "retried", "{'v':1}");
+    east.write(DELETE, "retried", "");
+    east.write(DELETE, "unseen", "");
 
-    east.importTail(home, () -> {});
+    east.importTail(home);
 
-    expectedValues.putAll(Map.of("updated", "1", "retried", "1", "contested", "2", "revived", "2"));
+    expectedSources.putAll(
+        Map.of("updated", "{'v':1}", "restored", "{'v':0}", "revived", "{'v':0}"));
     assertContents(east);
-    assertThat(east.conflicts)
-        .map(conflict -> conflict.documentId() + new String(conflict.source(), UTF_8))
-        .containsExactly(
-            "contested{\"v\":1}", "removed{\"v\":1}", "revived", "mistyped{\"w\":\"text\"}");
+    assertThat(east.listConflicts()).containsExactly("restored{'v':1}");
+  }
+
+  @Test
+  void updatesJoinByFieldAndANoopCounts() throws IOException {
+    home.startEpoch(1);
+    var created = (WriteResult.Success) home.write(INDEX, "a", "{'x':0,'y':0,'z':{'p':1.50}}");
+    promoteEast();
+    home.write(UPDATE, "a", "{'doc':{'x':1,'y':1}}");
+    var noop = (WriteResult.Success) east.write(UPDATE, "a", "{'doc':{'y':0}}");
+    east.write(UPDATE, "a", "{'doc':{'z':{'q':2}}}");
+
+    east.importTail(home);
+
+    assertThat(noop)
+        .isEqualTo(new WriteResult.Success(WriteResult.Outcome.NOOP, 2, created.term(), 0, 1));
+    assertThat(east.findSource("a")).isEqualTo("{'x':1,'y':0,'z':{'p':1.50,'q':2}}");
+    assertThat(east.listConflicts()).containsExactly("a{'x':1,'y':1,'z':{'p':1.50}}");
   }
 
   @Test
   void secondSourceDoesNotResurrectADeletedDocument() throws IOException {
+    home.startEpoch(1);
     promoteEast();
-    home.write(CREATE, "a", "{\"v\":1}");
+    home.write(CREATE, "a", "{'v':1}");
     west.follow(home, ALL_RECORDS);
     appendDocument(east);
-    east.importTail(west, () -> {});
-    assertThat(east.findValue("a")).isEqualTo("1");
+    east.importTail(west);
+    assertThat(east.findSource("a")).isEqualTo("{'v':1}");
     east.write(DELETE, "a", "");
 
-    east.importTail(home, () -> {});
+    east.importTail(home);
 
     assertContents(east);
   }
 
   @Test
-  void forkedTailCrossesOnceInItsLoggedEncoding() throws IOException {
+  void holderKeepsItsCopyUntilTheLeaderCoversIt() throws IOException {
+    home.startEpoch(1);
+    promoteEast();
+    appendDocument(home);
+    appendDocument(east);
+
+    assertThatThrownBy(() -> home.follow(east, 0)).hasMessageContaining("has not merged");
+    east.importTail(home);
+    home.follow(east, 0);
+
+    assertContents(home);
+  }
+
+  @Test
+  void forkedTailWaitsForTheUpgrade() throws IOException {
+    home.startTerm(1, 1);
+    east.startTerm(2, 1);
+    appendDocument(home);
+    appendDocument(east);
+
+    assertThatThrownBy(() -> east.importTail(home)).hasMessageContaining("upgraded");
+    east.importTail(west);
+    east.startEpoch(2);
+    east.importTail(home);
+
+    assertContents(east);
+  }
+
+  @Test
+  void eachRecordOfAForkedTailCrossesOnce() throws IOException {
+    home.startEpoch(1);
     writeParcels(home, 0, 100);
     promoteEast();
     long fork = home.index.getAppliedEnd();
     writeParcels(home, 50, 2_000);
     west.follow(home, 1_000);
     writeParcels(east, 1_000, 1_010);
-    long tailBytes = home.index.readHistory(fork, Integer.MAX_VALUE).batch().bytes().length;
 
-    // The second source's records use definitions of records that it omits.
-    east.importTail(west, () -> {});
-    east.importTail(home, () -> {});
+    east.importTail(west);
+    east.importTail(home);
     home.follow(east, 0);
 
-    assertThat(east.receivedBytes).isLessThan(tailBytes * 11 / 10);
-    assertThat(home.receivedBytes).isLessThan(tailBytes / 10);
+    assertThat(east.receivedDocumentCount).isEqualTo(1_950);
+    assertThat(home.receivedBytes)
+        .isLessThan(east.index.readHistory(fork, Integer.MAX_VALUE).batch().bytes().length + 200L);
     assertThat(east.conflicts).hasSize(10);
     assertThat(home.readDigest()).isEqualTo(east.readDigest());
     assertContents(home);
@@ -128,110 +176,96 @@ class TailImportTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 7, 12})
   void twoHistoriesOfOneEpochAreMergedOnce(int replacementCount) throws IOException {
+    home.startTerm(1, 1);
     IntStream.range(0, 5).forEach(_ -> appendDocument(home));
     east.follow(home, ALL_RECORDS);
     east.startTerm(1, 1);
     IntStream.range(0, 7).forEach(_ -> appendDocument(east));
     home.startTerm(1, 2);
-    home.write(CREATE, "deleted", "{\"v\":1}");
+    home.write(CREATE, "deleted", "{'v':1}");
     IntStream.range(1, replacementCount).forEach(_ -> appendDocument(home));
     west.follow(home, ALL_RECORDS);
+    east.startEpoch(2);
 
-    east.startTerm(2, 1);
-    east.importTail(home, () -> {});
-    assertThat(east.findValue("deleted")).isEqualTo("1");
+    east.importTail(home);
+    assertThat(east.findSource("deleted")).isEqualTo("{'v':1}");
     east.write(DELETE, "deleted", "");
-    east.importTail(west, () -> {});
+    east.importTail(west);
+    west.follow(east, ALL_RECORDS);
 
-    assertContents(east);
+    assertContents(west);
     assertThat(east.conflicts).isEmpty();
   }
 
-  static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("convoy.reconcile.seeds", 40));
-  }
+  @Test
+  void anotherIndexOfTheSameNameIsJoinedById() throws IOException {
+    try (var other = new Region(directory, new ShardId(77, 0))) {
+      other.startEpoch(1);
+      east.startEpoch(2);
+      appendDocument(other);
+      other.write(INDEX, "a", "{'v':1}");
+      east.write(INDEX, "a", "{'v':2}");
 
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void everyWriteSurvivesRepeatedFailoversExactlyOnce(long seed) throws IOException {
-    var random = new Random(seed);
-    List<Region> regions = List.of(home, east, west);
-    int lastEpoch = 12;
-    for (int epoch = 1; epoch < lastEpoch; epoch++) {
-      int leaderIndex = random.nextInt(3);
-      Region leader = regions.get(leaderIndex);
-      for (int term = 1; term <= 3; term++) {
-        leader.startTerm(epoch, term);
-        runRandomTerm(random, leader, regions.get((leaderIndex + random.nextInt(1, 3)) % 3));
-      }
-    }
+      east.importTail(other);
+      long mergedEnd = east.index.getAppliedEnd();
+      east.importTail(other);
 
-    home.startTerm(lastEpoch, 1);
-    home.importTail(east, () -> {});
-    home.importTail(west, () -> {});
-    for (Region region : regions) {
-      region.follow(home, ALL_RECORDS);
-      assertContents(region);
-      assertThat(region.readDigest()).isEqualTo(home.readDigest());
-      assertThat(region.conflicts).isEmpty();
+      expectedSources.put("a", "{'v':2}");
+      assertContents(east);
+      assertThat(east.index.getAppliedEnd()).isEqualTo(mergedEnd);
+      assertThat(east.index.getLineage().getMarks().covers(other.index.getLineage().getMarks()))
+          .isTrue();
     }
   }
 
-  /** Changes only documents whose latest version the leader holds, so nothing truly conflicts. */
-  private void runRandomTerm(Random random, Region leader, Region peer) throws IOException {
-    for (String id : List.copyOf(expectedValues.keySet())) {
-      String value = expectedValues.get(id);
-      if (random.nextInt(12) == 0 && value.equals(leader.findValue(id))) {
-        if (random.nextInt(3) == 0) {
-          leader.write(DELETE, id, "");
-          expectedValues.remove(id);
-        } else {
-          expectedValues.put(id, Long.toString(Long.parseLong(value) + 1));
-          leader.write(INDEX, id, "{\"v\":" + expectedValues.get(id) + "}");
-        }
-      }
-    }
-    Runnable writeOrCrash =
-        () -> {
-          switch (random.nextInt(8)) {
-            case 0, 1 -> appendDocument(leader);
-            case 2 -> throw new CancellationException();
-            default -> {}
-          }
-        };
-    try {
-      leader.importTail(peer, writeOrCrash);
-      peer.follow(leader, random.nextInt(10));
-    } catch (CancellationException crash) {
-      // The peer keeps its tail, because the leader has not confirmed it.
+  @Test
+  void documentsOfAJoinerAreStoredOnceAsNewWrites() throws IOException {
+    try (var joiner = new Region(directory, new ShardId(77, 0))) {
+      joiner.startEpoch(5);
+      home.startEpoch(1);
+      home.write(INDEX, "kept", "{'v':0}");
+      joiner.write(DELETE, "kept", "");
+      joiner.write(INDEX, "a", "{'v':1}");
+      joiner.write(INDEX, "b", "{'v':1}");
+
+      home.importTail(joiner, /* isFromJoiner= */ true);
+      home.write(DELETE, "b", "");
+      home.importTail(joiner, /* isFromJoiner= */ true);
+
+      expectedSources.putAll(Map.of("kept", "{'v':0}", "a", "{'v':1}"));
+      assertContents(home);
     }
   }
 
   private void promoteEast() throws IOException {
     east.follow(home, ALL_RECORDS);
-    east.startTerm(2, 1);
+    east.startEpoch(2);
   }
 
   private void writeParcels(Region leader, int firstNumber, int endNumber) {
     var random = new Random(endNumber);
     for (int number = firstNumber; number < endNumber; number++) {
-      String value = Character.toString('a' + number / 100).repeat(5) + random.nextInt(100_000);
-      leader.write(INDEX, "parcel-" + number, "{\"v\":\"" + value + "\"}");
-      expectedValues.put("parcel-" + number, value);
+      String source =
+          "{'v':'"
+              + Character.toString('a' + number / 100).repeat(5)
+              + random.nextInt(100_000)
+              + "'}";
+      leader.write(INDEX, "parcel-" + number, source);
+      expectedSources.put("parcel-" + number, source);
     }
   }
 
   private void appendDocument(Region leader) {
-    var result = (WriteResult.Success) leader.write(CREATE, null, "{\"v\":0}");
-    expectedValues.put(
-        new GeneratedId(Region.SHARD_ID, result.epoch(), result.term(), result.seqNo()).toString(),
-        "0");
+    var result = (WriteResult.Success) leader.write(CREATE, null, "{'v':0}");
+    expectedSources.put(
+        new GeneratedId(leader.shardId, result.epoch(), result.term(), result.seqNo()).toString(),
+        "{'v':0}");
   }
 
   private void assertContents(Region region) throws IOException {
-    assertThat(region.index.getStatistics().documentCount()).isEqualTo(expectedValues.size());
-    for (var entry : expectedValues.entrySet()) {
-      assertThat(region.findValue(entry.getKey())).as(entry.getKey()).isEqualTo(entry.getValue());
+    assertThat(region.index.getStatistics().documentCount()).isEqualTo(expectedSources.size());
+    for (var entry : expectedSources.entrySet()) {
+      assertThat(region.findSource(entry.getKey())).as(entry.getKey()).isEqualTo(entry.getValue());
     }
   }
 }

@@ -2,12 +2,15 @@ package dev.convoy.index.engine.segment;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.document.CompressedBlock;
+import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.engine.column.TombstoneIndex;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,6 +50,9 @@ public final class Segment implements ColumnSet {
   private final Map<String, LazyColumn> columns = new HashMap<>();
   private final int maxValueCount;
   private final int purgedCount;
+
+  private volatile @Nullable LogLineage lineage;
+  private volatile @Nullable TombstoneIndex tombstones;
 
   private Segment(SegmentName name, SegmentInput input, ShardId expectedShardId) {
     this.name = name;
@@ -148,6 +154,26 @@ public final class Segment implements ColumnSet {
         mapping, Arrays.copyOfRange(state.array(), state.position(), state.array().length));
   }
 
+  /** Returns the lineage of the log up to the end of this segment. */
+  public LogLineage getLineage() {
+    LogLineage result = lineage;
+    if (result == null) {
+      result = RecordDecoder.loadLineage(readDecoderState().bytes());
+      lineage = result;
+    }
+    return result;
+  }
+
+  /** The first call reads the segment's history. */
+  public TombstoneIndex getTombstones() {
+    TombstoneIndex result = tombstones;
+    if (result == null) {
+      result = TombstoneIndex.build(getHistory());
+      tombstones = result;
+    }
+    return result;
+  }
+
   public long[] readReplacedSeqNos() {
     long[] seqNos = new long[replacedCount];
     replacedSeqNos.copyTo(seqNos, 0, replacedCount);
@@ -162,7 +188,7 @@ public final class Segment implements ColumnSet {
 
   public SegmentContent readContent() {
     return new SegmentContent(
-        getHistory(), this, purgedCount, readReplacedSeqNos(), readDecoderState());
+        getHistory(), this, purgedCount, requiredEnd, readReplacedSeqNos(), readDecoderState());
   }
 
   @Override

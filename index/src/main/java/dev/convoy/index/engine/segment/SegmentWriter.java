@@ -58,7 +58,10 @@ public final class SegmentWriter {
     try (var output = new SegmentOutput(path)) {
       var metadata = new ByteWriter(1024);
       metadata.writeShardId(shardId);
-      metadata.writeVarLong(purge == null ? end : purge.end);
+      metadata.writeVarLong(
+          sources.stream()
+              .mapToLong(SegmentContent::requiredEnd)
+              .reduce(purge == null ? end : purge.end, Math::max));
       HistoryFormat.write(sources.stream().map(SegmentContent::history).toList(), output, metadata);
       writeShardState(sources, output, metadata);
       writeColumns(sources, purge, output, metadata);

@@ -1,0 +1,69 @@
+package dev.convoy.index.document;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.FieldPath;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What an operation stores for tail merges. A client's put or delete stores nothing, because its
+ * origin is its position.
+ */
+public sealed interface MergeSection {
+  /** Reads what {@link #writeTo} wrote: a type byte, then the content. */
+  static MergeSection readFrom(ByteReader input) {
+    int type = input.readByte();
+    return switch (type) {
+      case Update.TYPE -> {
+        var paths = new ArrayList<FieldPath>();
+        while (input.remaining() > 0) {
+          paths.add(FieldPath.readFrom(input));
+        }
+        yield new Update(paths);
+      }
+      case Joined.TYPE -> new Joined(DocumentOrigins.readFrom(input));
+      case Marks.TYPE -> new Marks(HighWaterMarks.readFrom(input));
+      default -> throw new CorruptDataException("unknown merge section type " + type);
+    };
+  }
+
+  void writeTo(ByteWriter output);
+
+  /** The operation is a client's update that set {@code paths}. */
+  record Update(List<FieldPath> paths) implements MergeSection {
+    private static final int TYPE = 0;
+
+    @Override
+    public void writeTo(ByteWriter output) {
+      output.writeByte(TYPE);
+      paths.forEach(path -> path.writeTo(output));
+    }
+  }
+
+  /** A merge replaced the id's record by one with {@code origins}. */
+  record Joined(DocumentOrigins origins) implements MergeSection {
+    private static final int TYPE = 1;
+
+    @Override
+    public void writeTo(ByteWriter output) {
+      byte[] bytes = origins.toBytes();
+      output.writeByte(TYPE);
+      output.writeBytes(bytes, 0, bytes.length);
+    }
+  }
+
+  /** A merge has joined every record of a log with {@code marks}. */
+  record Marks(HighWaterMarks marks) implements MergeSection {
+    private static final int TYPE = 2;
+
+    @Override
+    public void writeTo(ByteWriter output) {
+      output.writeByte(TYPE);
+      marks.writeTo(output);
+    }
+  }
+}

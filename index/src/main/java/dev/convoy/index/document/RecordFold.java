@@ -1,0 +1,104 @@
+package dev.convoy.index.document;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.Origin;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.FieldPath;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Derives the record of one id from its operations. The write path therefore looks up neither
+ * tombstones nor origins, and an update stores only the paths that it sets.
+ */
+public final class RecordFold {
+  private RecordFold() {}
+
+  /**
+   * Returns {@code initial} after {@code operations}.
+   *
+   * @param operations in log order. They may omit a document that a put has replaced.
+   * @param lineage covers the operations
+   */
+  public static DocumentRecord applyOperations(
+      DocumentRecord initial,
+      Iterator<Operation> operations,
+      LogLineage lineage,
+      DocumentSource documents) {
+    DocumentOrigins origins = initial.origins();
+    long version = initial.version();
+    Operation lastDocument = null;
+    while (operations.hasNext()) {
+      Operation operation = operations.next();
+      origins = applyOperation(origins, operation, findOrigin(operation, lineage), documents);
+      version = operation.version();
+      lastDocument = operation.kind() == Operation.Kind.INDEX ? operation : lastDocument;
+    }
+    ByteString source = initial.withOrigins(origins).source();
+    if (lastDocument != null && origins.isLive()) {
+      source = ByteString.copyFrom(documents.readSource(lastDocument));
+    }
+    return new DocumentRecord(initial.id(), origins, version, source);
+  }
+
+  private static DocumentOrigins applyOperation(
+      DocumentOrigins origins, Operation operation, Origin origin, DocumentSource documents) {
+    MergeSection section = operation.readMergeSection();
+    if (section instanceof MergeSection.Joined(DocumentOrigins joined)) {
+      return joined;
+    }
+    if (section instanceof MergeSection.Update(List<FieldPath> paths)) {
+      return origins.applyUpdate(origin, paths);
+    }
+    return switch (operation.kind()) {
+      case INDEX -> {
+        var visitor = new TimestampVisitor(origin);
+        documents.visitValues(operation, visitor);
+        yield origins.applyPut(origin, visitor.event);
+      }
+      // A backing index logs a no-op update as a put of the current source.
+      case NOOP -> origins.applyPut(origin, origins.event().withOrigin(origin));
+      case DELETE -> origins.applyDelete(origin);
+    };
+  }
+
+  /**
+   * The first release gave a second history of an epoch a number above every real epoch. Such an
+   * origin would follow all later writes, so the operation's position takes its place.
+   */
+  private static Origin findOrigin(Operation operation, LogLineage lineage) {
+    var position = new Origin(lineage.getBranch(operation.seqNo()), operation.seqNo());
+    Origin reapplied = operation.reappliedOrigin();
+    return reapplied == null || reapplied.isAfter(position) ? position : reapplied;
+  }
+
+  private static final class TimestampVisitor implements FieldVisitor {
+    private final Origin origin;
+    EventVersion event = EventVersion.NONE;
+
+    TimestampVisitor(Origin origin) {
+      this.origin = origin;
+    }
+
+    @Override
+    public void visitLong(MappedField field, long value) {
+      if (!event.isPresent() && field.name().equals(Mapping.TIMESTAMP_FIELD)) {
+        event = new EventVersion(origin, value);
+      }
+    }
+
+    @Override
+    public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {}
+
+    @Override
+    public void visitText(MappedField field, byte[] bytes, int offset, int length) {}
+
+    @Override
+    public void visitGeoPoint(MappedField field, int latitude, int longitude) {}
+  }
+}

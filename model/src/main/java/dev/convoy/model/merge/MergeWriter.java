@@ -1,0 +1,37 @@
+package dev.convoy.model.merge;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.RecordBatch;
+
+/**
+ * Plans one append of a merge on a primary, between two client writes. The view includes every
+ * operation that the primary has logged, and none of the planned ones. Each id is put at most once.
+ */
+public interface MergeWriter extends DocumentView {
+  /** Returns the branch in which the primary logs. */
+  Branch getBranch();
+
+  /** Returns whether the catalog has every field of the mappings in {@code records}, unchanged. */
+  boolean agreesWithMapping(RecordBatch records);
+
+  /** Plans another log's records unchanged, and nothing else. They must continue this log. */
+  void appendUnchanged(RecordBatch records);
+
+  /**
+   * Plans to replace the record of an id, origins included.
+   *
+   * @throws dev.convoy.model.ConvoyException if the source violates the shard's mapping
+   */
+  void putRecord(DocumentRecord record);
+
+  /** Like {@link #putRecord}, for a put that gets its origin in {@link #getBranch}. */
+  void putDocument(String id, ByteString source);
+
+  /** Plans to raise the shard's marks, after the operations planned so far. */
+  void putMarks(HighWaterMarks marks);
+
+  /** Drops everything that was planned. */
+  void discard();
+}

@@ -1,0 +1,45 @@
+package dev.convoy.protocol.merge;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.Origin;
+import dev.convoy.model.Sha256;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.DocumentRecord;
+import java.util.HexFormat;
+
+/**
+ * An acknowledged version of a document that a merge displaced.
+ *
+ * @param version the newest displaced origin. A later delete erases the entry.
+ * @param key unique within the shard, and the same whenever the conflict is found again
+ */
+public record Conflict(
+    ShardId shardId,
+    String documentId,
+    Origin version,
+    String key,
+    ByteString source,
+    String reason) {
+  private static final int KEY_BYTES = 12;
+
+  /** {@code displaced} has only the origins of {@code record} that were displaced. */
+  static Conflict create(
+      ShardId shardId, DocumentRecord record, DocumentOrigins displaced, String reason) {
+    return new Conflict(
+        shardId,
+        record.id(),
+        displaced.streamOrigins().reduce(Origin.NONE, Origin::max),
+        computeKey(displaced),
+        record.source(),
+        reason);
+  }
+
+  static String computeKey(DocumentOrigins origins) {
+    return HexFormat.of().formatHex(Sha256.computeHash(origins.toBytes()), 0, KEY_BYTES);
+  }
+
+  Conflict withKey(String newKey) {
+    return new Conflict(shardId, documentId, version, newKey, source, reason);
+  }
+}

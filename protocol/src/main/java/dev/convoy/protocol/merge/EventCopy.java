@@ -1,0 +1,80 @@
+package dev.convoy.protocol.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Origin;
+import dev.convoy.model.RetryWindow;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.proto.DocumentRecordMessage;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RecordResponse;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The record of one id in one index. {@code generation} is -1 for a plain index. */
+record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecord record) {
+  /** Returns null if the index was deleted. */
+  static @Nullable EventCopy create(ClusterState state, ShardId shardId, DocumentRecord record) {
+    IndexInfo index = state.indices().get(shardId.indexUuid());
+    return index == null
+        ? null
+        : new EventCopy(
+            shardId,
+            index,
+            getStream(state, index).getIndexUuidsList().indexOf(index.getUuid()),
+            record);
+  }
+
+  /** {@code state} must have the shards of {@code responses}. */
+  static Map<String, List<EventCopy>> groupById(
+      ClusterState state, Map<ShardId, RecordResponse> responses) {
+    Map<String, List<EventCopy>> copiesById = new LinkedHashMap<>();
+    for (var response : responses.entrySet()) {
+      for (DocumentRecordMessage document : response.getValue().getDocumentsList()) {
+        EventCopy copy = create(state, response.getKey(), DocumentRecord.fromMessage(document));
+        copiesById
+            .computeIfAbsent(document.getId(), _ -> new ArrayList<>())
+            .add(requireNonNull(copy));
+      }
+    }
+    return copiesById;
+  }
+
+  /** Returns a stream without generations for a plain index. */
+  static StreamInfo getStream(ClusterState state, IndexInfo index) {
+    return state.streams().getOrDefault(index.getStream(), StreamInfo.getDefaultInstance());
+  }
+
+  static List<IndexInfo> listOtherGenerations(ClusterState state, IndexInfo index) {
+    return getStream(state, index).getIndexUuidsList().stream()
+        .filter(uuid -> uuid != index.getUuid())
+        .map(uuid -> requireNonNull(state.indices().get(uuid)))
+        .toList();
+  }
+
+  EventVersion getEvent() {
+    return record.origins().event();
+  }
+
+  /** Returns whether {@code origin} here follows {@code otherOrigin} in another generation. */
+  boolean isLater(Origin origin, EventCopy other, Origin otherOrigin) {
+    int order = origin.branch().compareTo(otherOrigin.branch());
+    return order != 0 ? order > 0 : generation > other.generation;
+  }
+
+  /** Returns whether this document or tombstone makes {@code other} a duplicate. */
+  boolean supersedes(ClusterState state, EventCopy other) {
+    return other.record.isLive()
+        && getEvent().isPresent()
+        && isLater(getEvent().origin(), other, other.record.origins().base())
+        && (getEvent().timestampMillis() == other.getEvent().timestampMillis()
+            || RetryWindow.areCheckedById(state, index, other.index));
+  }
+}

@@ -1,0 +1,163 @@
+package dev.convoy.protocol.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.Origin;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.SourceObject;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.FieldPath;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins two records of one id. The result is that of applying the operations of both in origin
+ * order, so the join is commutative, associative and idempotent.
+ */
+final class RecordJoin {
+  private RecordJoin() {}
+
+  static DocumentRecord joinRecords(DocumentRecord own, DocumentRecord offered) {
+    DocumentRecord base = hasLaterBase(offered.origins(), own.origins()) ? offered : own;
+    Origin baseOrigin = base.origins().base();
+    var updates = new TreeMap<Origin, Set<FieldPath>>();
+    for (DocumentRecord side : List.of(own, offered)) {
+      for (var field : side.origins().fields().entrySet()) {
+        if (field.getValue().isAfter(baseOrigin)) {
+          updates.computeIfAbsent(field.getValue(), _ -> new LinkedHashSet<>()).add(field.getKey());
+        }
+      }
+    }
+    EventVersion ownEvent = own.origins().event();
+    EventVersion offeredEvent = offered.origins().event();
+    var origins =
+        new DocumentOrigins(
+            baseOrigin,
+            base.origins().isPut(),
+            Origin.max(own.origins().lastDelete(), offered.origins().lastDelete()),
+            Map.of(),
+            offeredEvent.origin().isAfter(ownEvent.origin()) ? offeredEvent : ownEvent);
+    for (var update : updates.entrySet()) {
+      origins = origins.applyUpdate(update.getKey(), update.getValue());
+    }
+    long version = Math.max(own.version(), offered.version());
+    return new DocumentRecord(
+        own.id(), origins, version, buildSource(origins, base, List.of(own, offered)));
+  }
+
+  /**
+   * Returns the conflict for the versions that {@code side} has and {@code joined} lacks, or null.
+   * A version is no conflict if the other side had seen it, or a delete follows it.
+   */
+  static @Nullable Conflict findConflict(
+      ShardId shardId, DocumentRecord side, DocumentRecord joined, HighWaterMarks otherMarks) {
+    DocumentOrigins result = joined.origins();
+    DocumentRecord undeleted = applyLastDelete(side, joined);
+    DocumentOrigins origins = undeleted.origins();
+    var fields = new LinkedHashMap<>(origins.fields());
+    fields
+        .entrySet()
+        .removeIf(
+            field ->
+                result.fields().entrySet().contains(field) || otherMarks.covers(field.getValue()));
+    boolean losesBase =
+        origins.isPut()
+            && !otherMarks.covers(origins.base())
+            && (!origins.base().equals(result.base()) || losesPutValue(undeleted, result));
+    if (!losesBase && fields.isEmpty()) {
+      return null;
+    }
+    var displaced =
+        new DocumentOrigins(
+            losesBase ? origins.base() : Origin.NONE,
+            losesBase,
+            Origin.NONE,
+            fields,
+            EventVersion.NONE);
+    return Conflict.create(shardId, undeleted, displaced, "a later leader wrote the document");
+  }
+
+  /** Returns {@code record} without what precedes the last delete of {@code other}. */
+  static DocumentRecord applyLastDelete(DocumentRecord record, DocumentRecord other) {
+    return joinRecords(
+        record, other.withOrigins(DocumentOrigins.NONE.applyDelete(other.origins().lastDelete())));
+  }
+
+  /** The removal of a duplicate keeps the put's origin, and orders directly after it. */
+  private static boolean hasLaterBase(DocumentOrigins first, DocumentOrigins second) {
+    return first.base().equals(second.base())
+        ? second.isPut() && !first.isPut()
+        : first.base().isAfter(second.base());
+  }
+
+  /** Returns whether an update of the other side replaces a value that {@code side}'s base put. */
+  private static boolean losesPutValue(DocumentRecord side, DocumentOrigins result) {
+    List<FieldPath> paths =
+        result.fields().keySet().stream()
+            .filter(path -> !side.origins().fields().containsKey(path))
+            .toList();
+    if (paths.isEmpty()) {
+      return false;
+    }
+    SourceObject source = parseSource(side);
+    return paths.stream().anyMatch(path -> replacesValue(source, path));
+  }
+
+  private static boolean replacesValue(SourceObject source, FieldPath path) {
+    SourceObject object = source;
+    for (String name : path.names()) {
+      SourceObject child = object.findObject(name);
+      if (child == null) {
+        return object.getMemberNames().contains(name);
+      }
+      object = child;
+    }
+    return !path.isEmptyObject();
+  }
+
+  private static ByteString buildSource(
+      DocumentOrigins origins, DocumentRecord base, List<DocumentRecord> sides) {
+    for (DocumentRecord side : sides) {
+      DocumentOrigins candidate = side.origins();
+      if (!hasLaterBase(origins, candidate) && candidate.fields().equals(origins.fields())) {
+        return side.source();
+      }
+    }
+    SourceObject result = parseSource(base);
+    List<SourceObject> sources = sides.stream().map(RecordJoin::parseSource).toList();
+    for (var field : origins.fields().entrySet()) {
+      int side = sides.getFirst().origins().fields().entrySet().contains(field) ? 0 : 1;
+      copyValue(sources.get(side), field.getKey(), result);
+    }
+    return ByteString.copyFrom(result.toBytes());
+  }
+
+  private static void copyValue(SourceObject source, FieldPath path, SourceObject target) {
+    if (path.names().isEmpty()) {
+      return;
+    }
+    byte[] emptyObject = {'{', '}'};
+    if (path.isEmptyObject()) {
+      var patch = new SourceObject();
+      patch.putValue(path.names(), emptyObject);
+      target.mergeFrom(patch);
+    } else {
+      // An object here consists of later updates, which follow with paths of their own.
+      byte[] value = requireNonNull(source.findValue(path.names()));
+      target.putValue(path.names(), value[0] == '{' ? emptyObject : value);
+    }
+  }
+
+  private static SourceObject parseSource(DocumentRecord record) {
+    return record.isLive() ? SourceObject.parse(record.source().toByteArray()) : new SourceObject();
+  }
+}

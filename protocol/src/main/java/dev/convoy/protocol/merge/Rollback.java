@@ -1,0 +1,121 @@
+package dev.convoy.protocol.merge;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.ForkRequest;
+import dev.convoy.model.proto.ForkResponse;
+import dev.convoy.model.proto.UpstreamRecords;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the replacement of a follower's copy whose log has forked from its upstream's. The shared
+ * prefix comes from the old copy, so only the difference crosses regions.
+ */
+public final class Rollback {
+  private final ShardContents old;
+  private final Upstream upstream;
+  private final long sharedEnd;
+
+  private Rollback(ShardContents old, Upstream upstream, long sharedEnd) {
+    this.old = old;
+    this.upstream = upstream;
+    this.sharedEnd = sharedEnd;
+  }
+
+  /** The primary that the copy follows. */
+  @FunctionalInterface
+  public interface Upstream {
+    ForkResponse sendRequest(ForkRequest.Builder request) throws IOException;
+  }
+
+  /** An index that starts empty. */
+  @FunctionalInterface
+  public interface Replacement {
+    /** Applies the next records and returns the contents after them. */
+    ShardContents applyRecords(RecordBatch records) throws IOException;
+  }
+
+  public static ForkResponse answerRequest(ShardContents upstream, ForkRequest request)
+      throws IOException {
+    LogLineage lineage = upstream.getLineage();
+    boolean sendsRecords = request.hasFromSeqNo();
+    long end =
+        sendsRecords
+            ? request.getFromSeqNo()
+            : lineage.findFork(LogLineage.parse(request.getLineage().toByteArray()));
+    var response =
+        ForkResponse.newBuilder().setMarks(ByteString.copyFrom(lineage.getMarks().toBytes()));
+    HistorySlice slice = upstream.readHistory(end, sendsRecords ? TailExport.COPY_PAGE_BYTES : 0);
+    if (slice != null) {
+      response.setEnd(end).setDigest(slice.digestBefore());
+      if (sendsRecords && slice.batch().operationCount() > 0) {
+        response
+            .addRecordsBuilder()
+            .setOperationCount(slice.batch().operationCount())
+            .setContent(ByteString.copyFrom(slice.batch().bytes()));
+      }
+    }
+    return response.build();
+  }
+
+  /**
+   * Returns the rollback of {@code old}, or null if it is a prefix of the upstream's log.
+   *
+   * @throws ConvoyException if the upstream has not merged the old copy's tail
+   */
+  public static @Nullable Rollback plan(ShardContents old, Upstream upstream) throws IOException {
+    LogLineage lineage = old.getLineage();
+    if (lineage.getEnd() == 0) {
+      return null;
+    }
+    ForkResponse fork =
+        upstream.sendRequest(
+            ForkRequest.newBuilder().setLineage(ByteString.copyFrom(lineage.toBytes())));
+    long sharedEnd = old.hasPrefix(fork.getEnd(), fork.getDigest()) ? fork.getEnd() : 0;
+    if (sharedEnd == lineage.getEnd()) {
+      return null;
+    }
+
+    if (fork.hasMarks()
+        && !HighWaterMarks.parse(fork.getMarks().toByteArray()).covers(lineage.getMarks())) {
+      throw createUnmergedError();
+    }
+    return new Rollback(old, upstream, sharedEnd);
+  }
+
+  /** Fills {@code replacement} with a prefix of the upstream's log that covers the old copy. */
+  public void buildReplacement(Replacement replacement) throws IOException {
+    HighWaterMarks required = old.getLineage().getMarks();
+    ShardContents built = replacement.applyRecords(RecordBatch.empty(0));
+    for (long end = 0; end < sharedEnd; end = built.getLineage().getEnd()) {
+      RecordBatch page = old.readPage(end, TailExport.COPY_PAGE_BYTES).batch();
+      built = replacement.applyRecords(page.slice(end, Math.min(page.end(), sharedEnd)));
+    }
+    while (!built.getLineage().getMarks().covers(required)) {
+      ForkResponse page =
+          upstream.sendRequest(ForkRequest.newBuilder().setFromSeqNo(built.getLineage().getEnd()));
+      if (page.getRecordsCount() == 0 || !built.hasPrefix(page.getEnd(), page.getDigest())) {
+        throw createUnmergedError();
+      }
+      for (UpstreamRecords records : page.getRecordsList()) {
+        built =
+            replacement.applyRecords(
+                new RecordBatch(
+                    built.getLineage().getEnd(),
+                    records.getOperationCount(),
+                    records.getContent().toByteArray()));
+      }
+    }
+  }
+
+  private static ConvoyException createUnmergedError() {
+    return ConvoyException.shardUnavailable(
+        "the copy holds operations that the leader has not merged yet");
+  }
+}

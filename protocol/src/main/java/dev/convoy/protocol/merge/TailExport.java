@@ -1,0 +1,162 @@
+package dev.convoy.protocol.merge;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.TimeRanges;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.RecordSnapshot;
+import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.TailRequest;
+import dev.convoy.model.proto.TailResponse;
+import dev.convoy.protocol.controller.RoleChanges;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Answers, on a holder, a leader's request for what it lacks. */
+public final class TailExport {
+  /** For records that cross regions in their logged encoding. */
+  static final int COPY_PAGE_BYTES = 1 << 20;
+
+  /** For records whose documents are decoded, which takes many times their size. */
+  static final int DECODED_PAGE_BYTES = 128 << 10;
+
+  private final ShardContents contents;
+  private final TailRequest request;
+  private final LogLineage requester;
+  private final TailResponse.Builder response = TailResponse.newBuilder();
+  private long fork;
+
+  private TailExport(ShardContents contents, TailRequest request) {
+    this.contents = contents;
+    this.request = request;
+    this.requester = LogLineage.parse(request.getLineage().toByteArray());
+  }
+
+  /** Throws a 503 unless this node's copy holds every write that its cluster can acknowledge. */
+  public static TailResponse answerRequest(MergeHost host, TailRequest request) throws IOException {
+    ClusterState state = host.getState();
+    if (state.cluster().getEpoch() != request.getEpoch()
+        || RoleChanges.isPending(state.cluster())) {
+      throw ConvoyException.shardUnavailable(
+          "the holder has not finished entering epoch " + request.getEpoch());
+    }
+    ShardId shardId = ShardId.fromKey(request.getKey());
+    long term = state.shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance()).getTerm();
+    return new TailExport(host.openPrimary(shardId, term), request).readTail();
+  }
+
+  private TailResponse readTail() throws IOException {
+    LogLineage own = contents.getLineage();
+    findFork(own);
+    response.setLineage(ByteString.copyFrom(own.toBytes()));
+    if (fork == own.getEnd() || request.getForkOnly()) {
+      return response.build();
+    }
+    boolean mayFastForward =
+        request.getMode() == TailRequest.Mode.FAST_FORWARD
+            || request.getMode() == TailRequest.Mode.FAST_FORWARD_OR_JOIN;
+    if (mayFastForward && fork == requester.getEnd()) {
+      addRecords();
+    } else if (isOtherIndex()
+        || !requester.getMarks().covers(findSiblings(own).renameMarks(own.getMarks()))) {
+      addDocuments();
+    }
+    return response.build();
+  }
+
+  private boolean isOtherIndex() {
+    return request.getMode() == TailRequest.Mode.JOIN_OTHER_INDEX;
+  }
+
+  private void findFork(LogLineage own) throws IOException {
+    fork = isOtherIndex() ? 0 : own.findFork(requester);
+    if (request.hasMaxForkEnd()) {
+      fork = Math.clamp(request.getMaxForkEnd(), 0, fork);
+    }
+    // Only two histories of one epoch can put the fork inside a record.
+    while (contents.readHistory(fork, 0) == null) {
+      fork--;
+    }
+    response.getForkBuilder().setEnd(fork).setDigest(contents.readPage(fork, 0).digestBefore());
+  }
+
+  private SiblingBranches findSiblings(LogLineage own) throws IOException {
+    return SiblingBranches.find(own, requester, contents.readPage(fork, 0));
+  }
+
+  private void addRecords() throws IOException {
+    RecordBatch page = contents.readPage(fork, COPY_PAGE_BYTES).batch();
+    response
+        .setFirstSeqNo(fork)
+        .setScannedEnd(page.end())
+        .setRecords(ByteString.copyFrom(page.bytes()));
+    if (request.getIsBackingIndex()) {
+      try (RecordSnapshot snapshot = contents.acquireRecords()) {
+        addTimeRanges(snapshot.listIds(page).stream().map(snapshot::findRecord));
+      }
+    }
+  }
+
+  private void addDocuments() throws IOException {
+    if (request.getMode() == TailRequest.Mode.FAST_FORWARD) {
+      throw TailImport.createUpgradeError();
+    }
+    boolean isReplaced =
+        request.hasScannedDigest()
+            && !contents.hasPrefix(request.getScannedEnd(), request.getScannedDigest());
+    HistorySlice slice =
+        contents.readPage(
+            isReplaced ? fork : Math.max(fork, request.getScannedEnd()), DECODED_PAGE_BYTES);
+    RecordBatch page = slice.batch();
+    try (RecordSnapshot snapshot = contents.acquireRecords()) {
+      LogLineage own = snapshot.getLineage();
+      SiblingBranches siblings = findSiblings(own);
+      HighWaterMarks covered = isOtherIndex() ? HighWaterMarks.EMPTY : requester.getMarks();
+      List<DocumentRecord> records =
+          snapshot.listIds(page).stream()
+              .map(id -> siblings.renameOrigins(snapshot.findRecord(id)))
+              .filter(record -> !isCovered(record.origins(), covered))
+              .map(this::dropUnusedEvent)
+              .toList();
+      records.forEach(record -> response.addDocuments(record.toMessage()));
+      addTimeRanges(records.stream());
+      response
+          .setLineage(ByteString.copyFrom(own.toBytes()))
+          .setMarks(ByteString.copyFrom(siblings.renameMarks(own.getMarks()).toBytes()))
+          .setFirstSeqNo(page.firstSeqNo())
+          .setScannedEnd(page.end())
+          .setScannedDigest(page.extendDigest(slice.digestBefore()))
+          .setHasMore(page.end() < own.getEnd());
+    }
+  }
+
+  /** A removal has no origin of its own, so no mark shows whether the requester has it. */
+  private static boolean isCovered(DocumentOrigins origins, HighWaterMarks marks) {
+    return !origins.isRemoved() && origins.streamOrigins().allMatch(marks::covers);
+  }
+
+  private DocumentRecord dropUnusedEvent(DocumentRecord record) {
+    return request.getIsBackingIndex()
+        ? record
+        : record.withOrigins(record.origins().withEvent(EventVersion.NONE));
+  }
+
+  private void addTimeRanges(Stream<DocumentRecord> records) {
+    var ranges = new TimeRanges.Builder();
+    records
+        .map(record -> record.origins().event())
+        .filter(EventVersion::isPresent)
+        .forEach(event -> ranges.add(event.timestampMillis()));
+    response.setTimeRanges(ranges.build());
+  }
+}

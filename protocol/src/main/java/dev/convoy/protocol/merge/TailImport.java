@@ -1,0 +1,263 @@
+package dev.convoy.protocol.merge;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.TimeRanges;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.ForkResponse;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.model.proto.TailRequest;
+import dev.convoy.model.proto.TailResponse;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.Generations;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Commits on a leader's primary the effect of every operation of one holder's log. The holder's
+ * marks are logged last and joins are idempotent, so an interrupted import may start again.
+ */
+final class TailImport {
+  private static final System.Logger LOGGER = System.getLogger(TailImport.class.getName());
+
+  private final MergeHost host;
+  private final TailTask task;
+  private final TailRequest.Builder request = TailRequest.newBuilder();
+  private final Set<Branch> offeredBranches = new HashSet<>();
+  private boolean hasMappingConflict;
+  private LogLineage holder = LogLineage.EMPTY;
+
+  TailImport(MergeHost host, TailTask task) {
+    this.host = host;
+    this.task = task;
+  }
+
+  static ConvoyException createUpgradeError() {
+    return ConvoyException.shardUnavailable(
+        "the tail is kept until every node of every cluster is upgraded");
+  }
+
+  /** Continues where an earlier attempt failed. {@code next} receives the holder's lineage. */
+  void importTail(MergeHost.Callback<LogLineage> next) throws IOException {
+    ClusterState state = host.getState();
+    TailRequest.Mode mode = selectMode(state);
+    request
+        .setKey(task.sourceShardId().toKey())
+        .setEpoch(task.epoch())
+        .setLineage(ByteString.copyFrom(openPrimary().getLineage().toBytes()))
+        .setMode(mode)
+        .setIsBackingIndex(
+            mode != TailRequest.Mode.FAST_FORWARD && !task.getIndex(state).getStream().isEmpty());
+    host.fetchTail(task.address(), request.build(), page -> importPage(page, next));
+  }
+
+  private TailRequest.Mode selectMode(ClusterState state) {
+    if (!FeatureLevel.BRANCHES.isActive(state.cluster())) {
+      return TailRequest.Mode.FAST_FORWARD;
+    }
+    if (task.isFromOtherIndex()) {
+      return TailRequest.Mode.JOIN_OTHER_INDEX;
+    }
+    return hasMappingConflict || storesNewWrites()
+        ? TailRequest.Mode.JOIN
+        : TailRequest.Mode.FAST_FORWARD_OR_JOIN;
+  }
+
+  /**
+   * Only a joiner has an epoch above the leader's, and its origins would follow every later write.
+   * An index that is merged into another keeps them until that merge.
+   */
+  private boolean storesNewWrites() {
+    return task.isFromJoiner()
+        || (holder.getLastBranch().epoch() > task.epoch()
+            && task.getIndex(host.getState()).getMergedInto() == 0);
+  }
+
+  private void importPage(TailResponse page, MergeHost.Callback<LogLineage> next)
+      throws IOException {
+    holder = LogLineage.parse(page.getLineage().toByteArray());
+    MergeHost.Continuation fetchNext = () -> importTail(next);
+    long holderIncarnation = findHolderIncarnation();
+    if (!page.getCorruption().isEmpty()) {
+      checkLossAccepted(page.getCorruption());
+      next.accept(holder);
+    } else if (!hasPrefix(page.getFork())) {
+      searchFork(0, page.getFork().getEnd(), fetchNext);
+    } else if (holderIncarnation > host.getState().cluster().getIncarnation()) {
+      // Later writes of this leader must order after everything that it merges.
+      host.submitCommand(
+          task.createReport(ShardReport.newBuilder().setObservedIncarnation(holderIncarnation)),
+          fetchNext);
+    } else if (!page.getRecords().isEmpty()) {
+      prepareCatalog(page, () -> fastForward(page, fetchNext));
+    } else if (page.hasMarks()) {
+      prepareCatalog(page, () -> joinPage(page, next));
+    } else {
+      finishPage(page, next);
+    }
+  }
+
+  private void finishPage(TailResponse page, MergeHost.Callback<LogLineage> next)
+      throws IOException {
+    if (page.getHasMore()) {
+      request.setScannedEnd(page.getScannedEnd()).setScannedDigest(page.getScannedDigest());
+      importTail(next);
+    } else {
+      next.accept(holder);
+    }
+  }
+
+  private void fastForward(TailResponse page, MergeHost.Continuation next) {
+    if (page.getFork().getEnd() != LogLineage.parse(request.getLineage().toByteArray()).getEnd()) {
+      // A holder of the first release sends its records for a forked log too.
+      throw createUpgradeError();
+    }
+    int operationCount = Math.toIntExact(page.getScannedEnd() - page.getFirstSeqNo());
+    var records =
+        new RecordBatch(page.getFirstSeqNo(), operationCount, page.getRecords().toByteArray());
+    boolean keepsOrigins = !storesNewWrites();
+    host.runOnWriter(
+        task.shardId(),
+        task.term(),
+        writer -> {
+          boolean agrees = writer.agreesWithMapping(records);
+          // A client's write may have taken the position; the next request then finds the fork.
+          if (agrees && keepsOrigins && writer.getLineage().getEnd() == records.firstSeqNo()) {
+            writer.appendUnchanged(records);
+          }
+          return agrees;
+        },
+        agrees -> {
+          if (!agrees && request.getMode() == TailRequest.Mode.FAST_FORWARD) {
+            throw createUpgradeError();
+          }
+          hasMappingConflict = !agrees;
+          next.run();
+        });
+  }
+
+  private void joinPage(TailResponse page, MergeHost.Callback<LogLineage> next) throws IOException {
+    List<DocumentRecord> records =
+        page.getDocumentsList().stream().map(DocumentRecord::fromMessage).toList();
+    records.stream()
+        .flatMap(record -> record.origins().streamOrigins())
+        .forEach(origin -> offeredBranches.add(origin.branch()));
+    HighWaterMarks holderMarks = HighWaterMarks.parse(page.getMarks().toByteArray());
+    HighWaterMarks marksToLog =
+        page.getHasMore() ? HighWaterMarks.EMPTY : computeFinalMarks(holderMarks);
+    if (storesNewWrites()) {
+      var progress = new JoinerProgress(task.sourceShardId(), holder);
+      long storedEnd = progress.findStoredEnd(openPrimary().getLineage().getMarks());
+      if (storedEnd > page.getFirstSeqNo()) {
+        request.setScannedEnd(storedEnd).clearScannedDigest();
+        importTail(next);
+        return;
+      }
+      marksToLog = marksToLog.union(progress.computeMarks(page.getScannedEnd()));
+    }
+    new PageJoin(task.shardId(), records, holderMarks, marksToLog, storesNewWrites())
+        .joinPage(host, task.term(), () -> finishPage(page, next));
+  }
+
+  /**
+   * A leader logs merges into another index in a branch in which it also writes to this one. That
+   * branch's mark would claim this shard's operations, and is the origin of no record there.
+   */
+  private HighWaterMarks computeFinalMarks(HighWaterMarks holderMarks) {
+    if (!task.isFromOtherIndex()) {
+      return holderMarks.union(holder.getMarks());
+    }
+    HighWaterMarks marks = HighWaterMarks.EMPTY;
+    for (Branch branch : offeredBranches) {
+      marks = marks.raise(branch, holderMarks.getEnd(branch));
+    }
+    return marks;
+  }
+
+  /** Records what replayed creates and the removal of duplicates must know of a backing index. */
+  private void prepareCatalog(TailResponse page, MergeHost.Continuation next) throws IOException {
+    ClusterState state = host.getState();
+    IndexInfo index = task.getIndex(state);
+    if (!index.getStream().isEmpty() && !task.getSource(state).hasRecoveryStart()) {
+      var start =
+          RemoteShard.newBuilder()
+              .setCluster(task.cluster())
+              .setRecoveryStart(openPrimary().getLineage().getEnd());
+      host.submitCommand(
+          task.createReport(ShardReport.newBuilder().setTailRecoveryStarted(start)),
+          () -> prepareCatalog(page, next));
+    } else if (!TimeRanges.covers(index.getTimeRanges(), page.getTimeRanges())) {
+      host.submitCommand(
+          Generations.createWideningCommand(index.getUuid(), page.getTimeRanges()), next);
+    } else {
+      next.run();
+    }
+  }
+
+  /** Bisects by digest for the end of the shared prefix, from {@code low} to below {@code high}. */
+  private void searchFork(long low, long high, MergeHost.Continuation next) throws IOException {
+    if (high - low <= 1) {
+      request.setMaxForkEnd(low);
+      next.run();
+      return;
+    }
+    long middle = (low + high) >>> 1;
+    // The holder answers for its last record boundary at or before the given end.
+    host.fetchTail(
+        task.address(),
+        request.clone().setForkOnly(true).setMaxForkEnd(middle).build(),
+        response -> {
+          if (hasPrefix(response.getFork())) {
+            searchFork(middle, high, next);
+          } else {
+            searchFork(low, response.getFork().getEnd(), next);
+          }
+        });
+  }
+
+  private boolean hasPrefix(ForkResponse fork) throws IOException {
+    return openPrimary().hasPrefix(fork.getEnd(), fork.getDigest());
+  }
+
+  private long findHolderIncarnation() {
+    return holder.getMarks().getEnds().keySet().stream()
+        .filter(branch -> branch.epoch() == task.epoch() && !branch.isInitialLevel())
+        .mapToLong(Branch::incarnation)
+        .max()
+        .orElse(0);
+  }
+
+  /** An unreadable tail is skipped only once reads no longer wait for it. */
+  private void checkLossAccepted(String corruption) {
+    ClusterState state = host.getState();
+    IndexInfo index = task.getIndex(state);
+    boolean isAwaited = Completeness.mayLackWrites(state.cluster(), index);
+    String remedy =
+        isAwaited
+            ? "restore its files, or send POST /_failover/accept_loss"
+            : "skipping the rest of its tail";
+    LOGGER.log(
+        System.Logger.Level.ERROR,
+        "the only copy of shard %d of index [%s] in cluster [%s] is corrupt; %s: %s"
+            .formatted(
+                task.shardId().shard(), index.getName(), task.cluster(), remedy, corruption));
+    if (isAwaited) {
+      throw ConvoyException.shardUnavailable(corruption);
+    }
+  }
+
+  private ShardContents openPrimary() {
+    return host.openPrimary(task.shardId(), task.term());
+  }
+}

@@ -1,0 +1,66 @@
+package dev.convoy.protocol.merge;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.ShardReport;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one {@link TailTask} and reports it, which releases the holder to follow. */
+public final class TailRecovery {
+  private final MergeHost host;
+  private final TailTask task;
+  private final TailImport tailImport;
+  private @Nullable DuplicateRemoval duplicateRemoval;
+
+  public TailRecovery(MergeHost host, TailTask task) {
+    this.host = host;
+    this.task = task;
+    this.tailImport = new TailImport(host, task);
+  }
+
+  /** Continues where an earlier attempt failed. */
+  public void startAttempt(MergeHost.Continuation next) throws IOException {
+    ShardReport.Builder report = ShardReport.newBuilder().setTailRecovered(task.cluster());
+    MergeHost.Continuation submitReport = () -> host.submitCommand(task.createReport(report), next);
+    if (task.address().isEmpty()) {
+      removeDuplicates(submitReport);
+      return;
+    }
+    tailImport.importTail(
+        holder -> {
+          ClusterState state = host.getState();
+          if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
+            report.addAllLackingEpochs(listLackingEpochs(holder.getMarks()));
+            submitReport.run();
+          } else if (task.getSource(state).hasRecoveryStart()) {
+            // A controller of the first release would not schedule the removal.
+            removeDuplicates(submitReport);
+          } else {
+            submitReport.run();
+          }
+        });
+  }
+
+  private void removeDuplicates(MergeHost.Continuation next) throws IOException {
+    RemoteShard source = task.getSource(host.getState());
+    if (duplicateRemoval == null || !duplicateRemoval.getSource().equals(source)) {
+      duplicateRemoval = new DuplicateRemoval(host, task, source);
+    }
+    duplicateRemoval.removeDuplicates(next);
+  }
+
+  /** A holder that led one of these epochs was restored, so it cannot prove that epoch's end. */
+  private List<Long> listLackingEpochs(HighWaterMarks holderMarks) throws IOException {
+    HighWaterMarks ownMarks = host.openPrimary(task.shardId(), task.term()).getLineage().getMarks();
+    return ownMarks.getEnds().entrySet().stream()
+        .filter(
+            mark -> !task.isFromOtherIndex() && holderMarks.getEnd(mark.getKey()) < mark.getValue())
+        .map(mark -> mark.getKey().epoch())
+        .distinct()
+        .toList();
+  }
+}

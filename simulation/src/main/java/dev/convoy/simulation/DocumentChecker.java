@@ -1,0 +1,198 @@
+package dev.convoy.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Json;
+import dev.convoy.model.Origin;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.merge.Conflict;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Compares the final documents with a sequential model: every operation that survives, applied in
+ * origin order. It uses no code of the merge. It also stands in for the conflict stream.
+ */
+final class DocumentChecker {
+  static final String MAPPING_VIOLATION = "the document violates the mapping";
+
+  final Set<Conflict> conflicts = new LinkedHashSet<>();
+
+  private final Set<String> rejectedIds = new HashSet<>();
+  private final Map<Key, List<Write>> writesByKey = new LinkedHashMap<>();
+
+  /** A client's operation. {@code content} is its flat source or partial document. */
+  record Operation(WriteItem.Type type, String id, Origin origin, JsonNode content) {}
+
+  /** {@code target} is the name of a stream or a plain index. */
+  private record Key(String target, String id) {}
+
+  /** {@code log} ends with the operation's record. */
+  private record Write(ShardId shardId, History log, Operation operation) {
+    boolean isDelete() {
+      return operation.type == WriteItem.Type.DELETE;
+    }
+
+    @Override
+    public String toString() {
+      return "%s %s in %s at %s".formatted(operation.type, operation.content, shardId, log);
+    }
+  }
+
+  void recordLogged(ShardId shardId, IndexInfo index, History log, List<Operation> operations) {
+    String target = index.getStream().isEmpty() ? index.getName() : index.getStream();
+    for (Operation operation : operations) {
+      writesByKey
+          .computeIfAbsent(new Key(target, operation.id), _ -> new ArrayList<>())
+          .add(new Write(shardId, log, operation));
+    }
+  }
+
+  void recordConflict(Conflict conflict) {
+    conflicts.add(conflict);
+    if (conflict.reason().equals(MAPPING_VIOLATION)) {
+      rejectedIds.add(conflict.documentId());
+    }
+  }
+
+  /** Call it once all copies are equal. {@code contents} returns a shard of {@code state}. */
+  void checkDocuments(World world, ClusterState state, Function<ShardId, History> contents) {
+    writesByKey.forEach(
+        (key, logged) -> {
+          Map<String, List<Write>> writesByTarget = new TreeMap<>();
+          for (Write write : logged) {
+            IndexInfo index = findVisibleIndex(state, write.shardId);
+            // ACKNOWLEDGED_WRITES_SURVIVE requires the marks to cover every acknowledged write.
+            if (index != null
+                && world.histories.isCommitted(write.shardId, write.log)
+                && contents.apply(write.shardId).containsWrites(write.log)) {
+              writesByTarget
+                  .computeIfAbsent(
+                      index.getStream().isEmpty() ? index.getName() : index.getStream(),
+                      _ -> new ArrayList<>())
+                  .add(write);
+            }
+          }
+          if (!rejectedIds.contains(key.id)) {
+            writesByTarget.values().forEach(writes -> checkId(state, contents, key.id, writes));
+          }
+        });
+  }
+
+  private void checkId(
+      ClusterState state, Function<ShardId, History> contents, String id, List<Write> writes) {
+    // The sort is stable, so the writes of one branch stay in real-time order.
+    writes.sort(Comparator.comparing(write -> write.log.branch));
+    List<JsonNode> actual =
+        writes.stream()
+            .map(
+                write ->
+                    new ShardId(
+                        requireNonNull(findVisibleIndex(state, write.shardId)).getUuid(),
+                        write.shardId.shard()))
+            .distinct()
+            .map(shardId -> contents.apply(shardId).findRecord(id))
+            .filter(DocumentRecord::isLive)
+            .map(record -> Json.MAPPER.readTree(record.source().toByteArray()))
+            .toList();
+    List<JsonNode> expected = Stream.<JsonNode>ofNullable(applyWrites(writes)).toList();
+    Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
+        actual.equals(expected),
+        () -> "id %s has %s, expected %s after %s".formatted(id, actual, expected, writes));
+    checkConflicts(id, writes);
+  }
+
+  private static @Nullable ObjectNode applyWrites(List<Write> writes) {
+    ObjectNode document = null;
+    for (Write write : writes) {
+      if (write.isDelete()) {
+        document = null;
+      } else if (write.operation.type == WriteItem.Type.UPDATE && document != null) {
+        document.setAll((ObjectNode) write.operation.content);
+      } else {
+        document = (ObjectNode) write.operation.content.deepCopy();
+      }
+    }
+    return document;
+  }
+
+  /** A value that a writer overwrote unseen has an entry, unless a delete follows it. */
+  private void checkConflicts(String id, List<Write> writes) {
+    int lastDelete = -1;
+    for (int position = 0; position < writes.size(); position++) {
+      lastDelete = writes.get(position).isDelete() ? position : lastDelete;
+    }
+    List<Conflict> entries =
+        writes.size() == 1
+            ? List.of()
+            : conflicts.stream().filter(conflict -> conflict.documentId().equals(id)).toList();
+    if (lastDelete >= 0) {
+      Write delete = writes.get(lastDelete);
+      Invariant.CONFLICTS_ARE_RECORDED.check(
+          entries.stream()
+              .noneMatch(
+                  entry ->
+                      entry.shardId().equals(delete.shardId)
+                          && delete.operation.origin.isAfter(entry.version())),
+          () -> "the conflict stream keeps a source of id %s after %s".formatted(id, delete));
+    }
+    for (int position = lastDelete + 1; position < writes.size() - 1; position++) {
+      Write write = writes.get(position);
+      List<Write> later = writes.subList(position + 1, writes.size());
+      for (var field : write.operation.content.properties()) {
+        Invariant.CONFLICTS_ARE_RECORDED.check(
+            !isOverwrittenUnseen(write, field, later)
+                || entries.stream().anyMatch(entry -> hasValue(entry.source(), field)),
+            () -> "%s of id %s vanished without an entry: %s".formatted(field, id, writes));
+      }
+    }
+  }
+
+  private static boolean isOverwrittenUnseen(
+      Write write, Map.Entry<String, JsonNode> field, List<Write> later) {
+    List<Write> overwriting =
+        later.stream()
+            .filter(
+                other ->
+                    other.operation.type != WriteItem.Type.UPDATE
+                        || other.operation.content.has(field.getKey()))
+            .toList();
+    return !overwriting.isEmpty()
+        && overwriting.stream()
+            .noneMatch(
+                other ->
+                    other.log.branch.equals(write.log.branch)
+                        || (other.shardId.shard() == write.shardId.shard()
+                            && other.log.marks.covers(write.operation.origin))
+                        || field.getValue().equals(other.operation.content.get(field.getKey()))
+                        || hasValue(
+                            other.log.getParent().findRecord(write.operation.id).source(), field));
+  }
+
+  private static boolean hasValue(ByteString source, Map.Entry<String, JsonNode> field) {
+    return field.getValue().equals(Json.MAPPER.readTree(source.toByteArray()).get(field.getKey()));
+  }
+
+  /** Returns the index that shows the shard's documents, or null if it was deleted. */
+  private static @Nullable IndexInfo findVisibleIndex(ClusterState state, ShardId shardId) {
+    IndexInfo index = state.indices().get(shardId.indexUuid());
+    return index == null ? null : state.indices().getOrDefault(index.getMergedInto(), index);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.convoy.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.GeneratedId;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.Json;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.Origin;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.SourceObject;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.FieldPath;
+import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.proto.IndexInfo;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tools.jackson.databind.JsonNode;
+
+/** Plans the next log record of a {@link History}, from client writes or from a step of a merge. */
+final class SimulatedRecord implements MergeWriter {
+  static final String TIMESTAMP_FIELD = "@timestamp";
+
+  final Map<String, DocumentRecord> changes = new LinkedHashMap<>();
+  final List<WriteResult> results = new ArrayList<>();
+  final Map<String, String> mapping;
+  HighWaterMarks marks = HighWaterMarks.EMPTY;
+
+  private final World world;
+  private final ShardId shardId;
+  private final IndexInfo index;
+  private final History log;
+  private final Branch branch;
+  private final List<DocumentChecker.Operation> operations = new ArrayList<>();
+  private List<History> unchangedRecords = List.of();
+  private int operationCount;
+
+  SimulatedRecord(SimulatedCopy copy, History log, Branch branch) {
+    this.log = log;
+    this.branch = branch;
+    world = copy.node.world;
+    shardId = copy.shardId;
+    index = copy.getIndex();
+    mapping = SimulatedMappings.parseTypes(index);
+    mapping.putAll(log.mapping);
+  }
+
+  /**
+   * Plans a client's write and adds its result. The source of an update is its partial document.
+   */
+  void addItem(WriteItem item) {
+    long seqNo = log.getEnd() + operationCount;
+    String id =
+        Objects.requireNonNullElseGet(
+            item.id(),
+            () -> new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo).toString());
+    DocumentRecord current = changes.getOrDefault(id, log.findRecord(id));
+    // The version stands in for the pair of sequence number and primary term.
+    boolean failsCondition =
+        item.ifSeqNo() != WriteItem.UNCONDITIONAL
+            && (!current.isLive() || current.version() != item.ifSeqNo());
+    if (failsCondition || (item.type() == WriteItem.Type.CREATE && current.isLive())) {
+      results.add(new WriteResult.Failure(new ConvoyException(ErrorCode.VERSION_CONFLICT, id)));
+      return;
+    }
+    addOperation(
+        item.type(),
+        current,
+        ByteString.copyFrom(item.buffer(), item.sourceOffset(), item.sourceLength()));
+    WriteResult.Outcome outcome =
+        item.type() == WriteItem.Type.DELETE
+            ? (current.isLive() ? WriteResult.Outcome.DELETED : WriteResult.Outcome.NOT_FOUND)
+            : (current.isLive() ? WriteResult.Outcome.UPDATED : WriteResult.Outcome.CREATED);
+    results.add(
+        new WriteResult.Success(
+            outcome, branch.epoch(), branch.incarnation(), seqNo, current.version() + 1));
+  }
+
+  /** Returns the log after each planned record. A client's request has at most one. */
+  List<History> createRecords(RequestId requestId) {
+    if (operationCount == 0) {
+      return unchangedRecords;
+    }
+    History extended = world.histories.createRecord(log, operationCount, requestId, this);
+    world.documents.recordLogged(shardId, index, extended, operations);
+    return List.of(extended);
+  }
+
+  @Override
+  public LogLineage getLineage() {
+    return log.getLineage();
+  }
+
+  @Override
+  public DocumentRecord findRecord(String id) {
+    return log.findRecord(id);
+  }
+
+  @Override
+  public Branch getBranch() {
+    return branch;
+  }
+
+  @Override
+  public boolean agreesWithMapping(RecordBatch records) {
+    return SimulatedMappings.parseTypes(index)
+        .entrySet()
+        .containsAll(world.histories.listRecords(records).getLast().mapping.entrySet());
+  }
+
+  @Override
+  public void appendUnchanged(RecordBatch records) {
+    unchangedRecords = world.histories.listRecords(records);
+    for (History record : unchangedRecords) {
+      world.countEvent("fast-forwarded records");
+      Invariant.DOCUMENTS_MATCH_MAPPING.check(
+          record.changes.values().stream()
+              .allMatch(change -> SimulatedMappings.isValid(change, mapping)),
+          () -> "%s appends %s under the mapping %s".formatted(shardId, record.changes, mapping));
+    }
+  }
+
+  @Override
+  public void putRecord(DocumentRecord record) {
+    checkMapping(record);
+    world.countEvent(record.origins().isRemoved() ? "removed duplicates" : "joined records");
+    changes.put(record.id(), record);
+    operationCount++;
+  }
+
+  @Override
+  public void putDocument(String id, ByteString source) {
+    checkMapping(new DocumentRecord(id, DocumentOrigins.NONE, 0, source));
+    world.countEvent("documents of joiners");
+    addOperation(WriteItem.Type.INDEX, log.findRecord(id), source);
+  }
+
+  @Override
+  public void putMarks(HighWaterMarks newMarks) {
+    marks = newMarks;
+    operationCount++;
+  }
+
+  @Override
+  public void discard() {
+    operationCount = 0;
+  }
+
+  private void checkMapping(DocumentRecord record) {
+    if (!SimulatedMappings.isValid(record, mapping)) {
+      world.countEvent("documents that violate the leader's mapping");
+      throw new ConvoyException(ErrorCode.MAPPER_PARSING, DocumentChecker.MAPPING_VIOLATION);
+    }
+  }
+
+  private void addOperation(WriteItem.Type type, DocumentRecord current, ByteString content) {
+    var origin = new Origin(branch, log.getEnd() + operationCount++);
+    JsonNode json = Json.MAPPER.readTree(content.toByteArray());
+    ByteString source = content;
+    if (type == WriteItem.Type.UPDATE && current.isLive()) {
+      SourceObject merged = SourceObject.parse(current.source().toByteArray());
+      merged.mergeFrom(SourceObject.parse(content.toByteArray()));
+      source = ByteString.copyFrom(merged.toBytes());
+    }
+    DocumentOrigins origins =
+        switch (type) {
+          case CREATE, INDEX ->
+              current
+                  .origins()
+                  .applyPut(
+                      origin,
+                      json.has(TIMESTAMP_FIELD)
+                          ? new EventVersion(origin, json.path(TIMESTAMP_FIELD).asLong())
+                          : EventVersion.NONE);
+          case UPDATE ->
+              current
+                  .origins()
+                  .applyUpdate(
+                      origin, FieldPath.listPaths(SourceObject.parse(content.toByteArray())));
+          case DELETE -> current.origins().applyDelete(origin);
+        };
+    changes.put(
+        current.id(), new DocumentRecord(current.id(), origins, current.version() + 1, source));
+    operations.add(new DocumentChecker.Operation(type, current.id(), origin, json));
+  }
+}
