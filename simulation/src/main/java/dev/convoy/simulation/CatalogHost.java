@@ -3,7 +3,6 @@ package dev.convoy.simulation;
 import static dev.convoy.protocol.replication.CopyStatus.NEVER;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
-import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.FollowScope;
 import dev.convoy.model.proto.CatalogRequest;
@@ -108,7 +107,9 @@ final class CatalogHost implements CatalogPoller.Effects {
       ShardPlacement shard = copy.getPlacement();
       if (PendingDeletions.isCheckDue(node.getState(), shard)
           && copy.getStatus().isSettledPrimary(shard.getTerm(), copy.getAppliedEnd())) {
-        node.report(List.of(PendingDeletions.createReport(copy.getIndex(), shard, Branch.NONE)));
+        node.report(
+            List.of(
+                PendingDeletions.createReport(copy.getIndex(), shard, copy.getApplied().branch)));
       }
     }
   }

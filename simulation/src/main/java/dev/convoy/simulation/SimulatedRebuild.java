@@ -1,5 +1,6 @@
 package dev.convoy.simulation;
 
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
@@ -38,12 +39,17 @@ final class SimulatedRebuild implements RebuildHost {
     scheduleStep(
         client.sampleTransferNanos(),
         () -> {
-          SimulatedCopy upstream =
-              source.region.findCopy(source.host.name, copy.shardId);
-History shared;
-try { shared = copy.getApplied().findReplacement(upstream == null ? History.EMPTY : upstream.getApplied()); }
-catch (ConvoyException unmerged) { failStep(callback, unmerged.getReason()); return; }
-if (shared == null) {
+          SimulatedCopy upstream = source.region.findCopy(source.host.name, copy.shardId);
+          History shared;
+          try {
+            shared =
+                copy.getApplied()
+                    .findReplacement(upstream == null ? History.EMPTY : upstream.getApplied());
+          } catch (ConvoyException unmerged) {
+            failStep(callback, unmerged.getReason());
+            return;
+          }
+          if (shared == null) {
             completeStep(callback, false);
           } else {
             world.countEvent("rollbacks");

@@ -14,6 +14,7 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,6 +131,32 @@ class DurabilityTest {
   void missingSegmentIsDetected() throws IOException {
     copyFiles(List.of(listCommitFiles().getFirst(), listCommitFiles().getLast()));
     assertThatThrownBy(() -> readEverything(SHARD_ID)).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void missingDeletionsAreDetectedAfterASecondMerge() throws IOException {
+    // The first merge drops the deleted documents of each file, so the second one drops none.
+    primary.forceMerge(3);
+    primary.forceMerge(2);
+    copyFiles(List.of(listCommitFiles().getFirst()));
+
+    assertThatThrownBy(() -> readEverything(SHARD_ID))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("are missing");
+  }
+
+  @Test
+  void unknownRecordVersionIsNoCorruption() {
+    // A delete with a mapping block of one byte: the version 99.
+    byte[] operation = {11, (byte) 0x81, 1, 2, 0, 99};
+    var body = new ByteWriter(operation.length);
+    body.writeBytes(operation, 0, operation.length);
+    RecordBatch record =
+        RecordBatch.ofRecord(primary.getAppliedEnd(), 1, 1, 1, new RequestId(1, 1), body);
+
+    assertThatThrownBy(() -> primary.apply(record))
+        .isInstanceOf(UnsupportedFormatException.class)
+        .hasMessageContaining("99");
   }
 
   @Test

@@ -42,6 +42,9 @@ public final class InMemoryShard implements DocumentLookup {
   IndexInfo index;
   PrimaryWriter writer;
 
+  /** Documents that count as applied before the first operation. */
+  long omittedDocumentCount;
+
   private final List<Operation> operations = new ArrayList<>();
   private long term;
 
@@ -154,7 +157,7 @@ public final class InMemoryShard implements DocumentLookup {
 
   @Override
   public long getAppliedEnd() {
-    return operations.size();
+    return omittedDocumentCount + operations.size();
   }
 
   @Override
@@ -188,7 +191,7 @@ public final class InMemoryShard implements DocumentLookup {
 
   @Override
   public ShardStatistics getStatistics() {
-    return new ShardStatistics(liveDocuments.size(), 0, 0, 0);
+    return new ShardStatistics(omittedDocumentCount + liveDocuments.size(), 0, 0, 0);
   }
 
   Prepared prepareWithMappingUpdates(ThrowingSupplier<Preparation> attempt) {

@@ -30,7 +30,7 @@ final class Reports {
       case COMMIT -> transaction.putShard(shard.setCommit(report.getCommit()));
       case TAIL_RECOVERY_STARTED ->
           TailSources.recordRecoveryStart(transaction, current, report.getTailRecoveryStarted());
-      
+
       case WRITTEN_AFTER_DELETION ->
           PendingDeletions.applyReport(transaction, current, report.getWrittenAfterDeletion());
       case TAIL_RECOVERED -> {

@@ -2,12 +2,9 @@ package dev.convoy.server.metadata;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
-import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
@@ -19,7 +16,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,22 +79,13 @@ final class DeletionChecker implements MetadataService.Listener {
     }
   }
 
-  private Branch findLastBranch(ShardService.LocalCopy copy) throws IOException {
-    var lineage = copy.getIndex().getLineage();
-    ClusterInfo cluster = metadata.getState().cluster();
-    return Stream.concat(
-            cluster.getLeadership().getEpochsList().stream().map(EpochRecord::getEpoch),
-            Stream.of(cluster.getEpoch()))
-        .filter(epoch -> lineage.getRecordEnd(epoch) > 0)
-        .map(epoch -> new Branch(epoch, 0))
-        .reduce(Branch.NONE, (_, later) -> later);
-  }
-
   private void addReport(IndexInfo index, ShardPlacement shard, ShardReports.Builder reports) {
     ShardService.LocalCopy copy = shards.findCopy(ShardId.fromKey(shard.getKey()));
     try {
       if (copy != null && copy.isSettledPrimary(shard.getTerm())) {
-        reports.addReports(PendingDeletions.createReport(index, shard, findLastBranch(copy)));
+        reports.addReports(
+            PendingDeletions.createReport(
+                index, shard, copy.getIndex().getLineage().getLastBranch()));
       }
     } catch (IOException | RuntimeException failure) {
       LOGGER.debug("cannot check deleted index [{}] yet: {}", index.getName(), failure.toString());

@@ -1,0 +1,59 @@
+package dev.convoy.simulation;
+
+import java.util.List;
+
+class MergeMutationTest extends MutationTestCase {
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "a tail overrides later writes",
+            "merge.PageJoin",
+            "DocumentRecord joined = RecordJoin.joinRecords(own, offered);",
+            "DocumentRecord joined = offered;"),
+        new Mutation(
+            "a delete does not remove a document that is in a tail",
+            "merge.PageJoin",
+            "DocumentRecord joined = RecordJoin.joinRecords(own, offered);",
+            "DocumentRecord joined = own.isLive() ? RecordJoin.joinRecords(own, offered) : offered;"),
+        new Mutation(
+            "a join keeps the updates of one side only",
+            "merge.RecordJoin",
+            "for (DocumentRecord side : List.of(own, offered)) {",
+            "for (DocumentRecord side : List.of(base)) {"),
+        new Mutation(
+            "a displaced version gets no conflict entry",
+            "merge.PageJoin",
+            "conflicts.add(RecordJoin.findConflict(shardId, offered, joined, ownMarks));",
+            ""),
+        new Mutation(
+            "a delete erases no conflict entry",
+            "merge.ConflictErasure",
+            "lastDelete.isAfter(version)",
+            "false"),
+        new Mutation(
+            "marks are logged with the first page",
+            "merge.TailImport",
+            "page.getHasMore() ? HighWaterMarks.EMPTY : computeFinalMarks(holderMarks)",
+            "computeFinalMarks(holderMarks)"),
+        new Mutation(
+            "a fast-forward ignores the mapping",
+            "merge.TailImport",
+            "writer.agreesWithMapping(records)",
+            "true"),
+        new Mutation(
+            "a holder sends no tombstones",
+            "merge.TailExport",
+            "!isCovered(record.origins(), covered)",
+            "record.isLive()"),
+        new Mutation(
+            "duplicates across generations stay",
+            "merge.DuplicateRemoval",
+            "pendingDuplicates = matchCopies(state, responses);",
+            ""),
+        new Mutation(
+            "a tombstone removes no duplicate",
+            "merge.EventCopy",
+            "&& getEvent().isPresent()",
+            "&& record.isLive()"));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.convoy.system.reconcile;
+
+import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cli.client.RestClient;
+import dev.convoy.system.fixture.TestCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+/** Home and east both write while they are cut off, and east is the later leader. */
+class MergeByOriginTest {
+  @RegisterExtension final TestCluster cluster = new TestCluster(2, 1);
+
+  private RestClient home;
+  private RestClient east;
+
+  @BeforeEach
+  void createClients() {
+    home = cluster.getClient("home");
+    east = cluster.getClient("east");
+  }
+
+  @Test
+  void laterWritesAndDeletesSurviveATailAndADeleteErasesItsConflict() {
+    home.put("/orders/_doc/updated", "{\"value\":\"initial\",\"other\":0}");
+    home.put("/orders/_doc/replaced", "{\"value\":\"initial\"}");
+    cluster.waitUntilConverged("orders");
+    cluster.getControl().partition("home", "east");
+    JsonNode homeVersion = home.put("/orders/_doc/replaced", "{\"value\":\"by home\"}");
+    home.post("/orders/_update/updated", "{\"doc\":{\"value\":\"updated by home\"}}");
+    home.put("/orders/_doc/deleted", "{\"value\":\"deleted\"}");
+    east.post("/_failover/promote", null);
+    JsonNode eastVersion = east.put("/orders/_doc/replaced", "{\"value\":\"initial\"}");
+    east.post("/orders/_update/updated", "{\"doc\":{\"other\":1}}");
+    assertThat(new Documents(east, "orders").sendBulk("delete", List.of("deleted")))
+        .containsExactly(404);
+
+    cluster.getControl().heal();
+
+    assertThat(eastVersion.required("_seq_no")).isEqualTo(homeVersion.required("_seq_no"));
+    assertThat(eastVersion.required("_primary_term").asLong())
+        .isGreaterThan(homeVersion.required("_primary_term").asLong())
+        .isLessThan(1L << 53);
+    for (RestClient client : List.of(east, home)) {
+      new Documents(client, "orders").waitUntilContains("*", "initial", "updated by home");
+      assertThat(client.get("/orders/_doc/updated").at("/_source/other").asInt()).isOne();
+    }
+    var conflicts = new Documents(home, "convoy-conflicts");
+    conflicts.waitUntilHits("*", hit -> hit.at("/_source/id").asString(), "replaced");
+    east.delete("/orders/_doc/replaced");
+    conflicts.waitUntilContains("*");
+  }
+
+  @Test
+  void tailIsIndexedUnderTheLeadersFieldType() {
+    home.put("/parcels", "{\"settings\":{\"number_of_shards\":4}}");
+    cluster.waitUntilConverged("parcels");
+    cluster.getControl().partition("home", "east");
+    IntStream.range(0, 12).forEach(id -> home.put("/parcels/_doc/" + id, "{\"weight\":5.5}"));
+    east.post("/_failover/promote", null);
+    east.put("/parcels/_doc/east", "{\"weight\":5}");
+
+    cluster.getControl().heal();
+
+    String query = "{\"query\":{\"range\":{\"weight\":{\"gte\":5,\"lte\":6}}}}";
+    for (RestClient client : List.of(east, home)) {
+      waitUntilAsserted(
+          () ->
+              assertThat(
+                      client
+                          .post("/parcels/_count?max_staleness=5s", query)
+                          .required("count")
+                          .asInt())
+                  .isEqualTo(13));
+    }
+  }
+}
