@@ -31,7 +31,7 @@ final class Disk {
   /** That of the boot record. */
   long sessionId;
 
-  private final Map<Long, FlushedCopy> flushedCopies = new TreeMap<>();
+  private final NavigableMap<Long, FlushedCopy> flushedCopies = new TreeMap<>();
   private final List<SetAsideCopy> setAsideCopies = new ArrayList<>();
   private final Map<ShardId, LostLog> lostLogs = new TreeMap<>();
   private BootRecord bootRecord = BootRecord.NONE;
@@ -76,6 +76,11 @@ final class Disk {
 
   void installCopy(long copyId, ShardId shardId, History history) {
     flushedCopies.put(copyId, new FlushedCopy(shardId, history));
+  }
+
+  boolean hasNewerCopy(ShardId shardId, long copyId) {
+    return flushedCopies.tailMap(copyId, false).values().stream()
+        .anyMatch(copy -> copy.shardId.equals(shardId));
   }
 
   void deleteCopy(long copyId) {

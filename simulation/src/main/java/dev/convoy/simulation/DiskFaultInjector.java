@@ -115,7 +115,11 @@ final class DiskFaultInjector {
       corruptLog(machine.disk);
       return;
     }
-    machine.disk = fault == Fault.OLD_DISK ? machine.backup.createSnapshot() : new Disk();
+    Disk backup =
+        machine.shutdownBackup.sessionId != 0 && scheduler.random.nextBoolean()
+            ? machine.shutdownBackup
+            : machine.backup;
+    machine.disk = fault == Fault.OLD_DISK ? backup.createSnapshot() : new Disk();
     if (fault == Fault.NODE_REMOVAL) {
       regionsWithPendingRemoval.add(region);
       repairScheduler.accept(

@@ -11,6 +11,10 @@ final class Machine {
   final NodeInfo info;
   Disk disk = new Disk();
   Disk backup = new Disk();
+
+  /** The disk at the last clean shutdown, whose boot record lists its copies as reliable. */
+  Disk shutdownBackup = new Disk();
+
   long diskDelayNanos;
   DiskSpace diskSpace = DiskSpace.SUFFICIENT;
   private @Nullable NodeProcess process;
@@ -55,6 +59,9 @@ final class Machine {
     if (process != null) {
       process.close(clean);
       process = null;
+      if (clean) {
+        shutdownBackup = disk.createSnapshot();
+      }
     }
   }
 

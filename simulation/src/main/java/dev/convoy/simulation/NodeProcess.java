@@ -9,7 +9,6 @@ import dev.convoy.model.FollowScope;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.BootValidator;
@@ -17,15 +16,19 @@ import dev.convoy.protocol.replication.DamagedCopy;
 import dev.convoy.protocol.replication.LogRetention;
 import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RebuildHost;
+import dev.convoy.protocol.replication.RecoveredCopy;
 import dev.convoy.protocol.replication.ReplicationEvent;
 import dev.convoy.protocol.replication.ReplicationHost;
 import dev.convoy.protocol.replication.ReplicationNode;
 import dev.convoy.protocol.replication.Sender;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One boot of a data node: the simulated host of a real {@link ReplicationNode}. */
@@ -114,8 +117,11 @@ final class NodeProcess implements ReplicationHost {
     return replication != null && replication.listReliableCopies().containsKey(copy.getCopyId());
   }
 
+  /** Returns whether no copy is active, or holds the log back. */
   boolean isIdle() {
-    return replication != null && replication.listActiveShards().isEmpty();
+    return replication != null
+        && replication.listActiveShards().isEmpty()
+        && machine.disk.logSegments.size() <= 1;
   }
 
   /** Hands primaries over, for a random time, and then stops cleanly. */
@@ -209,12 +215,13 @@ final class NodeProcess implements ReplicationHost {
 
   @Override
   public void setAside(ShardId shardId, long copyId, long flushedEnd, Consumer<LostLog> callback) {
-    copies.remove(shardId);
+    SimulatedCopy failed = copies.remove(shardId);
     loop.schedule(
         5 * sampleDiskNanos(),
         () ->
             log.runWhenDurable(
                 () -> {
+                  if (failed != null) { checkDiskHolds(List.of(failed)); }
                   LostLog lostLog = machine.disk.setAside(shardId, copyId, flushedEnd);
                   callReplication(_ -> callback.accept(lostLog));
                 }));
@@ -248,20 +255,36 @@ final class NodeProcess implements ReplicationHost {
     return log.getUnsyncedFrameCount() > 20;
   }
 
-  @Override
-  public long getLeasePeriodMillis(IndexInfo index) {
-    return world.scenario.retentionLeaseMillis();
-  }
-
   private void tick(ReplicationNode node, LogRetention retention) {
     node.tick();
     retention.startSegmentIfDue();
+    int segmentCount = machine.disk.logSegments.size();
     retention.deleteObsoleteSegments();
+    if (machine.disk.logSegments.size() < segmentCount) {
+      checkDiskHolds(copies.values());
+    }
     copies.values().forEach(SimulatedCopy::tick);
     if (world.scheduler.sampleBoolean(0.05)) {
 
       world.histories.checkCatalogFreshness(
           getState(), loop.toTrueNanos(metadata.getCatalogFreshAtNanos()));
+    }
+  }
+
+  /** Checks that a restart would find everything that {@code expectedCopies} have applied. */
+  private void checkDiskHolds(Collection<SimulatedCopy> expectedCopies) {
+    Map<Long, Long> recoveredEnds =
+        machine.disk.recoverCopies().stream()
+            .collect(
+                Collectors.toMap(
+                    RecoveredCopy::getCopyId,
+                    copy -> copy.hasLostOperations() ? copy.getFlushedEnd() : copy.getEnd()));
+    for (SimulatedCopy copy : expectedCopies) {
+      // An installed replacement hides the copy that it is about to replace.
+      Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
+          recoveredEnds.getOrDefault(copy.getCopyId(), 0L) >= copy.getAppliedEnd()
+              || machine.disk.hasNewerCopy(copy.shardId, copy.getCopyId()),
+          () -> "the disk of %s no longer holds %s".formatted(copy, copy.getApplied()));
     }
   }
 }

@@ -40,14 +40,16 @@ final class Operator {
     scheduler.runFor(SECOND / 10);
     world.regions.forEach(this::configureRegion);
     new CatalogWorkload(world, PLAIN_INDEX)
-        .scheduleChanges(() -> world.faultsStarted && !faultsEnded);
+        .scheduleChanges(() -> world.faultsStarted && !faultsEnded && !world.scenario.faults().isEmpty());
     Region home = world.regions.getFirst();
     putResource(
         home,
         Resource.Kind.INDEX_TEMPLATE,
         """
-        {"index_patterns": ["stream-*"], "data_stream": {}}
-        """);
+        {"index_patterns": ["stream-*"], "data_stream": {},
+         "template": {"settings": {"index.retention_lease.period": "%dms"}}}
+        """
+            .formatted(world.scenario.retentionLeaseMillis()));
     for (int index = 0; index < world.scenario.streamCount(); index++) {
       home.submitCommand(Command.newBuilder().setCreateStream("stream-" + index));
     }
@@ -56,6 +58,8 @@ final class Operator {
             .setCreateIndex(
                 CreateIndex.newBuilder()
                     .setName(PLAIN_INDEX)
+                    .putSettings(
+                        IndexSettings.LEASE_PERIOD, world.scenario.retentionLeaseMillis() + "ms")
                     .putSettings(
                         IndexSettings.SHARD_COUNT,
                         Integer.toString(scheduler.random.nextInt(1, 3)))));

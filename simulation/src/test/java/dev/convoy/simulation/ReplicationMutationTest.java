@@ -61,6 +61,41 @@ class ReplicationMutationTest extends MutationTestCase {
             "copy.setIdleGroup(null);",
             "copy.setIdleGroup(null); copy.status.setIdleGroup(group);"),
         new Mutation(
+            "every disk is treated as current",
+            "replication.BootValidator",
+            "return diskIsCurrent &&",
+            "return"),
+        new Mutation(
+            "log segments are deleted although their records are not flushed",
+            "replication.LogRetention",
+            "copy.host.getFlushedEnd() >= requiredEnd",
+            "true"),
+        new Mutation(
+            "log segments are deleted before a failed copy's records are saved",
+            "replication.LogRetention",
+            "&& !node.damagedShards.isAnySettingAside()",
+            ""),
+        new Mutation(
+            "an empty copy supersedes a failed one that is not set aside yet",
+            "replication.ReplicationNode",
+            "if (!node.damagedShards.isSettingAside(copy.shardId))",
+            "if (true)"),
+        new Mutation(
+            "damaged files are deleted before their replacement has caught up",
+            "replication.CopyFailurePolicy",
+            "return copy.hasCaughtUp()",
+            "return true"),
+        new Mutation(
+            "a restart forgets that a copy was damaged",
+            "replication.BootValidator",
+            "lostLogs.forEach(node::restoreDamage);",
+            ""),
+        new Mutation(
+            "an election ignores lost logs",
+            "replication.Election",
+            "&& !allowsLoss &&",
+            "&& false &&"),
+        new Mutation(
             "a restarted primary keeps its term",
             "controller.Nodes",
             "shard.getPrimary().equals(restartedNode)",

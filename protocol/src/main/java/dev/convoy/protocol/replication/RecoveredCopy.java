@@ -44,7 +44,7 @@ public final class RecoveredCopy {
   }
 
   /** Returns whether the log proves that the disk has lost committed operations of this copy. */
-  boolean hasLostOperations() {
+  public boolean hasLostOperations() {
     return window.getStart() > flushedEnd || committedEnd > window.getEnd();
   }
 

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardReport;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,7 +12,7 @@ public interface ReplicationHost {
   /** Returns monotonic time. */
   long getNanoTime();
 
-  /** Returns wall time, which only decides when an idle retention lease expires. */
+  /** Returns wall time, which only dates an idle retention lease for display. */
   long getWallTimeMillis();
 
   /** Sends a frame, which may be lost, delayed, duplicated or reordered. */
@@ -54,7 +53,4 @@ public interface ReplicationHost {
 
   /** Returns whether received history is piling up, so that sources should slow down. */
   boolean isCongested();
-
-  /** Returns the {@code index.retention_lease.period} of {@code index}. */
-  long getLeasePeriodMillis(IndexInfo index);
 }

@@ -161,7 +161,7 @@ class FollowerCreditTest {
     private Object handleCall(Method method, Object[] arguments, CopyStatus status) {
       return switch (method.getName()) {
         case "getNanoTime" -> nowNanos;
-        case "getWallTimeMillis", "getLeasePeriodMillis", "getCopyId", "getAppliedEnd" -> 0L;
+        case "getWallTimeMillis", "getCopyId", "getAppliedEnd" -> 0L;
         case "hasWriteLease" -> true;
         case "isCongested", "isIdle", "isDiskFull" -> false;
         case "getStatus" -> status;

@@ -1,9 +1,7 @@
 package dev.convoy.server.shard;
 
-import dev.convoy.model.Quantities;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.CopyHost;
@@ -18,7 +16,7 @@ import java.util.function.Consumer;
 
 /** Carries out the protocol's node-wide effects with real clocks, sockets and disks. */
 final class NodeReplicationHost implements ReplicationHost {
-  private static final String LEASE_PERIOD_SETTING = "index.retention_lease.period";
+
   private static final int MAX_PENDING_REPORT_COMMANDS = 8;
 
   private final ShardContext context;
@@ -110,11 +108,5 @@ final class NodeReplicationHost implements ReplicationHost {
   @Override
   public boolean isCongested() {
     return context.memory.isCongested();
-  }
-
-  @Override
-  public long getLeasePeriodMillis(IndexInfo index) {
-    String period = index.getSettingsMap().getOrDefault(LEASE_PERIOD_SETTING, "12h");
-    return Quantities.parseDuration(LEASE_PERIOD_SETTING, period).toMillis();
   }
 }
