@@ -28,7 +28,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One boot of a data node: the simulated host of a real {@link ReplicationNode}. */
@@ -221,7 +220,9 @@ final class NodeProcess implements ReplicationHost {
         () ->
             log.runWhenDurable(
                 () -> {
-                  if (failed != null) { checkDiskHolds(List.of(failed)); }
+                  if (failed != null) {
+                    checkDiskHolds(List.of(failed));
+                  }
                   LostLog lostLog = machine.disk.setAside(shardId, copyId, flushedEnd);
                   callReplication(_ -> callback.accept(lostLog));
                 }));

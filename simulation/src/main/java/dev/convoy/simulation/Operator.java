@@ -40,7 +40,8 @@ final class Operator {
     scheduler.runFor(SECOND / 10);
     world.regions.forEach(this::configureRegion);
     new CatalogWorkload(world, PLAIN_INDEX)
-        .scheduleChanges(() -> world.faultsStarted && !faultsEnded && !world.scenario.faults().isEmpty());
+        .scheduleChanges(
+            () -> world.faultsStarted && !faultsEnded && !world.scenario.faults().isEmpty());
     Region home = world.regions.getFirst();
     putResource(
         home,
