@@ -7,8 +7,11 @@ import dev.convoy.protocol.controller.Leadership;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Checks that an acknowledged catalog change is replaced only by a later one. Changes order by the
@@ -20,12 +23,14 @@ final class CatalogChangeChecker {
           .thenComparingInt(AppliedChange::sequenceNumber);
 
   private final List<AppliedChange> appliedChanges = new ArrayList<>();
-  private final List<AppliedChange> acknowledgedChanges = new ArrayList<>();
+
+  /** By the true time of the acknowledgement, made unique. */
+  private final TreeMap<Long, AppliedChange> acknowledgedChanges = new TreeMap<>();
 
   private final Map<String, ClusterInfo> latestClusters = new HashMap<>();
   private String lineage = "";
 
-  /** Whether a region has forgotten changes, or one was made without a failover group. */
+  /** Whether a region has forgotten changes, or has led without a failover group. */
   private boolean mayLeaderLackChanges;
 
   /** {@code leader} is the cluster directly after the change. */
@@ -46,22 +51,21 @@ final class CatalogChangeChecker {
     ClusterState state = process.controller.getState();
     var applied = new AppliedChange(appliedChanges.size(), change, state.cluster());
     appliedChanges.add(applied);
-    List<AppliedChange> earlierChanges =
-        acknowledgedChanges.stream()
-            .filter(other -> CHANGE_ORDER.compare(other, applied) < 0)
-            .toList();
     return () -> {
       process.region.world.countEvent("acknowledged catalog changes");
-      acknowledgedChanges.add(applied);
+      long nowNanos = process.region.world.scheduler.getNowNanos();
+      acknowledgedChanges.put(
+          acknowledgedChanges.isEmpty()
+              ? nowNanos
+              : Math.max(nowNanos, acknowledgedChanges.lastKey() + 1),
+          applied);
       mayLeaderLackChanges |= !Leadership.hasGroup(process.controller.getState().cluster());
-      if (!mayLeaderLackChanges) {
-        earlierChanges.forEach(earlier -> checkChange(state, earlier));
-      }
     };
   }
 
   void recordCommit(ClusterInfo cluster) {
     latestClusters.put(cluster.getName(), cluster);
+    mayLeaderLackChanges |= !appliedChanges.isEmpty() && !Leadership.hasGroup(cluster);
     if (lineage.isEmpty() && cluster.getName().equals(World.REGION_NAMES.getFirst())) {
       lineage = cluster.getCatalog().getLineage();
     }
@@ -72,15 +76,37 @@ final class CatalogChangeChecker {
     ClusterInfo previous = latestClusters.put(region, cluster);
     if (previous != null && !previous.equals(cluster)) {
       mayLeaderLackChanges = true;
-      acknowledgedChanges.removeIf(
-          applied ->
-              latestClusters.values().stream().noneMatch(holder -> holdsChange(holder, applied)));
+      acknowledgedChanges
+          .values()
+          .removeIf(
+              applied ->
+                  latestClusters.values().stream()
+                      .noneMatch(holder -> holdsChange(holder, applied)));
+    }
+  }
+
+  /**
+   * Checks the latest change of each key that was acknowledged before {@code freshAtNanos}, the
+   * true time for which a controller vouches for {@code state}.
+   */
+  void checkFreshState(ClusterState state, long freshAtNanos) {
+    if (!isChecked(state.cluster())) {
+      return;
+    }
+    long incarnation = state.cluster().getCatalog().getLatestBranch().getIncarnation();
+    Set<String> checkedKeys = new HashSet<>();
+    for (AppliedChange applied :
+        acknowledgedChanges.headMap(freshAtNanos, false).descendingMap().values()) {
+      if ((!mayLeaderLackChanges || applied.leader().getIncarnation() == incarnation)
+          && checkedKeys.add(applied.change().key())) {
+        checkChange(state, applied);
+      }
     }
   }
 
   /** Checks a region's state once all regions have converged. */
   void checkAllChanges(ClusterState state) {
-    acknowledgedChanges.forEach(applied -> checkChange(state, applied));
+    acknowledgedChanges.values().forEach(applied -> checkChange(state, applied));
   }
 
   private static boolean holdsChange(ClusterInfo holder, AppliedChange applied) {

@@ -47,6 +47,8 @@ final class CatalogHost implements CatalogPoller.Effects {
     process.controller.update(
         getWallTimeMillis(), transaction -> followers.tick(transaction, getNanoTime()));
     poller.tick(process.controller);
+    region.world.catalogs.changes.checkFreshState(
+        process.getCommittedState(), loop.toTrueNanos(process.getCatalogFreshAtNanos()));
     if (process.getCommittedState().cluster().getCatalog().getPendingIndexCount() > 0) {
       region.machines.forEach(machine -> machine.execute(CatalogHost::checkDeletions));
     }

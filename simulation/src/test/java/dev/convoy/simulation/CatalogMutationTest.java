@@ -10,14 +10,50 @@ class CatalogMutationTest extends MutationTestCase {
             "controller.CatalogMirror",
             ".addAllIndexUuids(remote.getIndexUuidsList())",
             ".addAllIndexUuids(new java.util.TreeSet<>(remote.getIndexUuidsList()))"),
-new Mutation("a catalog change is acknowledged without a majority of clusters", "catalog.FollowerCatalogs", "otherHolderCount >= group.size() / 2", "true"),
-new Mutation("a leader ignores a member's changes", "controller.ChangeMerger", "isLaterThan(change, change.getKey()) && ", "false && "),
-new Mutation("an earlier change replaces a later one", "controller.ChangeMerger", "isLaterThan(change, change.getKey()) && ", ""),
-new Mutation("a grant counts before the grantor's changes are merged", "controller.CatalogAdoption", "mergeChanges(transaction, ClusterState.EMPTY.apply(update));", ""),
-new Mutation("a follower does not keep the origins of changes", "controller.CatalogMirror", "update.getChangesList().forEach(transaction::putChange);", ""),
-new Mutation("a member's deletion of a stream has no effect", "controller.ChangeMerger", "PendingDeletions.markTarget(transaction, key.owner(), change.getOrigin());", ""),
-new Mutation("an unknown generation of a deleted stream is adopted", "controller.IndexAdoption", "if (tombstone.isEmpty()) {", "if (true) {"),
-new Mutation("a rollover revives a deleted stream", "controller.PendingDeletions", "index.setStreamOrigin(getFirstOrigin(previous));", ""),
-new Mutation("catalog freshness dates from the response's arrival", "catalog.CatalogPoller", "long nanos = sentAtNanos +", "long nanos = effects.getNanoTime() +"));
+        new Mutation(
+            "a catalog change is acknowledged without a majority of clusters",
+            "catalog.FollowerCatalogs",
+            "otherHolderCount >= group.size() / 2",
+            "true"),
+        new Mutation(
+            "a leader ignores a member's changes",
+            "controller.ChangeMerger",
+            "isLaterThan(change, change.getKey()) && ",
+            "false && "),
+        new Mutation(
+            "an earlier change replaces a later one",
+            "controller.ChangeMerger",
+            "isLaterThan(change, change.getKey()) && ",
+            ""),
+        new Mutation(
+            "a grant counts before the grantor's changes are merged",
+            "controller.CatalogAdoption",
+            "mergeChanges(transaction, ClusterState.EMPTY.apply(update));",
+            ""),
+        new Mutation(
+            "a follower does not keep the origins of changes",
+            "controller.CatalogMirror",
+            "update.getChangesList().forEach(transaction::putChange);",
+            ""),
+        new Mutation(
+            "a member's deletion of a stream has no effect",
+            "controller.ChangeMerger",
+            "PendingDeletions.markTarget(transaction, key.owner(), change.getOrigin());",
+            ""),
+        new Mutation(
+            "an unknown generation of a deleted stream is adopted",
+            "controller.IndexAdoption",
+            "if (tombstone.isEmpty()) {",
+            "if (true) {"),
+        new Mutation(
+            "a rollover revives a deleted stream",
+            "controller.PendingDeletions",
+            "index.setStreamOrigin(getFirstOrigin(previous));",
+            ""),
+        new Mutation(
+            "catalog freshness dates from the response's arrival",
+            "catalog.CatalogPoller",
+            "long nanos = sentAtNanos +",
+            "long nanos = effects.getNanoTime() +"));
   }
 }

@@ -39,24 +39,34 @@ public final class CatalogAdoption {
    */
   public static boolean apply(Transaction transaction, MetadataDelta update) {
     String member = update.getCluster().getName();
+    boolean isApplied = true;
     if (update.getBaseVersion() == 0
         && transaction.getCluster().getFailover().getUnadoptedClustersList().contains(member)) {
-      ClusterState source = ClusterState.EMPTY.apply(update.toBuilder().clearShards().build());
-      mergeChanges(transaction, source);
-      var adoption = new IndexAdoption(transaction, source);
-      if (adoption.awaitsDeletion()) {
-        return false;
-      }
-      transaction.runMerge(adoption::adoptIndices);
-      // The settings and aliases of the adopted indices were skipped the first time.
-      mergeChanges(transaction, source);
-      mergeMarks(transaction, source.cluster());
-      updateTailSources(transaction, source);
-      MemberReports.onCatalogMerged(transaction, source.cluster());
+      isApplied =
+          mergeCatalog(
+              transaction, ClusterState.EMPTY.apply(update.toBuilder().clearShards().build()));
     } else if (lacksAwaitedIndex(transaction.getState(), member, update)) {
       MemberReports.requestReport(transaction, member);
     }
     update.getShardsList().forEach(shard -> setTailAddress(transaction, member, shard));
+    return isApplied;
+  }
+
+  private static boolean mergeCatalog(Transaction transaction, ClusterState source) {
+    mergeChanges(transaction, source);
+    var adoption = new IndexAdoption(transaction, source);
+    adoption.mergeSharedIndices();
+    boolean isDeferred = adoption.awaitsDeletion();
+    // Each retry would otherwise add a tail for which the pending deletion waits.
+    updateTailSources(transaction, source, !isDeferred);
+    if (isDeferred) {
+      return false;
+    }
+    transaction.runMerge(adoption::adoptIndices);
+    // The settings and aliases of the adopted indices were skipped the first time.
+    mergeChanges(transaction, source);
+    mergeMarks(transaction, source.cluster());
+    MemberReports.onCatalogMerged(transaction, source.cluster());
     return true;
   }
 
@@ -106,17 +116,19 @@ public final class CatalogAdoption {
         });
   }
 
-  private static void updateTailSources(Transaction transaction, ClusterState source) {
+  private static void updateTailSources(
+      Transaction transaction, ClusterState source, boolean addsSources) {
     String member = source.cluster().getName();
     // Without proofs of epochs, only the indices' flags show that a rebuilt leader lost its tail.
     boolean keepsIncomplete =
         !FeatureLevel.BRANCHES.isActive(transaction.getCluster())
             && source.cluster().getCatalog().getJoinedEpoch()
                 == transaction.getCluster().getEpoch();
-    for (ShardPlacement shard : transaction.getState().shards().values()) {
+    for (ShardId shardId : transaction.getState().shards().keySet()) {
+      ShardPlacement shard = transaction.getShard(shardId);
       int position = TailSources.findSource(shard, member);
       if (source.indices().containsKey(shard.getKey().getIndexUuid())) {
-        if (position < 0) {
+        if (position < 0 && addsSources) {
           transaction.putShard(
               shard.toBuilder().addAllTailSources(TailSources.create(List.of(member))));
         }

@@ -103,9 +103,10 @@ public final class Controller {
         _ -> transaction.getSamples().record(getState(), samples, transaction.getRunningMillis()));
   }
 
-  /** Returns whether some followed shard is stale or paused. Scans all indices. */
+  /** Returns whether some followed shard is stale, paused or skipped. Scans all indices. */
   public boolean isBehind() {
     return transaction.getSamples().hasStaleShard()
+        || getState().cluster().getCatalog().getPartial()
         || getState().indices().values().stream().anyMatch(index -> index.getFollow().getPaused());
   }
 

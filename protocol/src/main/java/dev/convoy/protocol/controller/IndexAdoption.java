@@ -56,16 +56,14 @@ final class IndexAdoption {
       StreamInfo stream = state.streams().get(name);
       IndexInfo holder =
           stream == null ? state.indicesByName().get(name) : transaction.getWriteIndex(stream);
-      if (holder != null
-          && holder.hasPendingDeletion()
-          && holder.getPendingDeletion().getAwaitedCluster().isEmpty()) {
+      if (holder != null && holder.hasPendingDeletion()) {
         return true;
       }
     }
     return false;
   }
 
-  void adoptIndices() {
+  void mergeSharedIndices() {
     for (IndexInfo remote : source.indices().values()) {
       if (transaction.getState().indices().containsKey(remote.getUuid())) {
         mergeMapping(remote.getUuid(), remote);
@@ -73,6 +71,9 @@ final class IndexAdoption {
         Generations.mergeTimeRanges(transaction, remote);
       }
     }
+  }
+
+  void adoptIndices() {
     missingIndices.values().stream()
         .filter(index -> index.getStream().isEmpty())
         .sorted(Comparator.comparing(index -> !ClusterState.isVisible(index)))
@@ -109,8 +110,7 @@ final class IndexAdoption {
     }
     return Optional.of(
         remote.toBuilder()
-            .setPendingDeletion(
-                PendingDeletion.newBuilder().setOrigin(tombstone.get()).setAwaitedCluster(member))
+            .setPendingDeletion(PendingDeletion.newBuilder().setOrigin(tombstone.get()))
             .build());
   }
 

@@ -1,10 +1,10 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Member;
-import dev.convoy.model.proto.ShardPlacement;
 import java.util.List;
 
 /**
@@ -167,8 +167,8 @@ public final class MemberReports {
 
   static void cancelRequest(Transaction transaction, String member) {
     stopAwaitingCatalog(transaction, member);
-    for (ShardPlacement shard : transaction.getState().shards().values()) {
-      TailSources.remove(transaction, shard, member);
+    for (ShardId shardId : transaction.getState().shards().keySet()) {
+      TailSources.remove(transaction, transaction.getShard(shardId), member);
     }
   }
 

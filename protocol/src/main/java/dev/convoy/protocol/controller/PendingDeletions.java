@@ -1,9 +1,13 @@
 package dev.convoy.protocol.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StreamInfo;
@@ -25,8 +29,7 @@ public final class PendingDeletions {
     return index != null
         && index.hasPendingDeletion()
         && !index.hasFollow()
-        && !index.getPendingDeletion().getCheckedShardsList().contains(shard.getKey().getShard())
-        && TailSources.findSource(shard, index.getPendingDeletion().getAwaitedCluster()) < 0;
+        && !index.getPendingDeletion().getCheckedShardsList().contains(shard.getKey().getShard());
   }
 
   /**
@@ -88,6 +91,23 @@ public final class PendingDeletions {
     transaction.putIndex(index.build());
   }
 
+  /** Call it after a tail source of the shard {@code key} was removed, which voids its check. */
+  static void onTailRecovered(Transaction transaction, ShardKey key) {
+    IndexInfo index = transaction.getIndex(key.getIndexUuid());
+    if (index.hasPendingDeletion()) {
+      IndexInfo.Builder updated = index.toBuilder();
+      updated
+          .getPendingDeletionBuilder()
+          .clearCheckedShards()
+          .addAllCheckedShards(
+              index.getPendingDeletion().getCheckedShardsList().stream()
+                  .filter(shard -> shard != key.getShard())
+                  .toList());
+      transaction.putIndex(updated.build());
+      startTerm(transaction, transaction.getShard(ShardId.fromKey(key)));
+    }
+  }
+
   /** Deletes the indices whose shards are all checked. Scans all indices while any is pending. */
   public static void deleteChecked(Transaction transaction) {
     ClusterState state = transaction.getState();
@@ -98,7 +118,7 @@ public final class PendingDeletions {
     transaction.runMerge(
         () -> {
           state.indicesByName().values().stream()
-              .filter(index -> index.getStream().isEmpty() && isChecked(index))
+              .filter(index -> index.getStream().isEmpty() && isChecked(transaction, index))
               .forEach(index -> Indices.remove(transaction, index));
           state.streams().values().forEach(stream -> deleteGenerations(transaction, stream));
         });
@@ -111,7 +131,7 @@ public final class PendingDeletions {
             .map(transaction::getIndex)
             .filter(IndexInfo::hasPendingDeletion)
             .toList();
-    if (!pending.stream().allMatch(PendingDeletions::isChecked)) {
+    if (!pending.stream().allMatch(index -> isChecked(transaction, index))) {
       return;
     }
     if (pending.size() == stream.getIndexUuidsCount()) {
@@ -122,8 +142,25 @@ public final class PendingDeletions {
     pending.forEach(index -> Indices.remove(transaction, index));
   }
 
-  private static boolean isChecked(IndexInfo index) {
-    return index.getPendingDeletion().getCheckedShardsCount() == index.getShardCount();
+  private static boolean isChecked(Transaction transaction, IndexInfo index) {
+    return index.getPendingDeletion().getCheckedShardsCount() == index.getShardCount()
+        && transaction.listShards(index).stream()
+            .noneMatch(shard -> awaitsTail(transaction.getState(), shard));
+  }
+
+  /**
+   * Returns whether a member that has listed the shard may hold later writes. It would mirror the
+   * deletion. A member that has yet to report offers the index again instead.
+   */
+  private static boolean awaitsTail(ClusterState state, ShardPlacement shard) {
+    IndexInfo index = requireNonNull(state.indices().get(shard.getKey().getIndexUuid()));
+    return Stream.concat(Stream.of(index.getUuid()), index.getMergedUuidsList().stream())
+        .map(
+            uuid ->
+                requireNonNull(state.shards().get(new ShardId(uuid, shard.getKey().getShard()))))
+        .flatMap(placement -> placement.getTailSourcesList().stream())
+        .filter(source -> !MemberReports.isExcluded(state.cluster(), source.getCluster()))
+        .anyMatch(source -> !source.getTransportAddress().isEmpty() || source.getIndexUuid() != 0);
   }
 
   private static boolean precedes(IndexInfo index, IndexOrigin tombstone) {
@@ -138,8 +175,10 @@ public final class PendingDeletions {
     IndexInfo.Builder marked = index.toBuilder();
     marked.getPendingDeletionBuilder().setOrigin(origin).clearCheckedShards();
     transaction.putIndex(marked.build());
-    for (ShardPlacement shard : transaction.listShards(index)) {
-      transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary()));
-    }
+    transaction.listShards(index).forEach(shard -> startTerm(transaction, shard));
+  }
+
+  private static void startTerm(Transaction transaction, ShardPlacement shard) {
+    transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary()));
   }
 }

@@ -123,6 +123,7 @@ public final class TailSources {
     }
     transaction.putIndex(updated.build());
     IndexMerges.onTailRecovered(transaction, shard.getKey());
+    PendingDeletions.onTailRecovered(transaction, shard.getKey());
   }
 
   static IndexInfo.Builder setIncomplete(IndexInfo.Builder index, List<String> clusters) {

@@ -10,6 +10,7 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.FollowScope;
 import dev.convoy.model.RunningTime;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.Command;
@@ -172,12 +173,30 @@ class CatalogMergeTest {
     west.promote(3);
 
     exchangeCatalogs(west, east);
-    assertThat(PendingDeletions.isCheckDue(west.getState(), west.getShard("orders"))).isFalse();
+    checkDeletions(west, _ -> false);
+    exchangeCatalogs(west, east);
     recoverTails(west);
     checkDeletions(west, _ -> true);
     exchangeCatalogs(west, home, east);
 
     assertThat(home.getIndex("orders").hasPendingDeletion()).isFalse();
+  }
+
+  @Test
+  void deletionWaitsForTheTailOfAMemberThatHasReported() {
+    west.follow(home, "*");
+    home.deleteIndex("orders");
+    east.promote(2);
+    west.promote(3);
+
+    exchangeCatalogs(west, home, east);
+    checkDeletions(west, _ -> false);
+    exchangeCatalogs(west, home, east);
+    recoverTails(west);
+    checkDeletions(west, _ -> true);
+    exchangeCatalogs(west, home, east);
+
+    assertThat(east.getIndex("orders").hasPendingDeletion()).isFalse();
   }
 
   @Test
@@ -415,14 +434,16 @@ class CatalogMergeTest {
     }
   }
 
+  /** Reports every tail source that has an address or is a hidden index as recovered. */
   private static void recoverTails(ControllerFixture leader) {
     for (ShardPlacement shard : leader.getState().shards().values()) {
-      shard
-          .getTailSourcesList()
-          .forEach(
-              source ->
-                  leader.report(
-                      shard, ShardReport.newBuilder().setTailRecovered(source.getCluster())));
+      for (RemoteShard source : shard.getTailSourcesList()) {
+        if (!source.getTransportAddress().isEmpty() || source.getIndexUuid() != 0) {
+          leader.report(
+              leader.getState().shards().get(ShardId.fromKey(shard.getKey())),
+              ShardReport.newBuilder().setTailRecovered(source.getCluster()));
+        }
+      }
     }
   }
 
