@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the client's id, or null for a generated one
  * @param ifSeqNo the expected sequence number of the current document, or {@link #UNCONDITIONAL}
+ * @param checkedMillis see {@link #toIdCheck}
  */
 public record WriteItem(
     Type type,
@@ -16,16 +17,36 @@ public record WriteItem(
     long ifPrimaryTerm,
     byte[] buffer,
     int sourceOffset,
-    int sourceLength) {
+    int sourceLength,
+    long checkedMillis) {
   public static final long UNCONDITIONAL = -1;
+  public static final long ANY_TIMESTAMP = Long.MIN_VALUE;
 
   private static final int OMITTED_SOURCE = -1;
 
+  public WriteItem(
+      Type type,
+      @Nullable String id,
+      long ifSeqNo,
+      long ifPrimaryTerm,
+      byte[] buffer,
+      int sourceOffset,
+      int sourceLength) {
+    this(type, id, ifSeqNo, ifPrimaryTerm, buffer, sourceOffset, sourceLength, ANY_TIMESTAMP);
+  }
+
   /**
-   * Returns this item for a backing index that has rolled over, which only checks a create's id.
+   * Returns this create without its source, for a backing index that has rolled over.
+   *
+   * @param millis the timestamp that a conflicting document must have, or {@link #ANY_TIMESTAMP}
    */
-  public WriteItem omitSource() {
-    return new WriteItem(type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0);
+  public WriteItem toIdCheck(long millis) {
+    return new WriteItem(type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0, millis);
+  }
+
+  /** Returns whether this item cannot change an existing document. */
+  public boolean onlyAdds() {
+    return type == Type.CREATE || (type == Type.INDEX && id == null);
   }
 
   public boolean isSourceOmitted() {

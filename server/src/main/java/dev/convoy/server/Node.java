@@ -38,9 +38,7 @@ import dev.convoy.server.shard.DataNode;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.RecoveryProgress;
 import dev.convoy.server.store.StoreModule;
-import dev.convoy.server.write.WriteCoordinator;
-import dev.convoy.server.write.WriteEndpoints;
-import dev.convoy.server.write.WriteForwarder;
+import dev.convoy.server.write.WriteModule;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.TransportSettings;
@@ -141,14 +139,26 @@ public final class Node implements Closeable {
     AdminModule admin =
         new AdminModule(config, monitor, transport, metadata, shards, sources, executors);
     NodeMetrics metrics = admin.getMetrics();
-    var forwarder =
-        new WriteForwarder(config.nodeName(), transport, shards::write, budgets.forwardedWrites);
-    WriteCoordinator writes =
+    WriteModule writes =
         addComponent(
-            new WriteCoordinator(config.nodeName(), metadata, forwarder, budgets, executors));
+            new WriteModule(
+                config.nodeName(),
+                transport,
+                metadata,
+                shards,
+                admin.getCopyClient()::waitUntilApplied,
+                budgets,
+                executors));
+    writes.registerMetrics(monitor);
     addComponent(
         Reconciler.start(
-            config.nodeName(), metadata, shards, transport, writes, executors, monitor));
+            config.nodeName(),
+            metadata,
+            shards,
+            transport,
+            writes.getCoordinator(),
+            executors,
+            monitor));
 
     RootEndpoint.registerRoutes(router, config, metadata);
     new CatalogEndpoints(metadata).registerRoutes(router);
@@ -165,13 +175,13 @@ public final class Node implements Closeable {
     monitor.addHealthCheck("controllers", metadata.getControllerAdministration()::findLocalProblem);
     new ConsoleModule(transport, metadata, shards).registerRoutes(router);
     security.registerRoutes(router, metadata);
-    registerWriteRoutes(writes, admin);
+    writes.registerRoutes(router);
     SearchModule search =
         addComponent(
             new SearchModule(
                 config.nodeName(), config.zone(), transport, metadata, shards, budgets, executors));
     search.registerRoutes(router);
-    search.registerDeleteByQuery(router, writes, admin.getCopyClient());
+    search.registerDeleteByQuery(router, writes.getForwarder());
 
     // In the usual case the port opens only when the node can serve.
     if (!joined
@@ -196,15 +206,6 @@ public final class Node implements Closeable {
         endpoint.advertisedAddress(),
         config.socksProxy(),
         security.getTransportTls());
-  }
-
-  private void registerWriteRoutes(WriteCoordinator writes, AdminModule admin) {
-    var endpoints =
-        new WriteEndpoints(writes, admin.getCopyClient()::waitUntilApplied, budgets.writeItems);
-    endpoints.registerRoutes(router);
-    monitor.addCounter(
-        "convoy.write.items", endpoints::getAcknowledgedItemCount, "result", "acknowledged");
-    monitor.addCounter("convoy.write.items", endpoints::getFailedItemCount, "result", "failed");
   }
 
   private void startHttpServer(Authorizer authorizer, SecurityModule security, NodeMetrics metrics)

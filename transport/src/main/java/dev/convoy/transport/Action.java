@@ -14,6 +14,7 @@ public enum Action {
   REPLICATE(10, Purpose.REPLICATION, false),
   FOLLOW(11, Purpose.FOLLOWING, true),
   SHARD_WRITE(12, Purpose.FORWARDING, false),
+  LEADER_WRITE(65, Purpose.FORWARDING, true),
   SHARD_ADMIN(13, Purpose.ADMINISTRATION, false),
   TAIL_FETCH(17, Purpose.FOLLOWING, true),
   FORK_FETCH(18, Purpose.FOLLOWING, true),

@@ -22,6 +22,7 @@ public final class ClusterSettings {
   private static final String REBALANCE = "cluster.routing.rebalance.enable";
   private static final String TARGET_SHARD_RATE = "cluster.rollover.target_shard_write_rate";
   private static final String MAX_SHARDS = "cluster.max_shards";
+  private static final String FOLLOWER_WRITES = "cluster.follower_writes";
   private static final String AUTO_CREATE = "action.auto_create_index";
   private static final String DESTRUCTIVE_REQUIRES_NAME = "action.destructive_requires_name";
   private static final String DEFAULT_MAX_STALENESS = "cluster.search.default_max_staleness";
@@ -33,6 +34,7 @@ public final class ClusterSettings {
           Map.entry(NODE_LEFT_DELAY, Quantities::parseDuration),
           Map.entry(DEFAULT_MAX_STALENESS, Quantities::parseDuration),
           Map.entry(CONCURRENT_RECOVERIES, Settings.requireInteger(1, Integer.MAX_VALUE)),
+          Map.entry(FOLLOWER_WRITES, Settings.requireOneOf("forward", "reject")),
           Map.entry(REBALANCE, Settings.requireOneOf("all", "none")),
           Map.entry(TARGET_SHARD_RATE, Settings.requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(MAX_SHARDS, Settings.requireInteger(1, Integer.MAX_VALUE)),
@@ -67,6 +69,10 @@ public final class ClusterSettings {
   public static @Nullable Duration findDefaultMaxStaleness(ClusterInfo cluster) {
     String value = cluster.getSettingsOrDefault(DEFAULT_MAX_STALENESS, "");
     return value.isEmpty() ? null : Quantities.parseDuration(DEFAULT_MAX_STALENESS, value);
+  }
+
+  public static boolean areFollowerWritesForwarded(ClusterInfo cluster) {
+    return cluster.getSettingsOrDefault(FOLLOWER_WRITES, "forward").equals("forward");
   }
 
   static Duration getNodeLeftDelay(ClusterInfo cluster) {

@@ -3,6 +3,8 @@ package dev.convoy.server.copy;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

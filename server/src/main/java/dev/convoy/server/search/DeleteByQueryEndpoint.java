@@ -8,21 +8,18 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
-import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.server.admin.CopyClient;
+import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
-import dev.convoy.server.write.BulkItem;
-import dev.convoy.server.write.WriteCoordinator;
+import dev.convoy.server.write.LeaderForwarder;
 import dev.convoy.server.write.WriteOptions;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,13 +32,15 @@ import tools.jackson.databind.node.ObjectNode;
  * document has changed since.
  */
 record DeleteByQueryEndpoint(
-    SearchService searches,
-    PointInTimeService pointsInTime,
-    WriteCoordinator writes,
-    CopyClient copies) {
+    SearchService searches, PointInTimeService pointsInTime, LeaderForwarder writes) {
   private static final int DEFAULT_BATCH_SIZE = 1_000;
   private static final Duration KEEP_ALIVE = Duration.ofMinutes(15);
   private static final byte[] NO_SOURCE = new byte[0];
+
+  /**
+   * A position of an epoch that no cluster is in makes a read wait for every acknowledged write.
+   */
+  private static final long NO_EPOCH = 0;
 
   void registerRoutes(ReadRoutes routes) {
     routes
@@ -69,8 +68,7 @@ record DeleteByQueryEndpoint(
     private final boolean proceedsOnConflict;
     private final boolean refreshes;
     private final int maxDocuments;
-    private final long epoch;
-    private final Map<ShardId, Long> committedEnds = new HashMap<>();
+    private final CheckpointToken.Builder token = new CheckpointToken.Builder(NO_EPOCH);
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private int status = 200;
     private long matchCount;
@@ -89,7 +87,7 @@ record DeleteByQueryEndpoint(
       search.put("size", request.getInt("scroll_size", DEFAULT_BATCH_SIZE));
       this.services = services;
       this.request = request;
-      this.epoch = services.searches.coordinator().metadata().getState().cluster().getEpoch();
+
       this.firstPage = Scroll.parseFirstPage(search.set("query", options.require("query")));
       this.proceedsOnConflict =
           options.getChoice("conflicts", "abort", "proceed").equals("proceed");
@@ -97,27 +95,47 @@ record DeleteByQueryEndpoint(
       this.refreshes = request.getBoolean("refresh", false);
     }
 
+    /** A match that the search misses would survive, so it fails on a stale or incomplete copy. */
     CompletableFuture<RestResponse> start() {
+      Map<String, String> freshness =
+          Map.of("max_staleness", request.getParameter("max_staleness", "0"));
       return services
           .pointsInTime
-          .open(request, KEEP_ALIVE, true)
+          .open(
+              ReadRoutes.deriveRequest(request, freshness, request.receivedNanos()),
+              KEEP_ALIVE,
+              false)
           .thenCompose(
               opened ->
-                  deleteRemaining(Scroll.start(opened, firstPage))
+                  deleteMatches(Scroll.start(opened, firstPage))
                       .whenComplete(
                           (_, _) -> {
                             var _ = services.pointsInTime.release(opened.getResult());
                           }))
           .thenCompose(
               _ ->
-                  services.copies.waitUntilApplied(
-                      new CheckpointToken(epoch, refreshes ? committedEnds : Map.of())))
-          .thenApply(_ -> renderResponse());
+                  refreshes
+                      ? services.writes.refreshCopies(token.build(/* usesMarks= */ true))
+                      : CompletableFuture.completedFuture(token.build(/* usesMarks= */ true)))
+          .thenApply(this::renderResponse);
     }
 
-    /** Each batch has its own {@code timeout}. */
+    /**
+     * The response also stands for the matches that earlier requests deleted. Those can be in any
+     * shard, and a token that named all shards would not fit into a URL.
+     */
+    private CompletableFuture<Scroll> deleteMatches(Scroll scroll) {
+      scroll.pointInTime().nodesByShard().keySet().stream()
+          .findAny()
+          .ifPresent(shardId -> token.addShard(shardId, null, 0));
+      return deleteRemaining(scroll);
+    }
+
+    /** Skips the indices that were deleted meanwhile. Each batch has its own {@code timeout}. */
     private CompletableFuture<Scroll> deleteRemaining(Scroll scroll) {
-      RestRequest batchRequest = ReadRoutes.deriveRequest(request, Map.of(), System.nanoTime());
+      RestRequest batchRequest =
+          ReadRoutes.deriveRequest(
+              request, Map.of("allow_partial_search_results", "false"), System.nanoTime());
       return services
           .searches
           .searchRemainingIndices(batchRequest, scroll.nextPage(), scroll.pointInTime(), KEEP_ALIVE)
@@ -155,10 +173,13 @@ record DeleteByQueryEndpoint(
       Duration timeout = ReadOptions.parse(request, false).timeout();
       return services
           .writes
-          .write(items, new WriteOptions(timeout, false, request.permittedNames()))
+          .write(
+              items,
+              new WriteOptions(timeout, false, request.permittedNames()),
+              services.searches.coordinator().executor())
           .thenAccept(
-              token -> {
-                committedEnds.putAll(token.committedEnds());
+              batchToken -> {
+                token.addToken(batchToken);
                 for (int i = 0; i < items.size(); i++) {
                   recordResult(hits.get(i), Objects.requireNonNull(items.get(i).getResult()));
                 }
@@ -166,7 +187,8 @@ record DeleteByQueryEndpoint(
     }
 
     private void recordResult(Hit hit, WriteResult result) {
-      if (!(result instanceof WriteResult.Failure(ConvoyException error))) {
+      if (!(result instanceof WriteResult.Failure(ConvoyException error))
+          || error.isIndexNotFound()) {
         deletedCount++;
         return;
       }
@@ -183,7 +205,7 @@ record DeleteByQueryEndpoint(
       }
     }
 
-    private RestResponse renderResponse() {
+    private RestResponse renderResponse(CheckpointToken checkpoint) {
       ObjectNode response =
           Json.MAPPER
               .createObjectNode()
@@ -197,7 +219,7 @@ record DeleteByQueryEndpoint(
               .put("throttled_millis", 0)
               .put("requests_per_second", -1.0)
               .put("throttled_until_millis", 0)
-              .put("_checkpoint", new CheckpointToken(epoch, committedEnds).toString());
+              .put("_checkpoint", checkpoint.toString());
       response.putObject("retries").put("bulk", 0).put("search", 0);
       return RestResponse.ofJson(status, response.set("failures", failures));
     }

@@ -1,13 +1,12 @@
 package dev.convoy.server.search;
 
 import dev.convoy.index.search.SearchRequest;
-import dev.convoy.server.admin.CopyClient;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
-import dev.convoy.server.write.WriteCoordinator;
+import dev.convoy.server.write.LeaderForwarder;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
@@ -70,8 +69,8 @@ public final class SearchModule implements Closeable {
     return warmUp.runSearches(router);
   }
 
-  public void registerDeleteByQuery(Router router, WriteCoordinator writes, CopyClient copies) {
-    new DeleteByQueryEndpoint(searches, pointsInTime, writes, copies)
+  public void registerDeleteByQuery(Router router, LeaderForwarder writes) {
+    new DeleteByQueryEndpoint(searches, pointsInTime, writes)
         .registerRoutes(new ReadRoutes(router, executor));
   }
 

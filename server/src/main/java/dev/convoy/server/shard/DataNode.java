@@ -8,13 +8,13 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.protocol.replication.BootValidator;
 import dev.convoy.protocol.replication.Sender;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.DiskSpace;
 import dev.convoy.server.copy.FailStop;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
-import dev.convoy.server.copy.ShardWrite;
-import dev.convoy.server.copy.ShardWriteResponse;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
@@ -241,8 +241,7 @@ public final class DataNode implements ShardService, Closeable {
       writes.submit(
           write,
           (writer, index) -> writer.prepare(write.requestId(), write.items(), index),
-          responder,
-          0);
+          responder);
     }
   }
 

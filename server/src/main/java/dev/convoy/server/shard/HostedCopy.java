@@ -7,9 +7,9 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.copy.ShardService;
-import dev.convoy.server.copy.ShardWrite;
-import dev.convoy.server.copy.ShardWriteResponse;
 import dev.convoy.server.copy.WriterTask;
 import java.io.IOException;
 import java.time.Duration;
@@ -130,10 +130,7 @@ final class HostedCopy implements ShardService.LocalCopy {
     context.workers.execute(
         () -> {
           currentWrites.submit(
-              write,
-              task,
-              result -> context.completions.execute(() -> response.complete(result)),
-              0);
+              write, task, result -> context.completions.execute(() -> response.complete(result)));
           context.loop.wakeUp();
         });
     return response;

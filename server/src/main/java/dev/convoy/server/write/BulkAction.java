@@ -43,7 +43,7 @@ final class BulkAction {
         line.iterator().next().forEachEntry(action::readParameter);
       }
     } catch (JacksonException malformed) {
-      action.problem = malformed.getOriginalMessage();
+      action.problem = Json.describeError(malformed);
     } catch (ConvoyException invalid) {
       action.problem = invalid.getReason();
     }

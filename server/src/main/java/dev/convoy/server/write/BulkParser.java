@@ -3,6 +3,7 @@ package dev.convoy.server.write;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteItem;
+import dev.convoy.protocol.write.BulkItem;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;

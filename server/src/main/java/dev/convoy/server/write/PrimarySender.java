@@ -1,8 +1,8 @@
 package dev.convoy.server.write;
 
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.server.copy.ShardWrite;
-import dev.convoy.server.copy.ShardWriteResponse;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

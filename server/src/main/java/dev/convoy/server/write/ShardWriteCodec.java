@@ -1,5 +1,6 @@
 package dev.convoy.server.write;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
@@ -10,10 +11,12 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.WriteResult.Success;
-import dev.convoy.server.copy.ShardWrite;
-import dev.convoy.server.copy.ShardWriteResponse;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payloads of {@code SHARD_WRITE}. The transport compresses and checksums them.
@@ -21,14 +24,16 @@ import java.util.List;
  * <pre>
  * request  = version, header length, header, sources
  * header   = count, (shard, term, request id, retry position, count, item*)*
- * item     = type and flags, [id], [if_seq_no, if_primary_term], source length
- * response = version, count, (COMMITTED end count result* | RETRY possiblyLogged | FAILED error)*
+ * item     = type and flags, [id], [if_seq_no, if_primary_term], [checked timestamp], source length
+ * response = version, count, (COMMITTED* [branch] end count result* | RETRY possiblyLogged | FAILED error)*
  * result   = SUCCESSOR | FAILURE error | REPETITION | outcome epoch term (end - seqNo) version
  * </pre>
  *
  * Sources are contiguous so that binary fields do not interrupt the compressor's matches. A
  * successor equals the previous success with the next sequence number, which is the usual result. A
- * repetition equals the preceding failure.
+ * repetition equals the preceding failure. A branch is omitted if it equals the previous one, and
+ * the epoch and term of a result are sent as their XOR with it. Branches and timestamps occur only
+ * from the feature level {@code BRANCHES} on.
  */
 final class ShardWriteCodec {
   private static final int VERSION = 2;
@@ -37,10 +42,13 @@ final class ShardWriteCodec {
   private static final int HAS_ID = 0b100;
   private static final int HAS_CONDITION = 0b1000;
   private static final int OMITS_SOURCE = 0b10000;
+  private static final int HAS_CHECKED_MILLIS = 0b100000;
 
   private static final int COMMITTED = 0;
   private static final int RETRY = 1;
   private static final int FAILED = 2;
+  private static final int COMMITTED_IN_NEW_BRANCH = 3;
+  private static final int COMMITTED_IN_SAME_BRANCH = 4;
 
   private static final int SUCCESSOR = 0;
   private static final int FAILURE = 1;
@@ -111,10 +119,20 @@ final class ShardWriteCodec {
     var output = new ByteWriter(responses.size() * TYPICAL_WRITE_BYTES);
     output.writeByte(VERSION);
     output.writeVarLong(responses.size());
+    Branch previousBranch = Branch.NONE;
     for (ShardWriteResponse response : responses) {
       switch (response) {
         case ShardWriteResponse.Committed committed -> {
-          output.writeByte(COMMITTED);
+          Branch branch = committed.branch();
+          if (branch == null) {
+            output.writeByte(COMMITTED);
+          } else if (branch.equals(previousBranch)) {
+            output.writeByte(COMMITTED_IN_SAME_BRANCH);
+          } else {
+            output.writeByte(COMMITTED_IN_NEW_BRANCH);
+            branch.writeTo(output);
+            previousBranch = branch;
+          }
           writeCommitted(output, committed);
         }
         case ShardWriteResponse.Retry retry -> {
@@ -134,11 +152,16 @@ final class ShardWriteCodec {
     ByteReader input = openPayload(payload);
     int count = input.readCount();
     List<ShardWriteResponse> responses = new ArrayList<>(count);
+    Branch branch = Branch.NONE;
     for (int i = 0; i < count; i++) {
       int kind = input.readByte();
+      if (kind == COMMITTED_IN_NEW_BRANCH) {
+        branch = Branch.readFrom(input);
+      }
       responses.add(
           switch (kind) {
-            case COMMITTED -> readCommitted(input);
+            case COMMITTED -> readCommitted(input, null);
+            case COMMITTED_IN_NEW_BRANCH, COMMITTED_IN_SAME_BRANCH -> readCommitted(input, branch);
             case RETRY -> new ShardWriteResponse.Retry(input.readBoolean());
             case FAILED -> new ShardWriteResponse.Failed(readError(input));
             default -> throw new CorruptDataException("unknown shard response kind " + kind);
@@ -159,17 +182,22 @@ final class ShardWriteCodec {
   private static void writeItemHeader(ByteWriter header, WriteItem item) {
     String id = item.id();
     boolean conditional = item.ifSeqNo() != WriteItem.UNCONDITIONAL;
+    boolean hasCheckedMillis = item.checkedMillis() != WriteItem.ANY_TIMESTAMP;
     header.writeByte(
         TYPES.indexOf(item.type())
             | (id == null ? 0 : HAS_ID)
             | (conditional ? HAS_CONDITION : 0)
-            | (item.isSourceOmitted() ? OMITS_SOURCE : 0));
+            | (item.isSourceOmitted() ? OMITS_SOURCE : 0)
+            | (hasCheckedMillis ? HAS_CHECKED_MILLIS : 0));
     if (id != null) {
       PackedId.writeTo(header, id);
     }
     if (conditional) {
       header.writeVarLong(item.ifSeqNo());
       header.writeVarLong(item.ifPrimaryTerm());
+    }
+    if (hasCheckedMillis) {
+      header.writeZigZag(item.checkedMillis());
     }
     header.writeVarLong(item.sourceLength());
   }
@@ -180,15 +208,18 @@ final class ShardWriteCodec {
     boolean conditional = (flags & HAS_CONDITION) != 0;
     long ifSeqNo = conditional ? header.readVarLong() : WriteItem.UNCONDITIONAL;
     long ifPrimaryTerm = conditional ? header.readVarLong() : WriteItem.UNCONDITIONAL;
+    long checkedMillis =
+        (flags & HAS_CHECKED_MILLIS) == 0 ? WriteItem.ANY_TIMESTAMP : header.readZigZag();
     int length = header.readVarInt();
     WriteItem.Type type = TYPES.get(flags & TYPE_MASK);
     var item =
         new WriteItem(
             type, id, ifSeqNo, ifPrimaryTerm, sources.array(), sources.skip(length), length);
-    return (flags & OMITS_SOURCE) == 0 ? item : item.omitSource();
+    return (flags & OMITS_SOURCE) == 0 ? item : item.toIdCheck(checkedMillis);
   }
 
   private static void writeCommitted(ByteWriter output, ShardWriteResponse.Committed committed) {
+    Branch base = Objects.requireNonNullElse(committed.branch(), Branch.NONE);
     output.writeVarLong(committed.committedEnd());
     output.writeVarLong(committed.results().size());
     Success previous = NO_SUCCESS;
@@ -206,8 +237,8 @@ final class ShardWriteCodec {
             output.writeByte(SUCCESSOR);
           } else {
             output.writeByte(FIRST_OUTCOME + OUTCOMES.indexOf(success.outcome()));
-            output.writeVarLong(success.epoch());
-            output.writeVarLong(success.term());
+            output.writeVarLong(success.epoch() ^ base.epoch());
+            output.writeVarLong(success.term() ^ base.incarnation());
             output.writeZigZag(committed.committedEnd() - success.seqNo());
             output.writeVarLong(success.version());
           }
@@ -218,7 +249,8 @@ final class ShardWriteCodec {
     }
   }
 
-  private static ShardWriteResponse readCommitted(ByteReader input) {
+  private static ShardWriteResponse readCommitted(ByteReader input, @Nullable Branch branch) {
+    Branch base = Objects.requireNonNullElse(branch, Branch.NONE);
     long committedEnd = input.readVarLong();
     int count = input.readCount();
     List<WriteResult> results = new ArrayList<>(count);
@@ -231,21 +263,23 @@ final class ShardWriteCodec {
         results.add(results.getLast());
       } else {
         previous =
-            kind == SUCCESSOR ? createSuccessor(previous) : readSuccess(input, kind, committedEnd);
+            kind == SUCCESSOR
+                ? createSuccessor(previous)
+                : readSuccess(input, kind, committedEnd, base);
         results.add(previous);
       }
     }
-    return new ShardWriteResponse.Committed(results, committedEnd);
+    return new ShardWriteResponse.Committed(results, committedEnd, branch);
   }
 
-  private static Success readSuccess(ByteReader input, int kind, long committedEnd) {
+  private static Success readSuccess(ByteReader input, int kind, long committedEnd, Branch base) {
     if (kind < FIRST_OUTCOME || kind - FIRST_OUTCOME >= OUTCOMES.size()) {
       throw new CorruptDataException("unknown write result kind " + kind);
     }
     return new Success(
         OUTCOMES.get(kind - FIRST_OUTCOME),
-        input.readVarLong(),
-        input.readVarLong(),
+        input.readVarLong() ^ base.epoch(),
+        input.readVarLong() ^ base.incarnation(),
         committedEnd - input.readZigZag(),
         input.readVarLong());
   }

@@ -1,52 +1,67 @@
 package dev.convoy.server.write;
 
+import dev.convoy.index.document.EventTimestamps;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.RequestId;
-import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.write.BulkItem;
+import dev.convoy.protocol.write.BulkWrite;
+import dev.convoy.protocol.write.CoordinatorState;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
+import dev.convoy.protocol.write.WriteErrors;
+import dev.convoy.protocol.write.WriteHost;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.transport.TransportException;
 import java.io.Closeable;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** Runs a client's writes: creates missing targets, routes the items and collects their results. */
+/**
+ * Runs writes in this cluster: creates missing targets, and hosts a {@link BulkWrite} per request.
+ */
 public final class WriteCoordinator implements Closeable {
-  /** While it is encoded, a source of very short values takes tens of times its size. */
-  final long maxDocumentBytes;
-
-  /** A larger request runs as consecutive slices, which bounds log records and messages. */
-  private final long maxSliceBytes;
-
-  private static final int MAX_SLICE_ITEMS = 10_000;
   private static final int MAX_CREATED_TARGETS = 2000;
-  private static final long EXPIRY_INTERVAL_MILLIS = 100;
-  private static final long REROUTE_DELAY_MILLIS = 10;
+  private static final long PROGRESS_CHECK_INTERVAL_MILLIS = 100;
 
-  private final String nodeName;
+  /** Routing more items than this would delay the other connections of an I/O thread. */
+  private static final int MAX_INLINE_ITEMS = 2000;
+
+  /** A larger request runs in several steps, which bounds log records and messages. */
+  final long maxStepBytes;
+
   private final MetadataService metadata;
   private final PrimarySender sender;
+  private final CoordinatorState sharedState;
+  private final Executor workers;
   private final ScheduledExecutorService timer;
-  private final AtomicLong lastRequestNumber = new AtomicLong();
-  private final Set<WriteOperation> operations = ConcurrentHashMap.newKeySet();
+  private final Set<RunningWrite> runningWrites = ConcurrentHashMap.newKeySet();
   private final Map<String, CompletableFuture<CommandResult>> creations = new ConcurrentHashMap<>();
-  private WriteOperation.@Nullable Context context;
 
   public WriteCoordinator(
       String nodeName,
@@ -54,35 +69,24 @@ public final class WriteCoordinator implements Closeable {
       PrimarySender sender,
       HeapBudgets budgets,
       NodeExecutors executors) {
-    maxDocumentBytes = budgets.maxDocumentBytes;
-    maxSliceBytes = Math.min(4 << 20, maxDocumentBytes);
-    timer = executors.createScheduler("write-coordinator");
-    this.nodeName = nodeName;
     this.metadata = metadata;
     this.sender = sender;
+    sharedState = new CoordinatorState(nodeName);
+    maxStepBytes = Math.min(4 << 20, budgets.maxDocumentBytes);
+    workers = executors.requestWorkers;
+    timer = executors.createScheduler("write-coordinator");
     metadata.addListener(this::onStateChanged);
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> operations.forEach(WriteOperation::checkDeadlines),
-            EXPIRY_INTERVAL_MILLIS,
-            EXPIRY_INTERVAL_MILLIS,
+            this::checkProgress,
+            PROGRESS_CHECK_INTERVAL_MILLIS,
+            PROGRESS_CHECK_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);
   }
 
-  /** Gives every item a result, then completes with the committed ends of the written shards. */
+  /** Gives every item a result, then completes with a token that covers them. */
   public CompletableFuture<CheckpointToken> write(List<BulkItem> items, WriteOptions options) {
-    var router = new ItemRouter(metadata.getState(), options.permittedNames());
-    Map<String, Boolean> missingTargets = router.findMissingTargets(items);
-    if (missingTargets.isEmpty()) {
-      return writeSlices(router, items, options, new HashMap<>());
-    }
-    return createTargets(missingTargets, items)
-        .thenComposeAsync(
-            _ -> {
-              var updatedRouter = new ItemRouter(metadata.getState(), options.permittedNames());
-              return writeSlices(updatedRouter, items, options, new HashMap<>());
-            },
-            timer);
+    return write(items, options, workers);
   }
 
   @Override
@@ -90,9 +94,32 @@ public final class WriteCoordinator implements Closeable {
     timer.shutdownNow();
   }
 
-  /** Fails the items of a target that cannot be created. Concurrent requests share a command. */
-  private CompletableFuture<?> createTargets(
-      Map<String, Boolean> missingTargets, List<BulkItem> items) {
+  /** Starts on the calling thread, and continues on {@code executor}. */
+  CompletableFuture<CheckpointToken> write(
+      List<BulkItem> items, WriteOptions options, Executor executor) {
+    Map<String, Boolean> missingTargets =
+        BulkWrite.findMissingTargets(metadata.getState(), items, options);
+    var write = new RunningWrite(items, options, executor, createTargets(missingTargets));
+    runningWrites.add(write);
+    write.runSerialized(write::checkProgress);
+    if (!write.preconditions.isEmpty()) {
+      var _ =
+          CompletableFuture.allOf(write.preconditions.values().toArray(CompletableFuture<?>[]::new))
+              .whenComplete((_, _) -> write.submitTask(write::checkProgress));
+    }
+    return write.completion.whenComplete((_, _) -> runningWrites.remove(write));
+  }
+
+  /** Returns where the work of a request runs. A small one stays on its connection's thread. */
+  Executor selectExecutor(int itemCount, Executor ioThread) {
+    return itemCount <= MAX_INLINE_ITEMS ? ioThread : workers;
+  }
+
+  /** Returns, by name, what a target must wait for. Concurrent requests share a command. */
+  private Map<String, CompletableFuture<?>> createTargets(Map<String, Boolean> missingTargets) {
+    if (missingTargets.isEmpty()) {
+      return Map.of();
+    }
     List<String> names = missingTargets.keySet().stream().filter(missingTargets::get).toList();
     if (names.size() > MAX_CREATED_TARGETS) {
       throw ConvoyException.illegalArgument(
@@ -110,113 +137,146 @@ public final class WriteCoordinator implements Closeable {
               name, _ -> metadata.submit(Command.newBuilder().setAutoCreate(name).build()));
       results.put(name, creation.whenComplete((_, _) -> creations.remove(name, creation)));
     }
-    return CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new))
-        .handle(
-            (_, _) -> {
-              for (BulkItem item : items) {
-                CompletableFuture<?> result = results.get(item.getTarget());
-                if (item.getResult() == null
-                    && result != null
-                    && result.isCompletedExceptionally()) {
-                  item.fail(RestErrors.translate(result.exceptionNow()));
-                }
-              }
-              return items;
-            });
+    return results;
   }
 
-  private CompletableFuture<CheckpointToken> writeSlices(
-      ItemRouter router, List<BulkItem> items, WriteOptions options, Map<ShardId, Long> ends) {
-    if (items.isEmpty()) {
-      return CompletableFuture.completedFuture(new CheckpointToken(router.getEpoch(), ends));
-    }
-    int sliceSize = measureSlice(items);
-    long deadlineNanos = System.nanoTime() + options.timeout().toNanos();
-    return writeSlice(router, items.subList(0, sliceSize), 0, deadlineNanos, ends)
-        .thenCompose(
-            _ -> writeSlices(router, items.subList(sliceSize, items.size()), options, ends));
+  private static ShardWriteResponse translateFailure(Throwable failure) {
+    ConvoyException error = RestErrors.translate(failure);
+    return error instanceof TransportException lost
+        ? new ShardWriteResponse.Retry(lost.isPossiblyDelivered())
+        : new ShardWriteResponse.Failed(error);
   }
 
-  /**
-   * A create with an explicit id visits the generations of its stream's retry window in order, so
-   * that it is stored once across a rollover. Every other item finishes at position 0.
-   */
-  private CompletableFuture<Boolean> writeSlice(
-      ItemRouter router,
-      List<BulkItem> items,
-      int windowPosition,
-      long deadlineNanos,
-      Map<ShardId, Long> ends) {
-    List<ShardBatch> batches = router.groupByShard(items, windowPosition);
-    return startOperation(batches, deadlineNanos)
-        .thenCompose(
-            _ -> {
-              for (ShardBatch batch : batches) {
-                if (batch.committedEnd > 0) {
-                  ends.put(batch.shardId, batch.committedEnd);
-                }
-              }
-              List<BulkItem> remaining = items.stream().filter(BulkItem::wasRolledOver).toList();
-              if (remaining.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
-                return CompletableFuture.completedFuture(remaining.isEmpty());
-              }
-              remaining.forEach(BulkItem::clearResult);
-              int nextPosition = windowPosition + 1;
-              if (remaining.stream().allMatch(item -> router.hasGeneration(item, nextPosition))) {
-                return writeSlice(router, remaining, nextPosition, deadlineNanos, ends);
-              }
-              // A primary knows of a rollover that this node has yet to see.
-              return CompletableFuture.supplyAsync(
-                      metadata::getState,
-                      CompletableFuture.delayedExecutor(
-                          REROUTE_DELAY_MILLIS, TimeUnit.MILLISECONDS, timer))
-                  .thenCompose(
-                      state ->
-                          writeSlice(router.withState(state), remaining, 0, deadlineNanos, ends));
-            });
-  }
-
-  private int measureSlice(List<BulkItem> items) {
-    int maxCount = Math.min(items.size(), MAX_SLICE_ITEMS);
-    long bytes = 0;
-    for (int count = 0; count < maxCount; count++) {
-      bytes += items.get(count).getWrite().sourceLength();
-      if (bytes > maxSliceBytes) {
-        return Math.max(1, count);
-      }
-    }
-    return maxCount;
-  }
-
-  private CompletableFuture<?> startOperation(List<ShardBatch> batches, long deadlineNanos) {
-    ClusterState state = metadata.getState();
-    NodeInfo node = state.nodes().get(nodeName);
-    if (node == null) {
-      throw ConvoyException.shardUnavailable("node [" + nodeName + "] has not joined its cluster");
-    }
-    var requestId = new RequestId(node.getSessionId(), lastRequestNumber.incrementAndGet());
-    var operation = new WriteOperation(getContext(state), requestId, batches, deadlineNanos);
-    operations.add(operation);
-    operation.sendToNewPrimaries();
-    return operation.getCompletion().thenRun(() -> operations.remove(operation));
-  }
-
-  /** A region failover can roll a log back, so committed ends are remembered per epoch. */
-  private synchronized WriteOperation.Context getContext(ClusterState state) {
-    long epoch = state.cluster().getEpoch();
-    if (context == null || context.epoch() != epoch) {
-      context =
-          new WriteOperation.Context(
-              metadata::getState, sender, timer, epoch, new ConcurrentHashMap<>());
-    }
-    return context;
+  private void checkProgress() {
+    runningWrites.forEach(RunningWrite::requestProgressCheck);
   }
 
   private void onStateChanged(ClusterState state, MetadataDelta delta) {
-    Map<ShardId, Long> committedEnds = getContext(state).committedEnds();
-    delta.getRemovedShardsList().forEach(key -> committedEnds.remove(ShardId.fromKey(key)));
-    if (!operations.isEmpty() && !timer.isShutdown()) {
-      timer.execute(() -> operations.forEach(WriteOperation::sendToNewPrimaries));
+    sharedState.onStateChanged(state, delta);
+    if (!runningWrites.isEmpty()) {
+      timer.execute(this::checkProgress);
+    }
+  }
+
+  /** One request. Its tasks run on its executor, one at a time. */
+  private final class RunningWrite implements WriteHost {
+    final CompletableFuture<CheckpointToken> completion = new CompletableFuture<>();
+    final Map<String, CompletableFuture<?>> preconditions;
+
+    private final List<BulkItem> items;
+    private final Executor executor;
+    private final BulkWrite bulk;
+    private final long startDeadlineNanos;
+    private final AtomicBoolean isCheckQueued = new AtomicBoolean();
+    private boolean started;
+
+    RunningWrite(
+        List<BulkItem> items,
+        WriteOptions options,
+        Executor executor,
+        Map<String, CompletableFuture<?>> preconditions) {
+      this.items = items;
+      this.executor = executor;
+      this.preconditions = preconditions;
+      var request = new BulkWrite.Request(items, options, options.timeout(), maxStepBytes);
+      bulk = new BulkWrite(this, sharedState, request, completion::complete);
+      startDeadlineNanos = System.nanoTime() + options.timeout().toNanos();
+    }
+
+    @Override
+    public ClusterState getState() {
+      return metadata.getState();
+    }
+
+    @Override
+    public long getNowNanos() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public boolean isWriteLeaseLost() {
+      return metadata.isWriteLeaseLost();
+    }
+
+    @Override
+    public int drawRandomInt() {
+      return ThreadLocalRandom.current().nextInt();
+    }
+
+    @Override
+    public Function<WriteItem, OptionalLong> getTimestampParser(IndexInfo index) {
+      return EventTimestamps.forIndex(index)::findMillis;
+    }
+
+    @Override
+    public void sendWrites(
+        NodeInfo node,
+        List<ShardWrite> writes,
+        Duration timeout,
+        Consumer<List<ShardWriteResponse>> callback) {
+      var _ =
+          sender
+              .send(node, writes, timeout)
+              .exceptionally(
+                  failure -> Collections.nCopies(writes.size(), translateFailure(failure)))
+              .thenAccept(responses -> submitTask(() -> callback.accept(responses)));
+    }
+
+    @Override
+    public void scheduleTask(Duration delay, Runnable task) {
+      var _ = timer.schedule(() -> submitTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    void requestProgressCheck() {
+      if (isCheckQueued.compareAndSet(false, true)) {
+        submitTask(this::checkProgress);
+      }
+    }
+
+    void submitTask(Runnable task) {
+      try {
+        executor.execute(() -> runSerialized(task));
+      } catch (RejectedExecutionException shutdown) {
+        completion.completeExceptionally(shutdown);
+      }
+    }
+
+    synchronized void runSerialized(Runnable task) {
+      try {
+        if (!completion.isDone()) {
+          task.run();
+        }
+      } catch (RuntimeException failure) {
+        completion.completeExceptionally(failure);
+      }
+    }
+
+    void checkProgress() {
+      isCheckQueued.set(false);
+      if (started) {
+        bulk.checkProgress();
+      } else if (preconditions.values().stream().allMatch(CompletableFuture::isDone)
+          || isWriteLeaseLost()
+          || System.nanoTime() - startDeadlineNanos >= 0) {
+        started = true;
+        if (!preconditions.isEmpty()) {
+          items.stream().filter(item -> item.getResult() == null).forEach(this::checkPrecondition);
+        }
+        bulk.start();
+      }
+    }
+
+    private void checkPrecondition(BulkItem item) {
+      CompletableFuture<?> precondition = preconditions.get(item.getTarget());
+      if (precondition != null && !precondition.isDone()) {
+        item.fail(
+            isWriteLeaseLost()
+                ? WriteErrors.createLeaseError(getState().cluster())
+                : ConvoyException.shardUnavailable(
+                    "no controller answered for [" + item.getTarget() + "] before the timeout"));
+      } else if (precondition != null && precondition.isCompletedExceptionally()) {
+        item.fail(RestErrors.translate(precondition.exceptionNow()));
+      }
     }
   }
 }

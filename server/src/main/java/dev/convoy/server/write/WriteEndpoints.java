@@ -6,44 +6,47 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.runtime.HeapBudgets;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
 /** {@code _bulk} and the single-document write endpoints. */
-public final class WriteEndpoints {
+final class WriteEndpoints {
   /** The heap that an item's objects and its part of the response take, besides its source. */
-  private static final int ITEM_OVERHEAD_BYTES = 512;
+  static final int ITEM_OVERHEAD_BYTES = 512;
 
   private static final int MAX_BULK_ITEMS = 1_000_000;
   private static final Set<String> PARAMETERS =
       Set.of("refresh", "timeout", "pipeline", "require_alias", "wait_for_active_shards");
 
   private final WriteCoordinator coordinator;
-  private final Function<CheckpointToken, CompletableFuture<?>> refresher;
+  private final LeaderForwarder forwarder;
   private final MemoryBudget itemBudget;
+  private final long maxDocumentBytes;
   private final LongAdder acknowledgedCount = new LongAdder();
+  private final LongAdder conflictCount = new LongAdder();
   private final LongAdder failedCount = new LongAdder();
 
-  /** {@code refresher} completes once the copies in this cluster have reached a checkpoint. */
-  public WriteEndpoints(
-      WriteCoordinator coordinator,
-      Function<CheckpointToken, CompletableFuture<?>> refresher,
-      MemoryBudget itemBudget) {
+  WriteEndpoints(WriteCoordinator coordinator, LeaderForwarder forwarder, HeapBudgets budgets) {
     this.coordinator = coordinator;
-    this.refresher = refresher;
-    this.itemBudget = itemBudget;
+    this.forwarder = forwarder;
+    this.itemBudget = budgets.writeItems;
+    this.maxDocumentBytes = budgets.maxDocumentBytes;
   }
 
-  public void registerRoutes(Router router) {
+  void registerRoutes(Router router) {
     Set<String> conditional = Route.addParameters(PARAMETERS, "if_seq_no", "if_primary_term");
     Set<String> indexing = Route.addParameters(conditional, "op_type");
     Route.Handler index = request -> writeDocument(request, readOperationType(request));
@@ -70,12 +73,10 @@ public final class WriteEndpoints {
         request -> writeDocument(request, WriteItem.Type.DELETE));
   }
 
-  public long getAcknowledgedItemCount() {
-    return acknowledgedCount.sum();
-  }
-
-  public long getFailedItemCount() {
-    return failedCount.sum();
+  void registerMetrics(MonitorRegistry monitor) {
+    monitor.addCounter("convoy.write.items", acknowledgedCount::sum, "result", "acknowledged");
+    monitor.addCounter("convoy.write.items", conflictCount::sum, "result", "conflict");
+    monitor.addCounter("convoy.write.items", failedCount::sum, "result", "failed");
   }
 
   private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
@@ -90,7 +91,10 @@ public final class WriteEndpoints {
           throwIfAllRefused(items);
           long elapsedNanos = System.nanoTime() - request.receivedNanos();
           return WriteResponses.formatBulk(
-              items, token, TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+              items,
+              token,
+              TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+              WriteOptions.isRefreshForced(request));
         });
   }
 
@@ -110,7 +114,10 @@ public final class WriteEndpoints {
             sourceOffset,
             sourceLength - sourceOffset);
     var item = new BulkItem(request.getParameter("target"), write);
-    return writeItems(request, List.of(item), token -> WriteResponses.formatDocument(item, token));
+    return writeItems(
+        request,
+        List.of(item),
+        token -> WriteResponses.formatDocument(item, token, WriteOptions.isRefreshForced(request)));
   }
 
   private CompletableFuture<RestResponse> writeItems(
@@ -121,49 +128,53 @@ public final class WriteEndpoints {
     items.forEach(this::failIfOversized);
     long reservedBytes = (long) items.size() * ITEM_OVERHEAD_BYTES;
     itemBudget.reserve(reservedBytes);
-    CompletableFuture<CheckpointToken> written =
-        CompletableFuture.completedFuture(items)
-            .thenCompose(_ -> coordinator.write(items, options));
-    if (options.refresh()) {
-      // The writes are committed, so a failed refresh must not turn them into an error.
-      written = written.thenCompose(token -> refresher.apply(token).handle((_, _) -> token));
-    }
-    return written
-        .thenApplyAsync(
+    Executor executor = coordinator.selectExecutor(items.size(), request.executor());
+    return CompletableFuture.completedFuture(items)
+        .thenCompose(_ -> forwarder.write(items, options, executor))
+        .thenApply(
             token -> {
               countResults(items);
               return formatter.apply(token);
-            },
-            request.executor())
+            })
         .whenComplete((_, _) -> itemBudget.release(reservedBytes));
   }
 
   private void failIfOversized(BulkItem item) {
     int length = item.getWrite().sourceLength();
-    if (length > coordinator.maxDocumentBytes) {
+    if (length > maxDocumentBytes) {
       item.fail(
           new ConvoyException(
               ErrorCode.CONTENT_TOO_LONG,
               "document of %d bytes exceeds the limit of %d bytes, which grows with the heap"
-                  .formatted(length, coordinator.maxDocumentBytes)));
+                  .formatted(length, maxDocumentBytes)));
     }
   }
 
+  /** A conflict is the right answer to a replay or a lost race, and no failure. */
   private void countResults(List<BulkItem> items) {
-    long failures =
-        items.stream().filter(item -> item.getResult() instanceof WriteResult.Failure).count();
+    int conflicts = 0;
+    int failures = 0;
+    for (BulkItem item : items) {
+      if (item.hasFailedWith(ErrorCode.VERSION_CONFLICT)) {
+        conflicts++;
+      } else if (item.getResult() instanceof WriteResult.Failure) {
+        failures++;
+      }
+    }
+    conflictCount.add(conflicts);
     failedCount.add(failures);
-    acknowledgedCount.add(items.size() - failures);
+    acknowledgedCount.add(items.size() - conflicts - failures);
   }
 
   /**
    * Shippers and load balancers act on the HTTP status, so a bulk whose items were all refused by a
-   * follower, for lack of a privilege or by overload fails as a whole.
+   * follower, for lack of a privilege or a leader, or by overload fails as a whole.
    */
   private static void throwIfAllRefused(List<BulkItem> items) {
     if (items.getFirst().getResult() instanceof WriteResult.Failure(ConvoyException error)
         && (error.hasCode(ErrorCode.ACCESS_DENIED)
             || error.hasCode(ErrorCode.FOLLOWER_READ_ONLY)
+            || error.hasCode(ErrorCode.NO_WRITABLE_LEADER)
             || error.isResourceExhausted())
         && items.stream().allMatch(item -> WriteResponses.getStatus(item) == error.getStatus())) {
       throw error;

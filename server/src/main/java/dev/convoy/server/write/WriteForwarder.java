@@ -2,8 +2,8 @@ package dev.convoy.server.write;
 
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.server.copy.ShardWrite;
-import dev.convoy.server.copy.ShardWriteResponse;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.time.Duration;

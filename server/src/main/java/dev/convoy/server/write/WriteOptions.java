@@ -1,6 +1,9 @@
 package dev.convoy.server.write;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.protocol.write.WriteAccess;
+import dev.convoy.server.http.Grants;
+import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import java.time.Duration;
 import java.util.Set;
@@ -13,7 +16,8 @@ import java.util.function.Predicate;
  * @param refresh whether the response waits until every copy in this cluster shows the writes
  * @param permittedNames the indices and streams that the caller may write to
  */
-public record WriteOptions(Duration timeout, boolean refresh, Predicate<String> permittedNames) {
+public record WriteOptions(Duration timeout, boolean refresh, Predicate<String> permittedNames)
+    implements WriteAccess {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
   private static final Set<String> NEUTRAL_QUERY_PARAMETERS =
       Set.of("pipeline", "require_alias", "wait_for_active_shards");
@@ -29,6 +33,19 @@ public record WriteOptions(Duration timeout, boolean refresh, Predicate<String> 
         request.getDuration("timeout", DEFAULT_TIMEOUT),
         "wait_for".equals(request.findParameter("refresh")) || request.getBoolean("refresh", false),
         request.permittedNames());
+  }
+
+  /** Returns whether the response reports {@code forced_refresh}. */
+  static boolean isRefreshForced(RestRequest request) {
+    return !"wait_for".equals(request.findParameter("refresh"))
+        && request.getBoolean("refresh", false);
+  }
+
+  @Override
+  public boolean permitsWrite(String accessName, boolean onlyAdds) {
+    return onlyAdds
+        ? Grants.hasPrivilege(permittedNames, Privilege.CREATE_DOC, accessName)
+        : permittedNames.test(accessName);
   }
 
   /** Accepts an Elasticsearch option only with a value that asks for what Convoy does anyway. */

@@ -5,6 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.Json;
 import dev.convoy.model.WriteResult;
+import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestResponse;
 import java.nio.charset.StandardCharsets;
@@ -32,7 +33,8 @@ final class WriteResponses {
 
   private WriteResponses() {}
 
-  static RestResponse formatBulk(List<BulkItem> items, CheckpointToken token, long tookMillis) {
+  static RestResponse formatBulk(
+      List<BulkItem> items, CheckpointToken token, long tookMillis, boolean forcedRefresh) {
     boolean hasErrors =
         items.stream().anyMatch(item -> item.getResult() instanceof WriteResult.Failure);
     var json = new StringBuilder(items.size() * TYPICAL_ITEM_BYTES);
@@ -41,18 +43,18 @@ final class WriteResponses {
     for (int i = 0; i < items.size(); i++) {
       BulkItem item = items.get(i);
       json.append(i == 0 ? "{\"" : ",{\"").append(getActionName(item)).append("\":{");
-      appendItem(json, item);
+      appendItem(json, item, forcedRefresh);
       json.append(",\"status\":").append(getStatus(item)).append("}}");
     }
     return finishResponse(200, json.append(']'), token);
   }
 
-  static RestResponse formatDocument(BulkItem item, CheckpointToken token) {
+  static RestResponse formatDocument(BulkItem item, CheckpointToken token, boolean forcedRefresh) {
     if (item.getResult() instanceof WriteResult.Failure(ConvoyException error)) {
       return RestResponse.ofError(error);
     }
     var json = new StringBuilder(TYPICAL_ITEM_BYTES).append('{');
-    appendItem(json, item);
+    appendItem(json, item, forcedRefresh);
     return finishResponse(getStatus(item), json, token);
   }
 
@@ -83,35 +85,44 @@ final class WriteResponses {
     return RestResponse.ofJson(status, json.toString().getBytes(StandardCharsets.UTF_8));
   }
 
-  private static void appendItem(StringBuilder json, BulkItem item) {
-    ShardBatch batch = item.getBatch();
+  private static void appendItem(StringBuilder json, BulkItem item, boolean forcedRefresh) {
+    BulkItem.Destination destination = item.getDestination();
     String id = item.getWrite().id();
-    appendString(json.append("\"_index\":"), batch == null ? item.getTarget() : batch.indexName);
+    appendString(
+        json.append("\"_index\":"),
+        destination == null ? item.getTarget() : destination.indexName());
     json.append(",\"_id\":");
     switch (Objects.requireNonNull(item.getResult())) {
       case WriteResult.Failure(ConvoyException error) -> {
         appendString(json, id);
         json.append(",\"error\":").append(RestErrors.formatCause(error));
       }
-      case WriteResult.Success success ->
-          appendSuccess(json, Objects.requireNonNull(batch), id, success);
+      case WriteResult.Success success -> {
+        appendSuccess(json, Objects.requireNonNull(destination), id, success);
+        if (forcedRefresh && success.outcome() != WriteResult.Outcome.NOOP) {
+          json.append(",\"forced_refresh\":true");
+        }
+      }
     }
   }
 
   private static void appendSuccess(
-      StringBuilder json, ShardBatch batch, @Nullable String id, WriteResult.Success success) {
+      StringBuilder json,
+      BulkItem.Destination destination,
+      @Nullable String id,
+      WriteResult.Success success) {
     if (id == null) {
       var generated =
-          new GeneratedId(batch.shardId, success.epoch(), success.term(), success.seqNo());
+          new GeneratedId(destination.shardId(), success.epoch(), success.term(), success.seqNo());
       json.append('"').append(generated).append('"');
     } else {
       appendString(json, id);
     }
     json.append(",\"_version\":").append(success.version());
     json.append(",\"result\":\"").append(OUTCOME_NAMES.get(success.outcome()));
-    json.append("\",\"_shards\":{\"total\":").append(batch.voterCount);
+    json.append("\",\"_shards\":{\"total\":").append(destination.voterCount());
     // The acknowledgement proves a majority. The other copies may have the write as well.
-    json.append(",\"successful\":").append(batch.voterCount / 2 + 1);
+    json.append(",\"successful\":").append(destination.voterCount() / 2 + 1);
     json.append(",\"failed\":0},\"_seq_no\":").append(success.seqNo());
     json.append(",\"_primary_term\":").append(success.term());
   }

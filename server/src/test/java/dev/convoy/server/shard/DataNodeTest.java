@@ -17,13 +17,13 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.ScriptedMetadata;
 import dev.convoy.server.config.ConfigParser;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
-import dev.convoy.server.copy.ShardWrite;
-import dev.convoy.server.copy.ShardWriteResponse;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.transport.NettyTransport;
@@ -217,7 +217,9 @@ class DataNodeTest {
       throws IOException {
     List<DataNode> nodes = startShard(directory);
     commitWrite(nodes.getFirst().findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
-    var item = new WriteItem(WriteItem.Type.CREATE, "2", -1, -1, new byte[0], 0, 0).omitSource();
+    var item =
+        new WriteItem(WriteItem.Type.CREATE, "2", -1, -1, new byte[0], 0, 0)
+            .toIdCheck(WriteItem.ANY_TIMESTAMP);
     var write =
         new ShardWrite(SHARD_ID, 1, new RequestId(1, 1), ShardWrite.FIRST_ATTEMPT, List.of(item));
 

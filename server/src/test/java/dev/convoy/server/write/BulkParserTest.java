@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.Mutations;
 import java.util.Arrays;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.convoy.server.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RequestId;
@@ -11,9 +12,9 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.WriteResult.Outcome;
 import dev.convoy.model.WriteResult.Success;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.Mutations;
-import dev.convoy.server.copy.ShardWrite;
-import dev.convoy.server.copy.ShardWriteResponse;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -30,7 +31,9 @@ class ShardWriteCodecTest {
               ShardWrite.FIRST_ATTEMPT,
               List.of(
                   new WriteItem(WriteItem.Type.CREATE, null, -1, -1, BODY, 2, 7),
-                  new WriteItem(WriteItem.Type.CREATE, "00ff", -1, -1, BODY, 2, 7).omitSource(),
+                  new WriteItem(WriteItem.Type.CREATE, "00ff", -1, -1, BODY, 2, 7)
+                      .toIdCheck(WriteItem.ANY_TIMESTAMP),
+                  new WriteItem(WriteItem.Type.CREATE, "a", -1, -1, BODY, 2, 7).toIdCheck(-5),
                   new WriteItem(WriteItem.Type.DELETE, "é", 0, 1, BODY, 0, 0))),
           new ShardWrite(
               new ShardId(6, 0),
@@ -50,7 +53,11 @@ class ShardWriteCodecTest {
                   new Success(Outcome.CREATED, 1, 2, 71, 1),
                   new Success(Outcome.NOOP, 1, 1, 3, 9),
                   new Success(Outcome.NOT_FOUND, 1, 2, -1, 1)),
-              72),
+              72,
+              null),
+          createCommit(new Branch(1, 1L << 50)),
+          createCommit(new Branch(1, 1L << 50)),
+          createCommit(new Branch(1L << 33, 1L << 51)),
           new ShardWriteResponse.Retry(true),
           new ShardWriteResponse.Failed(ConvoyException.overloaded("busy")));
 
@@ -96,5 +103,14 @@ class ShardWriteCodecTest {
       }
     }
     return refusalCount;
+  }
+
+  private static ShardWriteResponse createCommit(Branch branch) {
+    return new ShardWriteResponse.Committed(
+        List.of(
+            new Success(Outcome.CREATED, branch.epoch(), branch.incarnation(), 4, 1),
+            new Success(Outcome.NOOP, 1, 2, 0, 1)),
+        5,
+        branch);
   }
 }

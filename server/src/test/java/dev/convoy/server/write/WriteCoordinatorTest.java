@@ -11,9 +11,10 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.write.BulkItem;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.ScriptedMetadata;
-import dev.convoy.server.copy.ShardWrite;
-import dev.convoy.server.copy.ShardWriteResponse;
 import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.transport.TransportException;
 import java.time.Duration;
@@ -76,6 +77,7 @@ class WriteCoordinatorTest {
   void resendsToTheNewPrimaryOfTheSameShardWhileTheOldOneIsSilent() throws InterruptedException {
     startWrite("events");
     attempts.take().commit(7);
+    completion.join();
     startWrite("events");
     Attempt silent = attempts.take();
     metadata.addIndex(3, ".ds-events-2", "events", "a");
@@ -209,7 +211,8 @@ class WriteCoordinatorTest {
     var rolledOver =
         new ShardWriteResponse.Committed(
             List.of(new WriteResult.Failure(new ConvoyException(ErrorCode.INDEX_ROLLED_OVER, ""))),
-            1);
+            1,
+            null);
     startBulk("{\"create\":{\"_index\":\"events\",\"_id\":\"1\"}}\n{}");
     Attempt first = attempts.take();
     metadata.applyDelta(
@@ -277,7 +280,8 @@ class WriteCoordinatorTest {
                       new WriteResult.Success(
                           WriteResult.Outcome.CREATED, 1, write.term(), seqNo, 1))
               .toList(),
-          end);
+          end,
+          null);
     }
   }
 }

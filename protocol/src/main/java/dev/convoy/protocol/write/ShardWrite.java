@@ -1,4 +1,4 @@
-package dev.convoy.server.copy;
+package dev.convoy.protocol.write;
 
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;

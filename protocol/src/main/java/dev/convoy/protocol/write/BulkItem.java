@@ -1,7 +1,8 @@
-package dev.convoy.server.write;
+package dev.convoy.protocol.write;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import java.nio.charset.StandardCharsets;
@@ -13,8 +14,11 @@ public final class BulkItem {
 
   private final String target;
   private final WriteItem write;
-  private @Nullable ShardBatch batch;
+  private @Nullable Destination destination;
   private @Nullable WriteResult result;
+
+  /** The shard that gave an item its result. */
+  public record Destination(String indexName, ShardId shardId, int voterCount) {}
 
   /** {@code target} is an index or a stream. An invalid combination of options fails the item. */
   public BulkItem(String target, WriteItem write) {
@@ -33,39 +37,35 @@ public final class BulkItem {
     return result;
   }
 
-  String getTarget() {
+  public String getTarget() {
     return target;
   }
 
-  WriteItem getWrite() {
+  public WriteItem getWrite() {
     return write;
   }
 
   /** Returns null if the item failed before it was routed. */
-  @Nullable ShardBatch getBatch() {
-    return batch;
+  public @Nullable Destination getDestination() {
+    return destination;
   }
 
-  void setBatch(ShardBatch batch) {
-    this.batch = batch;
+  public boolean hasFailedWith(ErrorCode code) {
+    return result != null && WriteErrors.hasCode(result, code);
   }
 
-  void complete(WriteResult result) {
-    this.result = result;
+  public void complete(WriteResult newResult, @Nullable Destination newDestination) {
+    result = newResult;
+    destination = newDestination;
   }
 
-  /** Returns whether the item must move on to its stream's next generation. */
-  boolean wasRolledOver() {
-    return result instanceof WriteResult.Failure(ConvoyException error)
-        && error.hasCode(ErrorCode.INDEX_ROLLED_OVER);
-  }
-
-  void clearResult() {
+  /** Lets an item that is known not to be stored run again. */
+  public void clearResult() {
     result = null;
   }
 
-  void fail(ConvoyException error) {
-    result = new WriteResult.Failure(error);
+  public void fail(ConvoyException error) {
+    complete(new WriteResult.Failure(error), null);
   }
 
   private static @Nullable String findViolation(String target, WriteItem write) {

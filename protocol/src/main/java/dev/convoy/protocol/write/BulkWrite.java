@@ -1,0 +1,226 @@
+package dev.convoy.protocol.write;
+
+import static dev.convoy.protocol.write.WriteErrors.hasCode;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one request as a sequence of {@link WritePlan}s until every item has a result. Not
+ * thread-safe.
+ *
+ * <p>A create with an id is stored once because a rolled-over generation takes no such create. An
+ * id that its check finds absent therefore stays absent, and the write index orders the remaining
+ * creates of that id. If that index has rolled over too, the item starts again with all its checks.
+ */
+public final class BulkWrite {
+  private static final int MAX_STEP_ITEMS = 10_000;
+
+  private final WriteHost host;
+  private final CoordinatorState coordinator;
+  private final Request request;
+  private final Consumer<CheckpointToken> completion;
+  private final CheckpointToken.Builder token;
+
+  /** Every item before this position has a result. */
+  private int firstPendingPosition;
+
+  private int maxStepItems = MAX_STEP_ITEMS;
+  private long deadlineNanos;
+  private @Nullable WriteOperation operation;
+
+  /**
+   * The state that a primary has shown to be outdated, while this request waits for a newer one.
+   */
+  private @Nullable ClusterState outdatedState;
+
+  /**
+   * One request.
+   *
+   * @param timeout how long to wait for a shard without any item finishing
+   * @param maxStepBytes the size of the sources and id checks of one step
+   */
+  public record Request(
+      List<BulkItem> items, WriteAccess access, Duration timeout, long maxStepBytes) {}
+
+  /** {@code completion} gets a token that covers every result. */
+  public BulkWrite(
+      WriteHost host,
+      CoordinatorState coordinator,
+      Request request,
+      Consumer<CheckpointToken> completion) {
+    this.host = host;
+    this.coordinator = coordinator;
+    this.request = request;
+    this.completion = completion;
+    this.token = new CheckpointToken.Builder(host.getState().cluster().getEpoch());
+  }
+
+  /** Returns the unknown targets, and whether each is to be created. A delete creates nothing. */
+  public static Map<String, Boolean> findMissingTargets(
+      ClusterState state, List<BulkItem> items, WriteAccess access) {
+    Map<String, WriteTarget> targets = new HashMap<>();
+    Map<String, Boolean> missing = new HashMap<>();
+    for (BulkItem item : items) {
+      if (item.getResult() == null) {
+        WriteTarget target =
+            targets.computeIfAbsent(item.getTarget(), name -> new WriteTarget(state, name, access));
+        if (target.isMissing() && target.isPermitted(item.getWrite())) {
+          missing.merge(
+              item.getTarget(),
+              item.getWrite().type() != WriteItem.Type.DELETE,
+              Boolean::logicalOr);
+        }
+      }
+    }
+    return missing;
+  }
+
+  public void start() {
+    resetDeadline();
+    startStep();
+  }
+
+  /** Reacts to a new cluster state and to the time. Call it about ten times a second. */
+  public void checkProgress() {
+    if (operation != null) {
+      operation.checkProgress();
+    } else if (outdatedState != null && host.getNowNanos() - deadlineNanos >= 0) {
+      failPendingItems(
+          ConvoyException.shardUnavailable(
+              "the stream's new write index was not known before the timeout"));
+    } else if (outdatedState != null && host.getState().version() != outdatedState.version()) {
+      startStep();
+    }
+  }
+
+  private void startStep() {
+    outdatedState = null;
+    List<BulkItem> items = request.items;
+    while (firstPendingPosition < items.size()
+        && items.get(firstPendingPosition).getResult() != null) {
+      firstPendingPosition++;
+    }
+    if (firstPendingPosition == items.size()) {
+      completion.accept(token.build(FeatureLevel.BRANCHES.isActive(host.getState().cluster())));
+      return;
+    }
+    var plan = new WritePlan(host, coordinator, request.access);
+    plan.addItems(
+        items.subList(firstPendingPosition, items.size()), maxStepItems, request.maxStepBytes);
+    List<ShardBatch> checks = plan.listChecks();
+    runBatches(
+        plan,
+        checks,
+        () -> {
+          checks.forEach(this::applyCheckResults);
+          List<ShardBatch> writes = plan.listWrites();
+          runBatches(plan, writes, () -> finishStep(plan, writes));
+        });
+  }
+
+  private void runBatches(WritePlan plan, List<ShardBatch> batches, Runnable continuation) {
+    if (batches.isEmpty()) {
+      continuation.run();
+      return;
+    }
+    operation =
+        new WriteOperation(
+            host,
+            coordinator,
+            plan.state,
+            batches,
+            deadlineNanos,
+            () -> {
+              operation = null;
+              continuation.run();
+            });
+    operation.start();
+  }
+
+  /** A conflict in one generation overrides the failure of another. A deleted one holds nothing. */
+  private void applyCheckResults(ShardBatch batch) {
+    for (int i = 0; i < batch.items.size(); i++) {
+      WriteResult result = batch.getResult(i);
+      BulkItem item = batch.items.get(i);
+      if (hasCode(result, ErrorCode.VERSION_CONFLICT)
+          || (item.getResult() == null && !isGenerationClosed(result))) {
+        item.complete(result, createDestination(batch));
+        recordProgress(batch);
+      }
+    }
+  }
+
+  private void finishStep(WritePlan plan, List<ShardBatch> writes) {
+    boolean isStateOutdated = false;
+    boolean wasRecordFull = false;
+    int finishedCount = 0;
+    for (ShardBatch batch : writes) {
+      BulkItem.Destination destination = createDestination(batch);
+      int earlierCount = finishedCount;
+      for (int i = 0; i < batch.items.size(); i++) {
+        WriteResult result = batch.getResult(i);
+        BulkItem item = batch.items.get(i);
+        if (isGenerationClosed(result) && item.getTarget().equals(batch.index.getStream())) {
+          isStateOutdated = true;
+        } else if (hasCode(result, ErrorCode.RECORD_FULL)) {
+          wasRecordFull = true;
+        } else {
+          item.complete(result, destination);
+          finishedCount++;
+        }
+      }
+      if (finishedCount > earlierCount) {
+        recordProgress(batch);
+      }
+    }
+    // Sending all remaining updates for each full record would take quadratic time.
+    maxStepItems =
+        Math.clamp(2L * (wasRecordFull ? finishedCount : maxStepItems), 1, MAX_STEP_ITEMS);
+    if (isStateOutdated) {
+      outdatedState = plan.state;
+      checkProgress();
+    } else {
+      startStep();
+    }
+  }
+
+  private void recordProgress(ShardBatch batch) {
+    if (batch.commit != null && batch.commit.committedEnd() > 0) {
+      token.addShard(batch.shardId, batch.commit.branch(), batch.commit.committedEnd());
+    }
+    resetDeadline();
+  }
+
+  private void resetDeadline() {
+    deadlineNanos = host.getNowNanos() + request.timeout.toNanos();
+  }
+
+  private void failPendingItems(ConvoyException error) {
+    request.items.stream()
+        .filter(item -> item.getResult() == null)
+        .forEach(item -> item.fail(error));
+    startStep();
+  }
+
+  private static BulkItem.Destination createDestination(ShardBatch batch) {
+    return new BulkItem.Destination(batch.index.getName(), batch.shardId, batch.voterCount);
+  }
+
+  /** Returns whether the generation neither holds the event nor ever will. */
+  private static boolean isGenerationClosed(WriteResult result) {
+    return hasCode(result, ErrorCode.INDEX_ROLLED_OVER)
+        || hasCode(result, ErrorCode.INDEX_NOT_FOUND);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.convoy.protocol.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.TimeRanges;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.TimeRangeSet;
+import dev.convoy.protocol.controller.Generations;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a primary does with a write before it is validated, during one writable period.
+ * Calls are serialized with validation, and each gets a cluster state at least as new as the last.
+ */
+public final class WriteAdmission {
+  private static final Decision RETRY = new Refuse(new ShardWriteResponse.Retry(false));
+
+  private final ShardId shardId;
+  private final long term;
+  private final Documents documents;
+
+  /** Whether a report of this shard's time ranges may exist, or may be on its way. */
+  private boolean areRangesReported;
+
+  /** The documents of the shard, including every write that was validated so far. */
+  public interface Documents {
+    /** Returns the live document of each id, or null for an id that has none. */
+    List<@Nullable Document> findDocuments(List<String> ids, IndexInfo index) throws IOException;
+
+    /** Returns the timestamps that {@code items} would write. */
+    TimeRangeSet findTimeRanges(List<WriteItem> items, IndexInfo index);
+  }
+
+  /** A live document. */
+  public record Document(long version, OptionalLong timestampMillis) {}
+
+  /** What to do with a write. */
+  public sealed interface Decision {}
+
+  /** Send {@code response} at once. */
+  public record Refuse(ShardWriteResponse response) implements Decision {}
+
+  /** Log nothing, and answer once every write that was validated so far has committed. */
+  public record Answer(List<WriteResult> results) implements Decision {}
+
+  /** Run {@code command} on the controller, and then submit the write again. */
+  public record UpdateCatalog(Command command) implements Decision {}
+
+  /** Validate and log the write, unless the {@link RetryDetector} finds it in the log. */
+  public record Validate(IndexInfo index) implements Decision {}
+
+  /** {@code state} is at least as new as the one that started {@code term}. */
+  public WriteAdmission(ClusterState state, ShardId shardId, long term, Documents documents) {
+    this.shardId = shardId;
+    this.term = term;
+    this.documents = documents;
+    IndexInfo index = state.indices().get(shardId.indexUuid());
+    this.areRangesReported = index != null && RunningTime.isRolledOver(index);
+  }
+
+  /**
+   * Returns the write that precedes a report of a rolled-over shard's time ranges. Every later
+   * write widens the catalog's ranges itself, so the report must cover only the committed end of
+   * the response.
+   */
+  public static ShardWrite createReportBarrier(ShardId shardId, long term) {
+    var check =
+        new WriteItem(
+            WriteItem.Type.CREATE,
+            "",
+            WriteItem.UNCONDITIONAL,
+            WriteItem.UNCONDITIONAL,
+            new byte[0],
+            0,
+            0);
+    return new ShardWrite(
+        shardId,
+        term,
+        RequestId.INTERNAL,
+        ShardWrite.FIRST_ATTEMPT,
+        List.of(check.toIdCheck(WriteItem.ANY_TIMESTAMP)));
+  }
+
+  public Decision admitWrite(ClusterState state, ShardWrite write) throws IOException {
+    IndexInfo index = state.indices().get(shardId.indexUuid());
+    boolean isInternal = write.requestId().equals(RequestId.INTERNAL);
+    // A client's write would void a deletion for which this primary may already have answered.
+    if (index == null || write.term() != term || (index.hasPendingDeletion() && !isInternal)) {
+      return RETRY;
+    }
+    int checkCount = countIdChecks(write);
+    if (!RunningTime.isRolledOver(index)) {
+      // A check shows that the coordinator knows of a rollover which this node has yet to see.
+      return checkCount > 0 ? RETRY : new Validate(index);
+    }
+    // A state with this term precedes the next term, so the next primary knows the rollover too.
+    // An id that is absent here therefore stays absent, even if this primary has been deposed.
+    if (requireNonNull(state.shards().get(shardId)).getTerm() != term) {
+      return RETRY;
+    }
+    // A coordinator of the first release mixes checks with writes. The writer answers those.
+    if (checkCount > 0 && checkCount == write.items().size()) {
+      areRangesReported |= isInternal;
+      return new Answer(checkIds(write.items(), index));
+    }
+    if (areRangesReported && FeatureLevel.BRANCHES.isActive(state.cluster())) {
+      TimeRangeSet ranges = documents.findTimeRanges(write.items(), index);
+      if (!TimeRanges.covers(index.getTimeRanges(), ranges)) {
+        return new UpdateCatalog(Generations.createWideningCommand(index.getUuid(), ranges));
+      }
+    }
+    return new Validate(index);
+  }
+
+  private List<WriteResult> checkIds(List<WriteItem> checks, IndexInfo index) throws IOException {
+    List<String> ids = checks.stream().map(check -> requireNonNull(check.id())).toList();
+    List<@Nullable Document> found = documents.findDocuments(ids, index);
+    List<WriteResult> results = new ArrayList<>(checks.size());
+    for (int i = 0; i < checks.size(); i++) {
+      Document document = found.get(i);
+      results.add(
+          document != null && matchesTimestamp(checks.get(i), document)
+              ? new WriteResult.Failure(
+                  WriteErrors.createExistenceConflict(ids.get(i), document.version))
+              : WriteErrors.ROLLED_OVER);
+    }
+    return results;
+  }
+
+  private static boolean matchesTimestamp(WriteItem check, Document document) {
+    return check.checkedMillis() == WriteItem.ANY_TIMESTAMP
+        || document.timestampMillis.equals(OptionalLong.of(check.checkedMillis()));
+  }
+
+  private static int countIdChecks(ShardWrite write) {
+    int count = 0;
+    for (WriteItem item : write.items()) {
+      count += item.isSourceOmitted() ? 1 : 0;
+    }
+    return count;
+  }
+}

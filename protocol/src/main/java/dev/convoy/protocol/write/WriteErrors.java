@@ -1,0 +1,45 @@
+package dev.convoy.protocol.write;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.ClusterInfo;
+
+/** The errors that several parts of the write path produce. */
+public final class WriteErrors {
+  /** A rolled-over generation does not hold the event of a create, and will never take it. */
+  public static final WriteResult.Failure ROLLED_OVER =
+      new WriteResult.Failure(
+          new ConvoyException(ErrorCode.INDEX_ROLLED_OVER, "the backing index was rolled over"));
+
+  private WriteErrors() {}
+
+  public static ConvoyException createLeaseError(ClusterInfo cluster) {
+    return new ConvoyException(
+        ErrorCode.NO_WRITABLE_LEADER,
+        "cluster [" + cluster.getName() + "] has lost its write lease");
+  }
+
+  /** Returns the 503 for a write that ended with {@code cause} and may have been logged before. */
+  public static ConvoyException createUnknownOutcome(ConvoyException cause) {
+    boolean isLeaderless =
+        cause.hasCode(ErrorCode.NO_WRITABLE_LEADER) || cause.hasCode(ErrorCode.FOLLOWER_READ_ONLY);
+    return new ConvoyException(
+        isLeaderless ? ErrorCode.NO_WRITABLE_LEADER : ErrorCode.SHARD_UNAVAILABLE,
+        cause.getReason() + "; the write is not acknowledged but may have been stored");
+  }
+
+  static ConvoyException createExistenceConflict(String id, long version) {
+    return new ConvoyException(
+        ErrorCode.VERSION_CONFLICT,
+        "["
+            + id
+            + "]: version conflict, document already exists (current version ["
+            + version
+            + "])");
+  }
+
+  static boolean hasCode(WriteResult result, ErrorCode code) {
+    return result instanceof WriteResult.Failure(ConvoyException error) && error.hasCode(code);
+  }
+}

@@ -1,0 +1,322 @@
+package dev.convoy.protocol.write;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.Following;
+import dev.convoy.protocol.write.ShardBatch.Phase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends shard batches to their primaries until each has a result or the deadline passes.
+ *
+ * <p>A batch that may have been logged never moves to another shard, and every attempt carries the
+ * same {@link RequestId}, so a primary that finds an earlier attempt in its log answers from it.
+ */
+final class WriteOperation {
+  private static final long INITIAL_BACKOFF_MILLIS = 3;
+  private static final long MAX_BACKOFF_MILLIS = 100;
+
+  /** How long an attempt may take to say what became of it, once no further one can be made. */
+  private static final Duration LAST_ANSWER_TIMEOUT = Duration.ofMillis(500);
+
+  private final WriteHost host;
+  private final CoordinatorState coordinator;
+  private final ClusterInfo initialCluster;
+  private final RequestId requestId;
+  private final List<ShardBatch> batches;
+  private final long isolationNanos;
+  private final Runnable completion;
+
+  private long deadlineNanos;
+  private int unfinishedCount;
+  private int round;
+  private long backoffMillis = INITIAL_BACKOFF_MILLIS;
+  private boolean retryScheduled;
+  private boolean isolated;
+  private boolean completed;
+
+  /** {@code state} is the one under which {@code batches} were routed. */
+  WriteOperation(
+      WriteHost host,
+      CoordinatorState coordinator,
+      ClusterState state,
+      List<ShardBatch> batches,
+      long deadlineNanos,
+      Runnable completion) {
+    this.host = host;
+    this.coordinator = coordinator;
+    this.initialCluster = state.cluster();
+    this.requestId = coordinator.allocateRequestId(state);
+    this.batches = batches;
+    this.deadlineNanos = deadlineNanos;
+    this.isolationNanos = deadlineNanos - (deadlineNanos - host.getNowNanos()) / 2;
+    this.completion = completion;
+    this.unfinishedCount = batches.size();
+    for (ShardBatch batch : batches) {
+      batch.retryFromSeqNo = coordinator.getCommittedEnd(state, batch.index, batch.shardId);
+    }
+  }
+
+  /** Never completes inside this call, so that the steps of a request do not recurse. */
+  void start() {
+    sendBatches(false);
+    if (unfinishedCount == 0) {
+      host.scheduleTask(Duration.ZERO, this::completeIfFinished);
+    }
+  }
+
+  void checkProgress() {
+    long nowNanos = host.getNowNanos();
+    if (nowNanos - deadlineNanos >= 0) {
+      expireBatches();
+    } else if (!isolated && nowNanos - isolationNanos >= 0) {
+      isolateBatches();
+    } else {
+      sendBatches(false);
+    }
+    completeIfFinished();
+  }
+
+  /**
+   * A node answers a request only when all of its shards have. Asking once more, shard by shard,
+   * keeps a shard without a majority from turning the other shards' commits into timeouts.
+   */
+  private void isolateBatches() {
+    isolated = true;
+    for (ShardBatch batch : batches) {
+      if (batch.phase == Phase.SENT) {
+        batch.possiblyLogged = true;
+        batch.phase = Phase.WAITING;
+      }
+    }
+    sendBatches(true);
+  }
+
+  private void expireBatches() {
+    ClusterState state = host.getState();
+    for (ShardBatch batch : batches) {
+      if (batch.phase != Phase.DONE) {
+        ConvoyException refusal = findRefusal(state, batch, host.isWriteLeaseLost());
+        abandonBatch(
+            batch,
+            refusal != null
+                ? refusal
+                : ConvoyException.shardUnavailable(
+                    "[%s][%d] had no primary with a majority of its copies before the timeout"
+                        .formatted(batch.index.getName(), batch.shardId.shard())));
+      }
+    }
+  }
+
+  /**
+   * Sends every batch that has had no attempt in its shard's current term. That includes one whose
+   * attempt is outstanding: a silent former primary may never answer it.
+   *
+   * @param backoffElapsed whether to send the batches that were refused in this term too
+   */
+  private void sendBatches(boolean backoffElapsed) {
+    ClusterState state = host.getState();
+    boolean isLeaseLost = host.isWriteLeaseLost();
+    Map<String, NodeRequest> requests = new LinkedHashMap<>();
+    round++;
+    for (ShardBatch batch : batches) {
+      if (batch.phase == Phase.DONE) {
+        continue;
+      }
+      ConvoyException refusal = findRefusal(state, batch, isLeaseLost);
+      if (refusal == null) {
+        addAttempt(state, batch, backoffElapsed, requests);
+      } else if (refusal.isIndexNotFound()) {
+        // Whatever an attempt logged is gone with the index.
+        failBatch(batch, refusal);
+      } else if (batch.phase == Phase.WAITING) {
+        abandonBatch(batch, refusal);
+      } else if (getRemainingTime().compareTo(LAST_ANSWER_TIMEOUT) > 0) {
+        deadlineNanos = host.getNowNanos() + LAST_ANSWER_TIMEOUT.toNanos();
+      }
+    }
+    for (NodeRequest request : requests.values()) {
+      host.sendWrites(
+          request.node,
+          request.writes,
+          getRemainingTime(),
+          responses -> {
+            handleResponses(request, responses);
+            completeIfFinished();
+          });
+    }
+  }
+
+  /** Returns why no further attempt may be made, or null. */
+  private @Nullable ConvoyException findRefusal(
+      ClusterState state, ShardBatch batch, boolean isLeaseLost) {
+    ClusterInfo cluster = state.cluster();
+    IndexInfo index = state.indices().get(batch.shardId.indexUuid());
+    if (index == null) {
+      return ConvoyException.indexNotFound(batch.index.getName());
+    }
+    if (Following.isReadOnly(cluster, index)) {
+      return Following.createWriteError(cluster, index.getName());
+    }
+    if (cluster.getEpoch() != initialCluster.getEpoch()) {
+      // A request id is unique only within an epoch, so a retry could not be recognized.
+      return new ConvoyException(ErrorCode.NO_WRITABLE_LEADER, "the leader cluster changed");
+    }
+    if (isLeaseLost) {
+      return WriteErrors.createLeaseError(cluster);
+    }
+    // A stream whose write index has lost its majority rolls over to healthy nodes.
+    boolean canMove =
+        RunningTime.isRolledOver(index) && !batch.isOutcomeUnknown() && batch.isAddressedToStream();
+    return canMove ? WriteErrors.ROLLED_OVER.error() : null;
+  }
+
+  private void addAttempt(
+      ClusterState state,
+      ShardBatch batch,
+      boolean backoffElapsed,
+      Map<String, NodeRequest> requests) {
+    ShardPlacement placement =
+        state.shards().getOrDefault(batch.shardId, ShardPlacement.getDefaultInstance());
+    if (placement.getTerm() == batch.term && (batch.phase == Phase.SENT || !backoffElapsed)) {
+      return;
+    }
+    batch.possiblyLogged |= batch.phase == Phase.SENT;
+    batch.round = round;
+    batch.term = placement.getTerm();
+    batch.voterCount = placement.getVotersCount();
+    NodeInfo primary = state.nodes().get(placement.getPrimary());
+    if (primary == null) {
+      retryLater(batch);
+    } else if (!batch.possiblyLogged && !batch.isIdCheck() && !hasDiskSpace(state, placement)) {
+      failBatch(
+          batch,
+          new ConvoyException(
+              ErrorCode.DISK_FULL,
+              "the disk of the primary or of a majority of [%s][%d] is below [limits.min_free_disk]"
+                  .formatted(batch.index.getName(), batch.shardId.shard())));
+    } else {
+      batch.phase = Phase.SENT;
+      NodeRequest request =
+          requests.computeIfAbsent(
+              isolated ? batch.shardId.toString() : primary.getName(),
+              _ -> new NodeRequest(primary, round, new ArrayList<>(), new ArrayList<>()));
+      long retryFromSeqNo =
+          batch.possiblyLogged && !batch.isIdCheck()
+              ? batch.retryFromSeqNo
+              : ShardWrite.FIRST_ATTEMPT;
+      request.batches.add(batch);
+      request.writes.add(
+          new ShardWrite(batch.shardId, batch.term, requestId, retryFromSeqNo, batch.writes));
+    }
+  }
+
+  /** A voter with a full disk takes no records. */
+  private boolean hasDiskSpace(ClusterState state, ShardPlacement placement) {
+    Set<String> fullNodes = coordinator.getFullNodes(state);
+    return fullNodes.isEmpty()
+        || (!fullNodes.contains(placement.getPrimary())
+            && 2 * placement.getVotersList().stream().filter(fullNodes::contains).count()
+                < placement.getVotersCount());
+  }
+
+  private void handleResponses(NodeRequest request, List<ShardWriteResponse> responses) {
+    for (int i = 0; i < responses.size(); i++) {
+      ShardBatch batch = request.batches.get(i);
+      ShardWriteResponse response = responses.get(i);
+      if (batch.phase == Phase.DONE
+          || (batch.round != request.round && !isFinal(batch, response))) {
+        continue;
+      }
+      switch (response) {
+        case ShardWriteResponse.Committed committed -> commitBatch(batch, committed);
+        case ShardWriteResponse.Retry retry -> {
+          batch.possiblyLogged |= retry.possiblyLogged();
+          retryLater(batch);
+        }
+        case ShardWriteResponse.Failed failed -> {
+          batch.phase = Phase.WAITING;
+          abandonBatch(batch, failed.error());
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether the answer to an earlier attempt also holds for the latest. An attempt that
+   * logged nothing does not keep a later one from logging.
+   */
+  private static boolean isFinal(ShardBatch batch, ShardWriteResponse response) {
+    return response instanceof ShardWriteResponse.Committed committed
+        && (batch.isIdCheck()
+            || committed.results().stream()
+                .anyMatch(
+                    result ->
+                        result instanceof WriteResult.Success success
+                            && success.outcome() != WriteResult.Outcome.NOOP));
+  }
+
+  private void commitBatch(ShardBatch batch, ShardWriteResponse.Committed committed) {
+    batch.commit = committed;
+    batch.phase = Phase.DONE;
+    unfinishedCount--;
+    if (!batch.isIdCheck()) {
+      coordinator.recordCommittedEnd(initialCluster, batch.shardId, committed.committedEnd());
+    }
+  }
+
+  /** Fails a batch. A 4xx would tell the client that nothing was stored, so it needs certainty. */
+  private void abandonBatch(ShardBatch batch, ConvoyException error) {
+    failBatch(batch, batch.isOutcomeUnknown() ? WriteErrors.createUnknownOutcome(error) : error);
+  }
+
+  private void failBatch(ShardBatch batch, ConvoyException error) {
+    batch.error = error;
+    batch.phase = Phase.DONE;
+    unfinishedCount--;
+  }
+
+  private void retryLater(ShardBatch batch) {
+    batch.phase = Phase.WAITING;
+    if (!retryScheduled) {
+      retryScheduled = true;
+      host.scheduleTask(
+          Duration.ofMillis(backoffMillis),
+          () -> {
+            retryScheduled = false;
+            sendBatches(true);
+            completeIfFinished();
+          });
+      // Grows slowly: after a rollover, the new primaries become active within milliseconds.
+      backoffMillis = Math.min(MAX_BACKOFF_MILLIS, backoffMillis * 4 / 3);
+    }
+  }
+
+  private void completeIfFinished() {
+    if (unfinishedCount == 0 && !completed) {
+      completed = true;
+      completion.run();
+    }
+  }
+
+  private Duration getRemainingTime() {
+    return Duration.ofNanos(Math.max(1, deadlineNanos - host.getNowNanos()));
+  }
+
+  private record NodeRequest(
+      NodeInfo node, int round, List<ShardBatch> batches, List<ShardWrite> writes) {}
+}

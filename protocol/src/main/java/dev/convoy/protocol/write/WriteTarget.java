@@ -1,0 +1,127 @@
+package dev.convoy.protocol.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.DocumentRouting;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.Json;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.Following;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+
+/** What a name in a write request refers to under one cluster state, and which writes it takes. */
+final class WriteTarget {
+  /**
+   * Items without an id go to one shard in runs of this length. A shard request costs as much as
+   * several events, and the random first shard balances the load across requests.
+   */
+  private static final int RUN_LENGTH = 256;
+
+  final @Nullable StreamInfo stream;
+
+  private final ClusterState state;
+  private final String name;
+  private final boolean mayAdd;
+  private final boolean mayChange;
+  private final @Nullable IndexInfo index;
+  private int generatedIdCount;
+
+  WriteTarget(ClusterState state, String name, WriteAccess access) {
+    this.state = state;
+    this.name = name;
+    this.stream = state.streams().get(name);
+    this.index =
+        stream == null
+            ? state.indicesByName().get(name)
+            : state.indices().get(stream.getIndexUuids(stream.getIndexUuidsCount() - 1));
+    String accessName = index == null ? name : ClusterState.getAccessName(index);
+    this.mayChange = access.permitsWrite(accessName, false);
+    this.mayAdd = mayChange || access.permitsWrite(accessName, true);
+  }
+
+  boolean isMissing() {
+    return index == null && !isAlias();
+  }
+
+  boolean isPermitted(WriteItem write) {
+    return write.onlyAdds() ? mayAdd : mayChange;
+  }
+
+  /** Returns the index that takes {@code write}, or throws the item's error. */
+  IndexInfo getWritableIndex(WriteItem write) {
+    if (!isPermitted(write)) {
+      throw new ConvoyException(
+          ErrorCode.ACCESS_DENIED, "the credential lacks the [write] privilege on [" + name + "]");
+    }
+    if (index == null) {
+      throw isAlias()
+          ? ConvoyException.illegalArgument(
+              "alias [" + name + "] takes no writes; name one of its indices or streams")
+          : ConvoyException.indexNotFound(name);
+    }
+    if (Following.isReadOnly(state.cluster(), index)) {
+      throw Following.createWriteError(state.cluster(), name);
+    }
+    if (stream != null) {
+      if (write.type() != WriteItem.Type.CREATE) {
+        throw ConvoyException.illegalArgument(
+            "only write ops with an op_type of create are allowed in data streams");
+      }
+    } else if (!index.getStream().isEmpty() && canAppend(write)) {
+      throw ConvoyException.illegalArgument(
+          "a backing index takes no request that can add a document; write to the stream [%s]"
+              .formatted(index.getStream()));
+    }
+    return index;
+  }
+
+  /** {@code firstRun} is a random number that is constant for this target. */
+  ShardId selectShard(@Nullable String id, int firstRun) {
+    IndexInfo writeIndex = requireNonNull(index);
+    if (id != null) {
+      return DocumentRouting.selectShard(writeIndex, id);
+    }
+    int run = firstRun + generatedIdCount++ / RUN_LENGTH;
+    return new ShardId(writeIndex.getUuid(), Math.floorMod(run, writeIndex.getShardCount()));
+  }
+
+  private boolean isAlias() {
+    return state.findResource(Resource.Kind.ALIAS, name) != null;
+  }
+
+  private static boolean canAppend(WriteItem write) {
+    return switch (write.type()) {
+      case CREATE -> true;
+      case INDEX -> write.ifSeqNo() == WriteItem.UNCONDITIONAL;
+      case UPDATE -> isUpsert(write);
+      case DELETE -> false;
+    };
+  }
+
+  /** The primary reports a malformed body. */
+  private static boolean isUpsert(WriteItem write) {
+    try (JsonParser parser =
+        Json.MAPPER.createParser(write.buffer(), write.sourceOffset(), write.sourceLength())) {
+      parser.nextToken();
+      for (String member = parser.nextName(); member != null; member = parser.nextName()) {
+        parser.nextToken();
+        if (member.equals("upsert")
+            || (member.equals("doc_as_upsert") && "true".equals(parser.getValueAsString()))) {
+          return true;
+        }
+        parser.skipChildren();
+      }
+      return false;
+    } catch (JacksonException malformed) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.convoy.server.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.LeaderWriteRequest;
+import dev.convoy.model.proto.LeaderWriteResponse;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.write.BulkItem;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The payloads of {@code LEADER_WRITE}. */
+final class LeaderWriteCodec {
+  private LeaderWriteCodec() {}
+
+  /** Every item must have passed the access check under {@code options}. */
+  static byte[] encodeRequest(ClusterState state, List<BulkItem> items, WriteOptions options) {
+    LeaderWriteRequest.Builder request =
+        LeaderWriteRequest.newBuilder()
+            .setLeaderUuid(Leadership.getLeaderUuid(state.cluster()))
+            .setEpoch(state.cluster().getEpoch())
+            .setTimeoutMillis(options.timeout().toMillis())
+            .setRefresh(options.refresh());
+    Set<String> targets = new HashSet<>();
+    for (BulkItem item : items) {
+      WriteItem write = item.getWrite();
+      LeaderWriteRequest.Item.Builder encoded =
+          LeaderWriteRequest.Item.newBuilder()
+              .setTarget(item.getTarget())
+              .setType(write.type().name())
+              .setIfSeqNo(write.ifSeqNo())
+              .setIfPrimaryTerm(write.ifPrimaryTerm())
+              .setSource(
+                  UnsafeByteOperations.unsafeWrap(
+                      write.buffer(), write.sourceOffset(), write.sourceLength()));
+      request.addItems(write.id() == null ? encoded : encoded.setId(write.id()));
+      if (targets.add(item.getTarget())) {
+        IndexInfo index = state.indicesByName().get(item.getTarget());
+        String accessName = index == null ? item.getTarget() : ClusterState.getAccessName(index);
+        if (options.permitsWrite(accessName, write.onlyAdds())) {
+          request.addPermittedNames(accessName);
+        }
+      }
+    }
+    return request.build().toByteArray();
+  }
+
+  static LeaderWriteRequest parseRequest(byte[] payload) {
+    return parseMessage(LeaderWriteRequest.parser(), payload);
+  }
+
+  static List<BulkItem> decodeItems(LeaderWriteRequest request) {
+    List<BulkItem> items = new ArrayList<>(request.getItemsCount());
+    for (LeaderWriteRequest.Item item : request.getItemsList()) {
+      var write =
+          new WriteItem(
+              WriteItem.Type.valueOf(item.getType()),
+              item.hasId() ? item.getId() : null,
+              item.getIfSeqNo(),
+              item.getIfPrimaryTerm(),
+              item.getSource().toByteArray(),
+              0,
+              item.getSource().size());
+      items.add(new BulkItem(item.getTarget(), write));
+    }
+    return items;
+  }
+
+  static WriteOptions decodeOptions(LeaderWriteRequest request) {
+    return new WriteOptions(
+        Duration.ofMillis(request.getTimeoutMillis()),
+        request.getRefresh(),
+        Set.copyOf(request.getPermittedNamesList())::contains);
+  }
+
+  static byte[] encodeResponse(List<BulkItem> items, CheckpointToken token) {
+    LeaderWriteResponse.Builder response =
+        LeaderWriteResponse.newBuilder().setCheckpoint(token.toString());
+    for (BulkItem item : items) {
+      LeaderWriteResponse.Result.Builder result = LeaderWriteResponse.Result.newBuilder();
+      BulkItem.Destination destination = item.getDestination();
+      if (destination != null) {
+        result
+            .setIndexName(destination.indexName())
+            .setShard(destination.shardId().toKey())
+            .setVoterCount(destination.voterCount());
+      }
+      response.addResults(
+          switch (requireNonNull(item.getResult())) {
+            case WriteResult.Success success ->
+                result
+                    .setOutcome(success.outcome().name())
+                    .setEpoch(success.epoch())
+                    .setTerm(success.term())
+                    .setSeqNo(success.seqNo())
+                    .setVersion(success.version());
+            case WriteResult.Failure(ConvoyException error) ->
+                result
+                    .setErrorStatus(error.getStatus())
+                    .setErrorType(error.getType())
+                    .setErrorReason(error.getReason());
+          });
+    }
+    return response.build().toByteArray();
+  }
+
+  /** Gives each of {@code items} its result, and returns their token. */
+  static CheckpointToken decodeResponse(byte[] payload, List<BulkItem> items) {
+    LeaderWriteResponse response = parseMessage(LeaderWriteResponse.parser(), payload);
+    for (int i = 0; i < items.size(); i++) {
+      LeaderWriteResponse.Result result = response.getResults(i);
+      items
+          .get(i)
+          .complete(
+              result.getOutcome().isEmpty()
+                  ? new WriteResult.Failure(
+                      new ConvoyException(
+                          result.getErrorStatus(), result.getErrorType(), result.getErrorReason()))
+                  : new WriteResult.Success(
+                      WriteResult.Outcome.valueOf(result.getOutcome()),
+                      result.getEpoch(),
+                      result.getTerm(),
+                      result.getSeqNo(),
+                      result.getVersion()),
+              result.hasShard()
+                  ? new BulkItem.Destination(
+                      result.getIndexName(),
+                      ShardId.fromKey(result.getShard()),
+                      result.getVoterCount())
+                  : null);
+    }
+    return CheckpointToken.parse(response.getCheckpoint());
+  }
+
+  private static <T> T parseMessage(Parser<T> parser, byte[] payload) {
+    try {
+      return parser.parseFrom(payload);
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+}
