@@ -1,7 +1,10 @@
 package dev.convoy.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.Leadership;
 import java.util.ArrayList;
@@ -12,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Checks that an acknowledged catalog change is replaced only by a later one. Changes order by the
@@ -27,6 +32,7 @@ final class CatalogChangeChecker {
   /** By the true time of the acknowledgement, made unique. */
   private final TreeMap<Long, AppliedChange> acknowledgedChanges = new TreeMap<>();
 
+  private final List<Write> writes = new ArrayList<>();
   private final Map<String, ClusterInfo> latestClusters = new HashMap<>();
   private String lineage = "";
 
@@ -40,6 +46,8 @@ final class CatalogChangeChecker {
       return new Branch(leader.getEpoch(), leader.getIncarnation());
     }
   }
+
+  private record Write(AppliedChange existence, String documentId, BooleanSupplier isCommitted) {}
 
   /** Returns false for a cluster that booted empty and has yet to join, whose changes are void. */
   boolean isChecked(ClusterInfo cluster) {
@@ -63,6 +71,17 @@ final class CatalogChangeChecker {
     };
   }
 
+  /** Records a logged write. It counts as a change that makes its target exist. */
+  void recordWrite(
+      ClusterInfo leader,
+      CatalogWorkload.Change existence,
+      String documentId,
+      BooleanSupplier isCommitted) {
+    // It precedes every deletion of its own branch.
+    appliedChanges.add(new AppliedChange(-1, existence, leader));
+    writes.add(new Write(appliedChanges.getLast(), documentId, isCommitted));
+  }
+
   void recordCommit(ClusterInfo cluster) {
     latestClusters.put(cluster.getName(), cluster);
     mayLeaderLackChanges |= !appliedChanges.isEmpty() && !Leadership.hasGroup(cluster);
@@ -76,6 +95,7 @@ final class CatalogChangeChecker {
     ClusterInfo previous = latestClusters.put(region, cluster);
     if (previous != null && !previous.equals(cluster)) {
       mayLeaderLackChanges = true;
+      writes.clear();
       acknowledgedChanges
           .values()
           .removeIf(
@@ -104,9 +124,41 @@ final class CatalogChangeChecker {
     }
   }
 
-  /** Checks a region's state once all regions have converged. */
-  void checkAllChanges(ClusterState state) {
-    acknowledgedChanges.values().forEach(applied -> checkChange(state, applied));
+  /** Call it once all regions have converged. */
+  void checkConvergedRegions(World world) {
+    for (Region region : world.regions) {
+      acknowledgedChanges.values().forEach(applied -> checkChange(region.getState(), applied));
+    }
+    for (Write write : writes) {
+      Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
+          !write.isCommitted().getAsBoolean()
+              || isDeletedLater(write)
+              || holdsDocument(world.findLeader(), write.documentId()),
+          () -> "no later deletion explains the loss of " + write.documentId());
+    }
+  }
+
+  private boolean isDeletedLater(Write write) {
+    CatalogWorkload.Change existence = write.existence().change();
+    // Within one branch, a primary may log a write before it learns of the deletion.
+    return appliedChanges.stream()
+        .filter(
+            other ->
+                other.change().key().equals(existence.key())
+                    && !other.change().value().equals(existence.value()))
+        .anyMatch(deletion -> deletion.getBranch().compareTo(write.existence().getBranch()) >= 0);
+  }
+
+  private static boolean holdsDocument(Region leader, String documentId) {
+    ClusterState state = leader.getState();
+    return state.indicesByName().values().stream()
+        .map(index -> new ShardId(index.getUuid(), 0))
+        .flatMap(
+            shardId ->
+                Stream.ofNullable(
+                    leader.findCopy(
+                        requireNonNull(state.shards().get(shardId)).getPrimary(), shardId)))
+        .anyMatch(primary -> primary.getApplied().findRecord(documentId).isLive());
   }
 
   private static boolean holdsChange(ClusterInfo holder, AppliedChange applied) {

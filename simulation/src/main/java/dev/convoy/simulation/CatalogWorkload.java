@@ -4,21 +4,27 @@ import static dev.convoy.simulation.Scheduler.SECOND;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Leadership;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * Changes credentials, settings and aliases and deletes streams, in every region that takes itself
- * for the leader. Its streams get no writes.
+ * Changes credentials, settings and aliases, and creates, writes to and deletes a stream and an
+ * index, in every region that takes itself for the leader.
  */
 final class CatalogWorkload {
-  static final String STREAM_PREFIX = "stream-deletable-";
+  static final List<String> DELETABLE_NAMES = List.of("stream-deletable", "deletable");
 
   private static final String SETTING = "index.max_result_window";
   private static final int NAME_COUNT = 2;
@@ -64,7 +70,10 @@ final class CatalogWorkload {
         || !world.catalogs.changes.isChecked(state.cluster())) {
       return;
     }
-    Change change = sampleChange(index);
+    if (world.scheduler.sampleBoolean(0.3)) {
+      writeDocument(process.region, state, world.scheduler.sampleElement(DELETABLE_NAMES));
+    }
+    Change change = sampleChange(state, index);
     CommandResult result;
     try {
       result =
@@ -75,20 +84,20 @@ final class CatalogWorkload {
     world.scheduler.trace(
         process.loop.host, () -> "sets " + change.key() + " to " + change.value());
     Runnable onAcknowledged = world.catalogs.changes.recordChange(process, change);
-    // The creation of a stream is acknowledged without a majority, and promises nothing here.
-    if (!change.command().hasCreateStream()) {
+    // The creation of a target is acknowledged without a majority, and promises nothing here.
+    if (!change.command().hasAutoCreate()) {
       process.runAfterCommit(() -> process.catalog.waitForMajority(result, onAcknowledged));
     }
   }
 
-  private Change sampleChange(IndexInfo index) {
+  private Change sampleChange(ClusterState state, IndexInfo index) {
     int number = world.scheduler.random.nextInt(NAME_COUNT);
     boolean isPut = world.scheduler.random.nextBoolean();
-    return switch (world.scheduler.random.nextInt(4)) {
+    return switch (world.scheduler.random.nextInt(5)) {
       case 0 -> createCredentialChange("key-" + number, isPut ? Integer.toString(++lastValue) : "");
       case 1 -> createSettingChange(index.getUuid(), Integer.toString(++lastValue));
       case 2 -> createAliasChange("alias-" + number, isPut);
-      default -> createStreamChange(STREAM_PREFIX + number, isPut);
+      default -> createTargetChange(state, DELETABLE_NAMES.get(number), isPut);
     };
   }
 
@@ -140,17 +149,59 @@ final class CatalogWorkload {
         command);
   }
 
-  private static Change createStreamChange(String stream, boolean exists) {
+  private static Change createTargetChange(ClusterState current, String name, boolean exists) {
+    Command.Builder command = Command.newBuilder();
+    IndexInfo plainIndex = current.indicesByName().get(name);
+    if (exists) {
+      command.setAutoCreate(name);
+    } else if (plainIndex != null) {
+      command.setDeleteIndex(plainIndex.getUuid());
+    } else {
+      command.setDeleteStream(name);
+    }
     return new Change(
-        stream,
+        name,
         Boolean.toString(exists),
         state ->
             Boolean.toString(
-                state.indices().values().stream()
+                state.indicesByName().values().stream()
                     .anyMatch(
-                        index -> index.getStream().equals(stream) && !index.hasPendingDeletion())),
-        exists
-            ? Command.newBuilder().setCreateStream(stream)
-            : Command.newBuilder().setDeleteStream(stream));
+                        index ->
+                            ClusterState.getAccessName(index).equals(name)
+                                && !index.hasPendingDeletion())),
+        command);
+  }
+
+  private void writeDocument(Region region, ClusterState state, String name) {
+    StreamInfo stream = state.streams().get(name);
+    IndexInfo index =
+        stream == null
+            ? state.indicesByName().get(name)
+            : state.indices().get(stream.getIndexUuidsList().getLast());
+    if (index != null) {
+      var shardId = new ShardId(index.getUuid(), 0);
+      region.machines.forEach(machine -> machine.execute(node -> logDocument(node, shardId, name)));
+    }
+  }
+
+  private void logDocument(NodeProcess node, ShardId shardId, String name) {
+    SimulatedCopy copy = node.copies.get(shardId);
+    SimulatedWriter writer =
+        copy == null || copy.getIndex().hasPendingDeletion() ? null : copy.getWriter();
+    SimulatedRecord record = writer == null ? null : writer.startRecord();
+    if (writer == null || record == null) {
+      return;
+    }
+    String id = "deletable-" + ++lastValue;
+    byte[] source = "{\"@timestamp\":1}".getBytes(StandardCharsets.UTF_8);
+    record.addItem(new WriteItem(WriteItem.Type.CREATE, id, -1, -1, source, 0, source.length));
+    for (History history : record.createRecords(RequestId.INTERNAL)) {
+      writer.appendRecord(history);
+      world.catalogs.changes.recordWrite(
+          node.getState().cluster(),
+          createTargetChange(node.getState(), name, true),
+          id,
+          () -> world.histories.isCommitted(shardId, history));
+    }
   }
 }

@@ -74,7 +74,7 @@ record ConvergenceChecker(World world) {
    * copies.
    */
   void checkAcknowledgedWrites() {
-    world.regions.forEach(region -> world.catalogs.changes.checkAllChanges(region.getState()));
+    world.catalogs.changes.checkConvergedRegions(world);
     for (ShardId shardId : world.histories.getWrittenShards()) {
       Optional<SimulatedCopy> primary = findLeaderPrimary(shardId);
       Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
@@ -160,7 +160,8 @@ record ConvergenceChecker(World world) {
   private static boolean isWriteIndex(ClusterState state, long uuid) {
     IndexInfo index = Objects.requireNonNull(state.indices().get(uuid));
     StreamInfo stream = state.streams().get(index.getStream());
-    return !index.getStream().startsWith(CatalogWorkload.STREAM_PREFIX)
+    return !CatalogWorkload.DELETABLE_NAMES.stream()
+            .anyMatch(ClusterState.getAccessName(index)::startsWith)
         && (stream == null || stream.getIndexUuidsList().getLast() == uuid);
   }
 }
