@@ -8,6 +8,8 @@ import java.util.concurrent.atomic.LongAdder;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.Abortable;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.SdkHttpHeaders;
 import software.amazon.awssdk.http.SdkHttpRequest;
 
@@ -46,7 +48,14 @@ public final class S3TrafficCounter implements ExecutionInterceptor {
   @Override
   public Optional<InputStream> modifyHttpResponseContent(
       Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
-    return context.responseBody().map(CountingStream::new);
+    // Without the abort of the original stream, the SDK's abort would read the body to its end.
+    return context
+        .responseBody()
+        .map(
+            body ->
+                body instanceof Abortable abortable
+                    ? AbortableInputStream.create(new CountingStream(body), abortable)
+                    : new CountingStream(body));
   }
 
   private static void countHeaders(SdkHttpHeaders headers, LongAdder counter) {

@@ -1,0 +1,77 @@
+package dev.convoy.storage.object;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class S3ObjectStoreTest {
+  private HttpServer server;
+  private S3ObjectStore store;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.start();
+    store =
+        new S3ObjectStore(
+            URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
+            "us-east-1",
+            "bucket",
+            "access",
+            "secret");
+  }
+
+  @AfterEach
+  void stopServer() {
+    store.close();
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AccessDenied,true", "InvalidAccessKeyId,false"})
+  void onlyAccessDeniedMayStandForAMissingObject(String errorCode, boolean expectsAccessDenied) {
+    server.createContext(
+        "/",
+        exchange -> {
+          byte[] body =
+              ("<Error><Code>" + errorCode + "</Code></Error>").getBytes(StandardCharsets.UTF_8);
+          exchange.sendResponseHeaders(403, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+
+    assertThatThrownBy(() -> store.getObject("key", 100))
+        .isExactlyInstanceOf(expectsAccessDenied ? AccessDeniedException.class : IOException.class);
+  }
+
+  @Test
+  void slowResponseBodyIsAborted() {
+    int length = 10_000;
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, length);
+          for (int i = 0; i < length; i++) {
+            exchange.getResponseBody().write(0);
+            exchange.getResponseBody().flush();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+          }
+        });
+
+    assertThatThrownBy(() -> store.getObject("key", length)).hasMessageContaining("sent only");
+  }
+}
