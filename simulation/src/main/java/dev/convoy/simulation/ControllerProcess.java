@@ -54,6 +54,8 @@ final class ControllerProcess {
     this.region = region;
     world = region.world;
     loop = new EventLoop(world.scheduler, new Host(region.name + "-controller", region.name));
+    loop.host.wallClockOffsetMillis =
+        world.scheduler.sampleElement(region.machines).host.wallClockOffsetMillis;
     startNanos = loop.getNanoTime();
     committedState = region.getState();
     controller =
@@ -186,6 +188,7 @@ final class ControllerProcess {
     if (delta == null) {
       drainTasks(commitCallbacks);
     } else {
+      world.retention.checkDelta(committedState, delta);
       loop.schedule(
           world.scheduler.sampleNanos(MILLISECOND, 30 * MILLISECOND), () -> finishCommit(delta));
     }

@@ -162,6 +162,7 @@ record ConvergenceChecker(World world) {
     StreamInfo stream = state.streams().get(index.getStream());
     return !CatalogWorkload.DELETABLE_NAMES.stream()
             .anyMatch(ClusterState.getAccessName(index)::startsWith)
+        && !index.getStream().equals(RetentionWorkload.STREAM)
         && (stream == null || stream.getIndexUuidsList().getLast() == uuid);
   }
 }

@@ -122,7 +122,7 @@ final class FaultInjector {
                       random.nextDouble(0.3))));
       case CLOCK_JUMP -> {
         Host host = random.nextBoolean() ? machine.host : region.getController().loop.host;
-        long jumpMillis = random.nextLong(-7_200_000, 7_200_000);
+        long jumpMillis = WallClockFaults.sampleErrorMillis(scheduler);
         host.wallClockOffsetMillis += jumpMillis;
         scheduleRepair(durationNanos, () -> host.wallClockOffsetMillis -= jumpMillis);
       }
@@ -142,7 +142,7 @@ final class FaultInjector {
         region.store.available = false;
         scheduleRepair(durationNanos, () -> region.store.available = true);
       }
-      case STORE_DATA_LOSS -> region.store.deleteAllObjects();
+      case STORE_DATA_LOSS -> region.store.damageObjects(scheduler);
       case CONTROLLER_FAILOVER ->
           region.replaceController(durationNanos / 4, random.nextBoolean() ? 0 : durationNanos / 2);
       case DRAIN ->

@@ -37,6 +37,10 @@ enum Invariant {
   CONFLICTS_ARE_RECORDED,
   /** Once faults stop, writes succeed, and all copies become equal and fresh. */
   LIVENESS,
+  /** Retention deletes no index before its age in true time has reached the policy's. */
+  NO_EARLY_DELETION,
+  /** Garbage collection deletes no object of a current or pinned commit. */
+  REACHABLE_OBJECTS_STAY,
   /** The protocol throws no exception, including those of its own assertions. */
   NO_EXCEPTION;
 

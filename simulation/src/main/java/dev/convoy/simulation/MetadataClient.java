@@ -6,6 +6,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.protocol.failover.NodeLeaseTracker;
@@ -93,10 +94,10 @@ final class MetadataClient {
       if (baseVersion == 0) {
         node.startReplication(registration);
       }
+      MetadataDelta delta = region.metadata.computeDelta(baseVersion, version);
+      node.storeMaintenance.onStateChanged(state, delta);
       node.callReplication(
-          replication ->
-              replication.onStateChanged(
-                  state, region.metadata.computeDelta(baseVersion, version), catalogFreshAtNanos));
+          replication -> replication.onStateChanged(state, delta, catalogFreshAtNanos));
     }
   }
 

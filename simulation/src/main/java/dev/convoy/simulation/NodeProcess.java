@@ -39,6 +39,7 @@ final class NodeProcess implements ReplicationHost {
   final World world;
   final EventLoop loop;
   final MetadataClient metadata;
+  final SimulatedStoreMaintenance storeMaintenance;
   final Map<ShardId, SimulatedCopy> copies = new LinkedHashMap<>();
   private final SimulatedLog log;
   private @Nullable ReplicationNode replication;
@@ -57,6 +58,7 @@ final class NodeProcess implements ReplicationHost {
             loop,
             ticket -> callReplication(node -> node.onDurable(ticket)));
     metadata = new MetadataClient(this);
+    storeMaintenance = new SimulatedStoreMaintenance(this);
   }
 
   ClusterState getState() {

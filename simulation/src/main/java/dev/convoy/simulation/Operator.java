@@ -43,6 +43,10 @@ final class Operator {
         .scheduleChanges(
             () -> world.faultsStarted && !faultsEnded && !world.scenario.faults().isEmpty());
     Region home = world.regions.getFirst();
+    if (world.scenario.hasWrongClocks()) {
+      world.retention.startStream(home, () -> !faultsEnded);
+    }
+
     putResource(
         home,
         Resource.Kind.INDEX_TEMPLATE,

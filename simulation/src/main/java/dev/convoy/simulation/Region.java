@@ -25,6 +25,9 @@ final class Region {
     this.name = name;
     this.machines =
         IntStream.range(0, nodeCount).mapToObj(index -> new Machine(this, index)).toList();
+    if (world.scenario.hasWrongClocks()) {
+      WallClockFaults.skewRegion(world.scheduler, machines);
+    }
     this.controller = new ControllerProcess(this, true);
   }
 

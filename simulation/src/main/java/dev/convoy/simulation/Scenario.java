@@ -62,6 +62,11 @@ record Scenario(
     PROMOTION
   }
 
+  /** Returns whether wall clocks are wrong from the start, and a stream's generations expire. */
+  boolean hasWrongClocks() {
+    return faults.contains(Fault.CLOCK_JUMP);
+  }
+
   static Scenario sampleScenario(Scheduler scheduler) {
     SplittableRandom random = scheduler.random;
     boolean hasFailoverGroup = scheduler.sampleBoolean(0.5);

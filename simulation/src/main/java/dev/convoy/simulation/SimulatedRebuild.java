@@ -2,16 +2,15 @@ package dev.convoy.simulation;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
-import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import java.util.function.Consumer;
 
 /** The store and disk steps of one rebuild, each with a random duration. */
 final class SimulatedRebuild implements RebuildHost {
-  private static final long COMMAND_TIMEOUT_NANOS = 4 * Scheduler.SECOND;
 
   private final SimulatedCopy copy;
   private final NodeProcess node;
@@ -60,41 +59,23 @@ final class SimulatedRebuild implements RebuildHost {
 
   @Override
   public void importCommit(RebuildRequest request, Callback<StoredCommit> callback) {
-    scheduleStep(
-        client.sampleTransferNanos(),
-        () -> {
-          History history =
-              world.getMachine(request.sourceAddress()).region.store.get(request.commit());
-          if (history == null) {
-            failStep(callback, "the upstream's commit is unreadable");
-          } else {
-            world.countEvent("cross-region imports");
-            storeHistory(request, history, callback, request.commit());
-          }
+    readCommit(
+        world.getMachine(request.sourceAddress()),
+        request.commit(),
+        callback,
+        history -> {
+          world.countEvent("cross-region imports");
+          storeHistory(request, history, callback, request.commit());
         });
   }
 
   @Override
   public void stageStoredCommit(Callback<StagedCommit> callback) {
-    StoredCommit commit = copy.getPlacement().getCommit();
-    scheduleStep(
-        client.sampleTransferNanos(),
-        () -> {
-          History history = store.get(commit);
-          if (history == null) {
-            if (store.available) {
-              client.submitStoreCommand(
-                  StoreCommand.newBuilder().setReportDamage(commit.getManifestKey()), () -> {});
-            }
-            failStep(callback, "the stored commit is unreadable");
-            return;
-          }
-          Invariant.BOOTSTRAP_EQUALS_SOURCE.check(
-              history.digest == commit.getDigest()
-                  && world.histories.isCommitted(copy.shardId, history),
-              () ->
-                  "%s downloads %s for a commit at end %d"
-                      .formatted(copy, history, commit.getEnd()));
+    readCommit(
+        node.machine,
+        copy.getPlacement().getCommit(),
+        callback,
+        history -> {
           world.countEvent("bootstraps");
           stageHistory(history, callback);
         });
@@ -166,19 +147,34 @@ final class SimulatedRebuild implements RebuildHost {
       failStep(callback, "the store or the upstream is unreachable");
       return;
     }
-    StoredCommit commit =
-        history.getEnd() == 0 ? StoredCommit.getDefaultInstance() : store.put(history);
-    Runnable checkRecorded =
-        guardStep(
-            () -> {
-              if (copy.getPlacement().getCommit().equals(commit)) {
-                completeStep(callback, result);
-              } else {
-                failStep(callback, "the commit was not recorded");
-              }
-            });
-    node.loop.schedule(COMMAND_TIMEOUT_NANOS, checkRecorded);
-    client.recordCommit(request.term(), copy.getPlacement().getCommit(), commit, checkRecorded);
+    long expectedStepCount = stepCount;
+    client.writeCommit(
+        request.term(),
+        history,
+        recorded -> {
+          if (stepCount != expectedStepCount) {
+            return;
+          }
+          if (recorded) {
+            completeStep(callback, result);
+          } else {
+            failStep(callback, "the commit was not recorded");
+          }
+        });
+  }
+
+  private void readCommit(
+      Machine source, StoredCommit lastKnown, Callback<?> callback, Consumer<History> nextStep) {
+    long expectedStepCount = stepCount;
+    client.readCommit(
+        source,
+        lastKnown,
+        history -> {
+          if (stepCount == expectedStepCount) {
+            history.ifPresentOrElse(
+                nextStep, () -> failStep(callback, "the stored commit is unreadable"));
+          }
+        });
   }
 
   private <T> void completeStep(Callback<T> callback, T result) {

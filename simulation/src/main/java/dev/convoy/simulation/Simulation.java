@@ -83,6 +83,7 @@ public final class Simulation {
     faultPhase.run();
     waitUntilEmpty(convergence::findUnwritableShard);
     writing = false;
+    waitUntilEmpty(_ -> world.retention.findRetainedGeneration());
     waitUntilEmpty(_ -> convergence.findActiveNode());
     waitUntilEmpty(convergence::findDifference);
     convergence.checkAcknowledgedWrites();

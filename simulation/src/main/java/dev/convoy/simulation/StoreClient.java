@@ -3,14 +3,36 @@ package dev.convoy.simulation;
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.Command;
-import dev.convoy.model.proto.RecordCommit;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.controller.StoreCommands;
+import dev.convoy.protocol.store.ObjectKey;
+import dev.convoy.protocol.store.ReaderPin;
+import dev.convoy.protocol.store.UploadPlan;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
-/** One copy's uploads to the object store. */
+/**
+ * One copy's transfers to and from object stores, by a real {@link UploadPlan} and {@link
+ * ReaderPin}.
+ */
 final class StoreClient {
+  private static final long COMMAND_TIMEOUT_NANOS = 2 * SECOND;
+  private static final long CHUNK_BYTES = 1;
+
+  /** Like merged segments, large chunks outlast many commits and small ones are soon replaced. */
+  private static final List<Integer> CHUNK_RECORD_COUNTS = List.of(1, 8, 64);
 
   private final SimulatedCopy copy;
   private final NodeProcess node;
@@ -33,36 +55,168 @@ final class StoreClient {
     History flushed = copy.getFlushed();
     long elapsedNanos = world.scheduler.getNowNanos() - lastUploadNanos;
     boolean isDue =
-        store.get(placement.getCommit()) == null
-            ? elapsedNanos > SECOND && flushed.getEnd() >= placement.getCommit().getEnd()
+        node.storeMaintenance.needsRepair(copy.shardId)
+            ? elapsedNanos > SECOND
+                && flushed.getEnd() >= Math.max(1, placement.getCommit().getEnd())
             : elapsedNanos > world.scenario.uploadIntervalNanos()
                 && flushed.getEnd() > placement.getCommit().getEnd();
     if (isDue) {
       lastUploadNanos = world.scheduler.getNowNanos();
-      node.loop.schedule(
-          sampleTransferNanos(),
-          () ->
-              recordCommit(
-                  placement.getTerm(), placement.getCommit(), store.put(flushed), () -> {}));
+      writeCommit(placement.getTerm(), flushed, _ -> {});
     }
   }
 
-  void recordCommit(long term, StoredCommit base, StoredCommit commit, Runnable callback) {
-    RecordCommit.Builder request =
-        RecordCommit.newBuilder()
-            .setTerm(term)
-            .setExpectedManifestKey(base.getManifestKey())
-            .setCommit(commit)
-            .addAllReplacedObjects(copy.getPlacement().getDamagedObjectsList());
-    submitStoreCommand(StoreCommand.newBuilder().setRecordCommit(request), callback);
+  /** Stores {@code history}, and calls {@code callback} once with whether it was recorded. */
+  void writeCommit(long term, History history, Consumer<Boolean> callback) {
+    UploadPlan plan;
+    try {
+      plan = UploadPlan.create(node.getState(), copy.shardId, term, node.getState().version());
+    } catch (ConvoyException outdatedTerm) {
+      callback.accept(false);
+      return;
+    }
+    List<ObjectKey> listedKeys = store.listKeys(plan.getDirectory());
+    Map<ObjectKey, Long> sizes = new LinkedHashMap<>();
+    listedKeys.forEach(key -> sizes.put(key, CHUNK_BYTES));
+    plan.selectReusableObjects(
+        sizes,
+        Set.copyOf(
+            Optional.ofNullable(plan.findBaseManifestKey())
+                .map(store::findChunkKeys)
+                .orElse(List.of())));
+    node.loop.schedule(
+        sampleTransferNanos(),
+        () -> {
+          StoredCommit commit =
+              history.getEnd() == 0 ? StoredCommit.getDefaultInstance() : putObjects(plan, history);
+          submitCommand(
+              node.machine,
+              plan.createRecordCommand(commit),
+              placement -> {
+                node.storeMaintenance.collectGarbage(copy.shardId, listedKeys);
+                callback.accept(
+                    placement.map(ShardPlacement::getCommit).equals(Optional.of(commit)));
+              });
+        });
   }
 
-  void submitStoreCommand(StoreCommand.Builder command, Runnable callback) {
-    node.metadata.submitCommand(
-        Command.newBuilder().setStore(command.setKey(copy.shardId.toKey())).build(), callback);
+  /**
+   * Pins and reads the current commit of the region of {@code source}, and reports any damage.
+   * Calls {@code callback} once, with nothing after a failure.
+   *
+   * @param lastKnown is read without a pin if {@code source} is in another region and does not
+   *     answer
+   */
+  void readCommit(Machine source, StoredCommit lastKnown, Consumer<Optional<History>> callback) {
+    if (lastKnown.getEnd() == 0) {
+      node.loop.schedule(sampleTransferNanos(), () -> callback.accept(Optional.of(History.EMPTY)));
+      return;
+    }
+    var pin = new ReaderPin(Long.toHexString(world.scheduler.random.nextLong()));
+    submitCommand(
+        source,
+        pin.acquirePin(),
+        placement -> {
+          Optional<StoredCommit> commit =
+              placement
+                  .map(pinned -> StoreCommands.getPinnedCommit(pinned, pin.getHolder()))
+                  .or(
+                      () ->
+                          source.equals(node.machine) ? Optional.empty() : Optional.of(lastKnown));
+          node.loop.schedule(
+              sampleTransferNanos(),
+              () -> {
+                Optional<History> history =
+                    commit.flatMap(selected -> readObjects(source, pin, selected));
+                pin.releasePin().forEach(command -> submitCommand(source, command, _ -> {}));
+                callback.accept(history);
+              });
+        });
   }
 
   long sampleTransferNanos() {
     return world.scheduler.sampleNanos(5 * MILLISECOND, SECOND / 2);
+  }
+
+  private StoredCommit putObjects(UploadPlan plan, History history) {
+    List<ObjectKey> chunks = new ArrayList<>();
+    History prefix = history;
+    for (int recordCount : CHUNK_RECORD_COUNTS) {
+      while (prefix.getEnd() % recordCount != 0) {
+        prefix = prefix.getParent();
+      }
+      ObjectKey key = plan.findReusableObject(formatHash(prefix.digest), CHUNK_BYTES);
+      if (key == null) {
+        key = plan.createKey(formatHash(prefix.digest));
+        store.putChunk(key);
+      }
+      chunks.add(key);
+    }
+    ObjectKey manifestKey = plan.createKey(formatHash(chunks.toString().hashCode()));
+    store.putManifest(manifestKey, new ObjectStore.Manifest(history, chunks));
+    return StoredCommit.newBuilder()
+        .setManifestKey(manifestKey.toString())
+        .setEnd(history.getEnd())
+        .setDigest(history.digest)
+        .build();
+  }
+
+  private Optional<History> readObjects(Machine source, ReaderPin pin, StoredCommit commit) {
+    ObjectStore sourceStore = source.region.store;
+    ObjectKey manifestKey = ObjectKey.tryParse(commit.getManifestKey());
+    if (manifestKey == null || !sourceStore.available) {
+      return Optional.empty();
+    }
+    ObjectStore.Manifest manifest = sourceStore.findManifest(manifestKey);
+    for (ObjectKey key : manifest == null ? List.of(manifestKey) : manifest.chunks()) {
+      if (!sourceStore.isIntact(key)) {
+        world.countEvent("damage reports");
+        pin.reportDamage(key.getName()).forEach(command -> submitCommand(source, command, _ -> {}));
+        return Optional.empty();
+      }
+    }
+    History history = Objects.requireNonNull(manifest).history();
+    Invariant.BOOTSTRAP_EQUALS_SOURCE.check(
+        history.digest == commit.getDigest() && world.histories.isCommitted(copy.shardId, history),
+        () -> "%s downloads %s for a commit at end %d".formatted(copy, history, commit.getEnd()));
+    return Optional.of(history);
+  }
+
+  /** Calls {@code callback} once: with the placement after the command, or nothing at a timeout. */
+  private void submitCommand(
+      Machine target, StoreCommand.Builder builder, Consumer<Optional<ShardPlacement>> callback) {
+    Command command = Command.newBuilder().setStore(builder.setKey(copy.shardId.toKey())).build();
+    var completed = new AtomicBoolean();
+    Consumer<Optional<ShardPlacement>> completion =
+        placement -> {
+          if (!completed.getAndSet(true)) {
+            callback.accept(placement);
+          }
+        };
+    Consumer<NodeProcess> respond =
+        process -> {
+          var placement = Optional.ofNullable(process.getState().shards().get(copy.shardId));
+          sendMessage(
+              target, node.machine, () -> node.loop.execute(() -> completion.accept(placement)));
+        };
+    node.loop.schedule(COMMAND_TIMEOUT_NANOS, () -> completion.accept(Optional.empty()));
+    sendMessage(
+        node.machine,
+        target,
+        () ->
+            target.execute(
+                process -> process.metadata.submitCommand(command, () -> respond.accept(process))));
+  }
+
+  private void sendMessage(Machine source, Machine destination, Runnable delivery) {
+    if (source.equals(destination)) {
+      delivery.run();
+    } else {
+      world.network.send(source.host, destination.host, delivery);
+    }
+  }
+
+  private static String formatHash(long value) {
+    return HexFormat.of().toHexDigits(value).repeat(4);
   }
 }

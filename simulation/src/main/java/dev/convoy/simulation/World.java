@@ -21,6 +21,7 @@ final class World {
   final DocumentChecker documents = new DocumentChecker();
   final DocumentWorkload workload;
   final CatalogChecker catalogs = new CatalogChecker();
+  final RetentionWorkload retention = new RetentionWorkload(this);
   final List<Region> regions = new ArrayList<>();
 
   /** How often each notable event occurred, which shows what a set of seeds covers. */

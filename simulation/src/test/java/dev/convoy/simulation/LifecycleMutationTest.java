@@ -1,0 +1,49 @@
+package dev.convoy.simulation;
+
+import java.util.List;
+
+class LifecycleMutationTest extends MutationTestCase {
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "ages count wall-clock time",
+            "controller.RunningClock",
+            "startMillis + TimeUnit.NANOSECONDS.toMillis(elapsedNanos)",
+            "wallMillis"),
+        new Mutation(
+            "a new Raft leader resumes the running time from its wall clock",
+            "controller.RunningClock",
+            "startMillis = RunningTime.getMillis(transaction.getCluster());",
+            "startMillis = wallMillis;"),
+        new Mutation(
+            "a follower keeps the leader's times without converting them",
+            "controller.IndexAges",
+            "transaction.getRunningMillis() - RunningTime.getMillis(source)",
+            "0"),
+        new Mutation(
+            "a generation's retention counts from its creation",
+            "controller.Retention",
+            "? RunningTime.getRolledOverMillis(index)",
+            "? RunningTime.getCreatedMillis(index)"),
+        new Mutation(
+            "garbage collection ignores pins",
+            "store.GarbageRules",
+            "reachable.addAll(pinnedChunks);",
+            ""),
+        new Mutation(
+            "garbage collection deletes the objects of an unfinished upload",
+            "store.GarbageRules",
+            "key.generation() <= current.generation() &&",
+            ""),
+        new Mutation(
+            "an upload reuses objects that may be garbage",
+            "store.UploadPlan",
+            "key.generation() >= minUnreferencedGeneration",
+            "true"),
+        new Mutation(
+            "the key of a deleted object is used again",
+            "store.UploadPlan",
+            "generation = state.version();",
+            "generation = 0;"));
+  }
+}
