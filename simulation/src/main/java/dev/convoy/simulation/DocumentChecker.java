@@ -72,6 +72,20 @@ final class DocumentChecker {
     }
   }
 
+  /** Requires a duplicate's counterpart in another generation to be in two regions. */
+  void checkRemoval(ShardId shardId, IndexInfo index, String id) {
+    List<Write> writes = writesByKey.get(new Key(index.getStream(), id));
+    Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
+        writes == null
+            || writes.stream()
+                .anyMatch(
+                    write ->
+                        !write.shardId.equals(shardId) && write.log.committedRegions.size() > 1),
+        () ->
+            "%s removes id %s, whose other copies are in one region: %s"
+                .formatted(shardId, id, writes));
+  }
+
   /** Call it once all copies are equal. {@code contents} returns a shard of {@code state}. */
   void checkDocuments(World world, ClusterState state, Function<ShardId, History> contents) {
     writesByKey.forEach(

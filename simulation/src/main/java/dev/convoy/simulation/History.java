@@ -19,8 +19,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
@@ -46,6 +48,9 @@ final class History implements ShardContents, RecordSnapshot {
 
   /** The records that the last log record wrote. */
   final Map<String, DocumentRecord> changes;
+
+  /** The regions in which a copy has received the last record as committed. */
+  final Set<String> committedRegions = new HashSet<>(4);
 
   private final @Nullable History parent;
   private final LogLineage lineage;

@@ -166,6 +166,7 @@ final class HistoryChecker {
   }
 
   private void recordCommitted(SimulatedCopy copy, History history) {
+    history.committedRegions.add(copy.node.machine.region.name);
     if (history.branch.epoch() < writableEpoch && !isCommitted(copy.shardId, history)) {
       recordsCommittedLate.add(getPosition(copy.shardId, history));
     }

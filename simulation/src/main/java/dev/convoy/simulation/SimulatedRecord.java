@@ -135,6 +135,9 @@ final class SimulatedRecord implements MergeWriter {
   public void putRecord(DocumentRecord record) {
     checkMapping(record);
     world.countEvent(record.origins().isRemoved() ? "removed duplicates" : "joined records");
+    if (record.origins().isRemoved()) {
+      world.documents.checkRemoval(shardId, index, record.id());
+    }
     changes.put(record.id(), record);
     operationCount++;
   }

@@ -51,6 +51,11 @@ class MergeMutationTest extends MutationTestCase {
             "pendingDuplicates = matchCopies(state, responses);",
             ""),
         new Mutation(
+            "a duplicate is removed before a follower holds the later copy",
+            "merge.DuplicateRemoval",
+            "< duplicate.laterEnd",
+            "< 0"),
+        new Mutation(
             "a tombstone removes no duplicate",
             "merge.EventCopy",
             "&& getEvent().isPresent()",

@@ -165,7 +165,7 @@ final class ShardView {
       boolean isUpdate = operation.readMergeSection() instanceof MergeSection.Update;
       seqNo = isUpdate ? operation.replacedSeqNo() : Operation.NO_SEQ_NO;
     }
-    long key = TombstoneIndex.computeKey(id);
+    long key = getTombstones().isEmpty() ? 0 : TombstoneIndex.computeKey(id);
     // The replaced document gives a tombstone its timestamp.
     getTombstones().stream()
         .flatMapToLong(index -> index.listCandidates(key))

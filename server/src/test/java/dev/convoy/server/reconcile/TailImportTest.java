@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.model.ByteWriter;
 import dev.convoy.model.GeneratedId;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteResult;
 import java.io.IOException;
@@ -235,6 +238,25 @@ class TailImportTest extends ThreeRegionTestCase {
       expectedSources.putAll(Map.of("kept", "{'v':0}", "a", "{'v':1}"));
       assertContents(home);
     }
+  }
+
+  @Test
+  void operationThatTheFirstReleaseReappliedKeepsItsOrigin() throws IOException {
+    home.startTerm(1, 1);
+    home.write(DELETE, "a", "");
+    home.write(INDEX, "a", "{'v':1}");
+    east.startTerm(2, 1);
+    appendDocument(east);
+    // The delete of "a", with the origin (epoch 1, sequence number 0).
+    byte[] operation = {11, 0b10101, 4, 'a', 1, 0};
+    var body = new ByteWriter(operation.length);
+    body.writeBytes(operation, 0, operation.length);
+    east.index.apply(RecordBatch.ofRecord(1, 1, 2, 1, RequestId.INTERNAL, body));
+    east.startEpoch(2);
+
+    east.importTail(home);
+
+    assertThat(east.findSource("a")).isEqualTo("{'v':1}");
   }
 
   private void promoteEast() throws IOException {

@@ -97,6 +97,25 @@ class FailoverRetryTest {
     east.waitUntilContains("*", "d");
   }
 
+  @Test
+  void deleteThatFindsNothingAffectsNoOtherGeneration() {
+    home.createStream();
+    promoteEastWithout("retried=retried", "kept=kept", "deleted=deleted");
+    east.writeAll("create", "retried=retried");
+    List<String> indices =
+        east.client().get("/_data_stream/events").findValuesAsString("index_name");
+
+    assertThat(
+            new Documents(east.client(), indices.getFirst())
+                .sendBulk("delete", List.of("retried", "deleted")))
+        .containsOnly(404);
+    assertThat(new Documents(east.client(), indices.getLast()).sendBulk("delete", List.of("kept")))
+        .containsOnly(404);
+    control.heal();
+
+    east.waitUntilContains("*", "retried", "kept");
+  }
+
   private void promoteEastWithout(String... tail) {
     east.waitUntilContains("*");
     control.partition("home", "east");
