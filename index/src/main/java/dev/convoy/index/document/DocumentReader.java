@@ -1,5 +1,7 @@
 package dev.convoy.index.document;
 
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.document.Dictionary.Column;
 import dev.convoy.index.document.Dictionary.Edge;
 import dev.convoy.index.mapping.FieldType;
@@ -23,13 +25,17 @@ final class DocumentReader {
   private final BytesRef value = new BytesRef();
   private final WordSequence words = new WordSequence();
 
+/** Bounds the rest of the source, so that a cycle of malformed edges ends. */
+private int remainingBytes;
+
   static DocumentReader getForCurrentThread() {
     return INSTANCES.get();
   }
 
-  byte[] readSource(Dictionary dictionary, Operation operation) {
+  byte[] readSource(Dictionary dictionary, Operation operation) { try { return decodeSource(dictionary, operation); } catch (RuntimeException malformed) { throw new MalformedRecordException("failed to decode the source at seqNo " + operation.seqNo(), malformed); } }
+
+private byte[] decodeSource(Dictionary dictionary, Operation operation) { ByteReader literals = openDocument(operation);
     var source = new ByteWriter(Math.max(INITIAL_SOURCE_BYTES, operation.largeSourceLength()));
-    ByteReader literals = openDocument(operation);
     Column column = dictionary.getRoot();
     while (true) {
       Edge edge = readEdge(dictionary, column, operation.seqNo(), literals);
@@ -102,12 +108,13 @@ final class DocumentReader {
       throw new IllegalArgumentException(
           operation.kind() + " at seqNo " + operation.seqNo() + " has no document");
     }
-    operation.openBitStream(bits);
+    remainingBytes = Math.max(Operation.MAX_SMALL_SOURCE_BYTES, operation.largeSourceLength());
+if (remainingBytes > DocumentParser.MAX_SOURCE_BYTES) { throw new CorruptDataException("invalid source length " + remainingBytes); } operation.openBitStream(bits);
     return Objects.requireNonNullElse(operation.openLiterals(), NO_LITERALS);
   }
 
   private Edge readEdge(Dictionary dictionary, Column column, long seqNo, ByteReader literals) {
-    Edge edge = column.edges().readChoice(bits, seqNo);
+    consumeBytes(1); Edge edge = column.edges().readChoice(bits, seqNo);
     return edge.text().length > 0
         ? edge
         : new Edge(dictionary.getColumn(literals.readVarInt()), literals.readByteArray());
@@ -120,10 +127,9 @@ final class DocumentReader {
       value.bytes = valueText;
       value.offset = 0;
       value.length =
-          Templates.decodeValue(template, bits, dictionary.getTimeBaseSeconds(), valueText, 0);
-    } else {
+          Templates.decodeValue(template, bits, dictionary.getTimeBaseSeconds(), valueText, 0); consumeBytes(value.length); } else {
       value.bytes = literals.array();
-      value.length = bits.readGamma();
+      value.length = bits.readGamma(); consumeBytes(value.length);
       if (value.length >= WordSequence.MIN_TEXT_BYTES && bits.readBits(1) == 1) {
         words.readFrom(bits, literals, column.vocabulary(), value.length);
         return false;
@@ -132,4 +138,6 @@ final class DocumentReader {
     }
     return true;
   }
+
+private void consumeBytes(int count) { if (count < 0 || count > remainingBytes) { throw new CorruptDataException("a source is longer than its operation declares"); } remainingBytes -= count; }
 }

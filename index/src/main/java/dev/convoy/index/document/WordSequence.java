@@ -1,5 +1,6 @@
 package dev.convoy.index.document;
 
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ByteReader;
 import java.util.Objects;
 import org.apache.lucene.util.ArrayUtil;
@@ -62,7 +63,7 @@ public final class WordSequence {
     vocabulary = source;
     textLength = length;
     literalBytes = literals.array();
-    wordCount = bits.readGamma();
+    wordCount = bits.readGamma(); if (wordCount < 0 || wordCount > length) { throw new CorruptDataException(wordCount + " words do not fit in " + length + " bytes"); }
     ids = ArrayUtil.growNoCopy(ids, wordCount);
     literalOffsets = ArrayUtil.growNoCopy(literalOffsets, wordCount + 1);
     int literalCount = 0;

@@ -1,5 +1,7 @@
 package dev.convoy.index.search.common;
 
+import dev.convoy.model.CorruptDataException;
+import java.util.Locale;
 import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -20,7 +22,7 @@ public final class FieldDefinitions {
     var fields = new FieldDefinitions();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       String name = input.readString();
-      FieldType type = FieldType.valueOf(input.readString());
+      FieldType type = FieldType.findByJsonName(input.readString().toLowerCase(Locale.ROOT)); if (type == null) { throw new CorruptDataException("unknown type of field " + name); }
       String pattern = input.readString();
       DateFormat format = pattern.isEmpty() ? DateFormat.DEFAULT : DateFormat.of(pattern);
       fields.add(Fields.createField(name, type, format));
