@@ -32,7 +32,11 @@ record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) 
   }
 
   static Binding readFrom(ByteReader input) {
-    int roleIndex = input.readByte(); if (roleIndex >= Role.values().length) { throw new CorruptDataException("unknown role " + roleIndex + " of a value"); } Role role = Role.values()[roleIndex];
+    int roleIndex = input.readByte();
+    if (roleIndex >= Role.values().length) {
+      throw new CorruptDataException("unknown role " + roleIndex + " of a value");
+    }
+    Role role = Role.values()[roleIndex];
     boolean quoted = input.readBoolean();
     int pathBucket = input.readVarInt();
     var targets = new ArrayList<Target>();

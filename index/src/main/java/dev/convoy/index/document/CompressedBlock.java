@@ -1,13 +1,13 @@
 package dev.convoy.index.document;
 
-import dev.convoy.model.CorruptDataException;
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
 import java.util.Arrays;
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -20,8 +20,8 @@ public final class CompressedBlock {
   private static final int MIN_COMPRESSIBLE_BYTES = 256;
   private static final int COMPRESSION_LEVEL = 1;
 
-/** A zstd block of 128 KiB takes at least four bytes. */
-private static final int MAX_COMPRESSION_RATIO = 1 << 15;
+  /** A zstd block of 128 KiB takes at least four bytes. */
+  private static final int MAX_COMPRESSION_RATIO = 1 << 15;
 
   // Creating a context costs more than using it. A pool holds at most one per concurrent caller.
   private static final Deque<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedDeque<>();
@@ -64,7 +64,23 @@ private static final int MAX_COMPRESSION_RATIO = 1 << 15;
     if (originalLength == 0) {
       return block;
     }
-    if (originalLength > (long) block.remaining() * MAX_COMPRESSION_RATIO || originalLength != Zstd.getFrameContentSize(block.array(), block.position(), block.remaining())) { throw new CorruptDataException("a compressed block does not hold its " + originalLength + " bytes"); }
-byte[] content = new byte[originalLength]; ZstdDecompressCtx decompressor = Objects.requireNonNullElseGet(IDLE_DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
-try { decompressor.decompressByteArray( content, 0, originalLength, block.array(), block.position(), block.remaining()); } catch (ZstdException malformed) { throw new CorruptDataException("malformed compressed block: " + malformed.getMessage()); } finally { IDLE_DECOMPRESSORS.push(decompressor); } return new ByteReader(content); }
+    if (originalLength > (long) block.remaining() * MAX_COMPRESSION_RATIO
+        || originalLength
+            != Zstd.getFrameContentSize(block.array(), block.position(), block.remaining())) {
+      throw new CorruptDataException(
+          "a compressed block does not hold its " + originalLength + " bytes");
+    }
+    byte[] content = new byte[originalLength];
+    ZstdDecompressCtx decompressor =
+        Objects.requireNonNullElseGet(IDLE_DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+    try {
+      decompressor.decompressByteArray(
+          content, 0, originalLength, block.array(), block.position(), block.remaining());
+    } catch (ZstdException malformed) {
+      throw new CorruptDataException("malformed compressed block: " + malformed.getMessage());
+    } finally {
+      IDLE_DECOMPRESSORS.push(decompressor);
+    }
+    return new ByteReader(content);
+  }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.index.document;
 
-import dev.convoy.model.CorruptDataException;
 import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.document.Dictionary.Column;
 import dev.convoy.index.document.Dictionary.Edge;
@@ -9,6 +8,7 @@ import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 
@@ -25,16 +25,24 @@ final class DocumentReader {
   private final BytesRef value = new BytesRef();
   private final WordSequence words = new WordSequence();
 
-/** Bounds the rest of the source, so that a cycle of malformed edges ends. */
-private int remainingBytes;
+  /** Bounds the rest of the source, so that a cycle of malformed edges ends. */
+  private int remainingBytes;
 
   static DocumentReader getForCurrentThread() {
     return INSTANCES.get();
   }
 
-  byte[] readSource(Dictionary dictionary, Operation operation) { try { return decodeSource(dictionary, operation); } catch (RuntimeException malformed) { throw new MalformedRecordException("failed to decode the source at seqNo " + operation.seqNo(), malformed); } }
+  byte[] readSource(Dictionary dictionary, Operation operation) {
+    try {
+      return decodeSource(dictionary, operation);
+    } catch (RuntimeException malformed) {
+      throw new MalformedRecordException(
+          "failed to decode the source at seqNo " + operation.seqNo(), malformed);
+    }
+  }
 
-private byte[] decodeSource(Dictionary dictionary, Operation operation) { ByteReader literals = openDocument(operation);
+  private byte[] decodeSource(Dictionary dictionary, Operation operation) {
+    ByteReader literals = openDocument(operation);
     var source = new ByteWriter(Math.max(INITIAL_SOURCE_BYTES, operation.largeSourceLength()));
     Column column = dictionary.getRoot();
     while (true) {
@@ -109,15 +117,15 @@ private byte[] decodeSource(Dictionary dictionary, Operation operation) { ByteRe
           operation.kind() + " at seqNo " + operation.seqNo() + " has no document");
     }
     remainingBytes = Math.max(Operation.MAX_SMALL_SOURCE_BYTES, operation.largeSourceLength());
-if (remainingBytes > DocumentParser.MAX_SOURCE_BYTES) { throw new CorruptDataException("invalid source length " + remainingBytes); } operation.openBitStream(bits);
+    if (remainingBytes > DocumentParser.MAX_SOURCE_BYTES) {
+      throw new CorruptDataException("invalid source length " + remainingBytes);
+    }
+    operation.openBitStream(bits);
     return Objects.requireNonNullElse(operation.openLiterals(), NO_LITERALS);
   }
 
   private Edge readEdge(Dictionary dictionary, Column column, long seqNo, ByteReader literals) {
-    consumeBytes(1); Edge edge = column.edges().readChoice(bits, seqNo);
-    return edge.text().length > 0
-        ? edge
-        : new Edge(dictionary.getColumn(literals.readVarInt()), literals.readByteArray());
+    Edge edge = column.edges().readChoice(bits, seqNo); if (edge.text().length == 0) { edge = new Edge(dictionary.getColumn(literals.readVarInt()), literals.readByteArray()); } consumeBytes(edge.text().length); return edge;
   }
 
   /** Reads the next value. Returns true if it is in {@link #value}, false for {@link #words}. */
@@ -127,9 +135,12 @@ if (remainingBytes > DocumentParser.MAX_SOURCE_BYTES) { throw new CorruptDataExc
       value.bytes = valueText;
       value.offset = 0;
       value.length =
-          Templates.decodeValue(template, bits, dictionary.getTimeBaseSeconds(), valueText, 0); consumeBytes(value.length); } else {
+          Templates.decodeValue(template, bits, dictionary.getTimeBaseSeconds(), valueText, 0);
+      consumeBytes(value.length);
+    } else {
       value.bytes = literals.array();
-      value.length = bits.readGamma(); consumeBytes(value.length);
+      value.length = bits.readGamma();
+      consumeBytes(value.length);
       if (value.length >= WordSequence.MIN_TEXT_BYTES && bits.readBits(1) == 1) {
         words.readFrom(bits, literals, column.vocabulary(), value.length);
         return false;
@@ -139,5 +150,10 @@ if (remainingBytes > DocumentParser.MAX_SOURCE_BYTES) { throw new CorruptDataExc
     return true;
   }
 
-private void consumeBytes(int count) { if (count < 0 || count > remainingBytes) { throw new CorruptDataException("a source is longer than its operation declares"); } remainingBytes -= count; }
+  private void consumeBytes(int count) {
+    if (count < 0 || count > remainingBytes) {
+      throw new CorruptDataException("a source is longer than its operation declares");
+    }
+    remainingBytes -= count;
+  }
 }

@@ -1,7 +1,7 @@
 package dev.convoy.index.document;
 
-import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ByteReader;
+import dev.convoy.model.CorruptDataException;
 import java.util.Objects;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
@@ -63,7 +63,10 @@ public final class WordSequence {
     vocabulary = source;
     textLength = length;
     literalBytes = literals.array();
-    wordCount = bits.readGamma(); if (wordCount < 0 || wordCount > length) { throw new CorruptDataException(wordCount + " words do not fit in " + length + " bytes"); }
+    wordCount = bits.readGamma();
+    if (wordCount < 0 || wordCount > length) {
+      throw new CorruptDataException(wordCount + " words do not fit in " + length + " bytes");
+    }
     ids = ArrayUtil.growNoCopy(ids, wordCount);
     literalOffsets = ArrayUtil.growNoCopy(literalOffsets, wordCount + 1);
     int literalCount = 0;

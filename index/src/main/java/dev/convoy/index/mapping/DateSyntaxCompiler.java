@@ -100,7 +100,7 @@ final class DateSyntaxCompiler {
     try {
       var _ = compileInitial(name);
       return !isAddedName(name);
-    } catch (IllegalArgumentException invalid) {
+    } catch (IllegalArgumentException | ClassCastException invalid) {
       return false;
     }
   }

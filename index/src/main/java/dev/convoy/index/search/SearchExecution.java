@@ -48,9 +48,7 @@ public final class SearchExecution {
         ShardReadException.attributeFailure(
             snapshot.getShardId(), () -> ShardLayout.getOrCreate(index, snapshot));
     checkResultWindow(layout);
-    SearchPlan plan =
-        plans.computeIfAbsent(
-            layout.mapping(), mapping -> SearchPlan.compileForShards(request, mapping));
+    SearchPlan plan = plans.computeIfAbsent(layout.mapping(), this::compilePlan);
     if (request.targetFields() == null && !request.aggregations().isEmpty()) {
       // The coordinator has no other source of the types by which it renders empty results.
       fields.addAll(plan.lookup().getAggregatedFields());
@@ -101,6 +99,15 @@ public final class SearchExecution {
         queue.fetchDocuments(
             hit -> getShard(hit).snapshot, hit -> getShard(hit).plan.highlighter(), budget);
     return new PartialResult(hits, matchCount, shardAggregations, fields);
+  }
+
+  private SearchPlan compilePlan(Mapping mapping) {
+    if (!plans.isEmpty()) {
+      budget.checkDeadline();
+    }
+    SearchPlan plan = SearchPlan.compileForShards(request, mapping);
+    budget.reserveBytes(plan.heapBytes());
+    return plan;
   }
 
   private SearchedShard getShard(Hit hit) {

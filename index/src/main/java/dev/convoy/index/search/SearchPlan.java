@@ -9,6 +9,7 @@ import dev.convoy.index.search.hit.Highlighter;
 import dev.convoy.index.search.hit.HitPlan;
 import dev.convoy.index.search.match.MatchPlan;
 import dev.convoy.index.search.query.QueryCompiler;
+import dev.convoy.index.search.query.QuerySize;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
@@ -30,6 +31,7 @@ record SearchPlan(
     MatchPlan matches,
     HitPlan hits,
     Highlighter highlighter,
+    long heapBytes,
     @Nullable ConvoyException rejection) {
   private static final SearchRequest COUNT_REQUEST =
       SearchRequest.parse(Json.MAPPER.createObjectNode().put("size", 0), 0, null);
@@ -38,8 +40,13 @@ record SearchPlan(
   static SearchPlan compile(SearchRequest request, FieldLookup lookup) {
     checkStoredFields(request, lookup.getMapping());
     request.aggregations().resolveFields(lookup);
+    var size = new QuerySize();
     return create(
-        request, lookup, QueryCompiler.compile(request.query(), lookup, request.nowMillis()), null);
+        request,
+        lookup,
+        QueryCompiler.compile(request.query(), lookup, request.nowMillis(), size),
+        size,
+        null);
   }
 
   /** Defers a rejection if the coordinator has found another mapping that runs {@code request}. */
@@ -52,10 +59,12 @@ record SearchPlan(
     try {
       return compile(request, lookup);
     } catch (ConvoyException rejection) {
+      var size = new QuerySize();
       return create(
           COUNT_REQUEST,
           lookup,
-          QueryCompiler.compileSuperset(request.query(), lookup, request.nowMillis()),
+          QueryCompiler.compileSuperset(request.query(), lookup, request.nowMillis(), size),
+          size,
           rejection);
     }
   }
@@ -64,6 +73,7 @@ record SearchPlan(
       SearchRequest request,
       FieldLookup lookup,
       Query compiled,
+      QuerySize size,
       @Nullable ConvoyException rejection) {
     var query = TimeBoundedQuery.split(compiled);
     return new SearchPlan(
@@ -74,6 +84,7 @@ record SearchPlan(
         new HitPlan(
             request.hits(), lookup, request.nowMillis(), request.searchAfter(), request.cursor()),
         new Highlighter(request.body().path("highlight"), lookup.getMapping(), query.remainder()),
+        size.getByteCount(),
         rejection);
   }
 

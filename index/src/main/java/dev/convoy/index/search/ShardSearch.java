@@ -132,7 +132,7 @@ final class ShardSearch {
 
   private Prepared prepare() throws IOException {
     if (prepared == null) {
-      var searcher = new SnapshotSearcher(snapshot, layout.index());
+      var searcher = new SnapshotSearcher(snapshot, layout.index(), budget);
       Aggregations aggregations = request.aggregations();
       prepared =
           new Prepared(

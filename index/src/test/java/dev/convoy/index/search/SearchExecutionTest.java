@@ -116,6 +116,20 @@ final class SearchExecutionTest {
   }
 
   @Test
+  void limitsTheSizeOfACompiledQuery() {
+    for (String clause :
+        List.of(
+            "{'multi_match':{'type':'phrase','query':'" + "a ".repeat(1_000) + "'}}",
+            "{'query_string':{'lenient':true,'query':'tag:*a??????????'}}")) {
+      assertRejected(
+          "{'query':{'bool':{'should':["
+              + String.join(",", Collections.nCopies(1_000, clause))
+              + "]}}}",
+          "terms and patterns");
+    }
+  }
+
+  @Test
   void calendarDayFollowsSummerTime() throws IOException {
     JsonNode response =
         shard.search(

@@ -1,5 +1,7 @@
 package dev.convoy.server.search;
 
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Fields;
@@ -71,7 +73,7 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
     List<IndexGroup> groups = new ArrayList<>();
     Set<String> fieldNames = new TreeSet<>();
     indicesByMapping.forEach(
-        (mappingJson, indexNames) -> {
+        (mappingJson, indexNames) -> { if (request.context().isCancelled()) { throw new ConvoyException(ErrorCode.SEARCH_CANCELLED, "the client closed the connection"); }
           groups.add(
               new IndexGroup(indexNames, listCapabilities(Mapping.parse(mappingJson), patterns)));
           fieldNames.addAll(groups.getLast().capabilities.keySet());

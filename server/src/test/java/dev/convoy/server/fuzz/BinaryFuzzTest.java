@@ -1,95 +1,140 @@
 package dev.convoy.server.fuzz;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
-import java.util.Random;
-import tools.jackson.core.JacksonException;
-import java.util.ArrayList;
-import java.util.Arrays;
+import dev.convoy.index.search.common.ShardReadException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.search.SearchRequest;
+import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
-import java.util.Comparator;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
-import dev.convoy.index.search.common.FieldDefinitions;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.convoy.model.Json;
-import java.util.List;
-import dev.convoy.index.mapping.Mapping;
-import java.nio.file.Path;
 import dev.convoy.model.RecordBatch;
-import dev.convoy.index.search.SearchRequest;
-import java.util.Set;
-import dev.convoy.index.engine.ShardEngine;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.model.format.UnsupportedFormatException;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.File;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.io.File;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.core.JacksonException;
 
 /** Fuzzes the record codec, the segment reader and the decoders of messages. */
 @Timeout(value = 60, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class BinaryFuzzTest {
-  private static final byte[] SEARCH = """
+  private static final byte[] SEARCH =
+      """
       {"query":{"query_string":{"query":"seal OR 1"}},"sort":["tag","weight"],
        "aggs":{"a":{"terms":{"field":"at"},"aggs":{"b":{"top_hits":{"size":1}}}}}}
-      """.getBytes(UTF_8);
+      """
+          .getBytes(UTF_8);
 
-  private final Fuzzer fuzzer = new Fuzzer(error -> error instanceof CorruptDataException || error instanceof UnsupportedFormatException || error instanceof ConvoyException || error instanceof JacksonException, Fuzzer::mutateBinary);
+  private final Fuzzer fuzzer =
+      new Fuzzer(
+          error ->
+              error instanceof CorruptDataException || error instanceof ShardReadException
+                  || error instanceof UnsupportedFormatException
+                  || error instanceof ConvoyException
+                  || error instanceof JacksonException,
+          Fuzzer::mutateBinary);
 
   @TempDir private Path directory;
 
   @Test
   void recordsFailCleanly() throws IOException {
     try (var shard = FuzzedShard.create(directory.resolve("original"))) {
-      fuzzer.runDecoder(List.of(shard.records().bytes()), 3_000, bytes -> {
-        try (var copy = ShardEngine.open(directory.resolve("copy"), FuzzedShard.SHARD_ID)) {
-          copy.apply(new RecordBatch(0, shard.records().operationCount(), bytes));
-          FuzzedShard.runSearch(copy, SEARCH);
-        }
-      });
+      fuzzer.runDecoder(
+          List.of(shard.records().bytes()),
+          3_000,
+          bytes -> {
+            try (var copy = ShardEngine.open(directory.resolve("copy"), FuzzedShard.SHARD_ID)) {
+              copy.apply(new RecordBatch(0, shard.records().operationCount(), bytes));
+              FuzzedShard.runSearch(copy, SEARCH);
+            }
+          });
     }
     fuzzer.assertNoFaults();
   }
 
   @Test
-  void segmentFailsCleanlyOrGivesTheSameAnswer() throws IOException { fuzzSegment(fuzzer, true); }
+  void segmentFailsCleanlyOrGivesTheSameAnswer() throws IOException {
+    fuzzSegment(fuzzer, true);
+  }
 
-/** No damage looks like this, so any answer or exception passes if its cost is bounded. */
-@Test void malformedSegmentWithValidChecksumsHasABoundedCost() throws IOException {
- fuzzSegment(new Fuzzer(error -> !(error instanceof VirtualMachineError), BinaryFuzzTest::mutateBelowChecksums), false); }
+  /** No damage looks like this, so any answer or exception passes if its cost is bounded. */
+  @Test
+  void malformedSegmentWithValidChecksumsHasABoundedCost() throws IOException {
+    fuzzSegment(
+        new Fuzzer(
+            error -> !(error instanceof VirtualMachineError), BinaryFuzzTest::mutateBelowChecksums),
+        false);
+  }
 
-private void fuzzSegment(Fuzzer segmentFuzzer, boolean comparesAnswers) throws IOException {
+  private void fuzzSegment(Fuzzer segmentFuzzer, boolean comparesAnswers) throws IOException {
     String expected;
-    try (var shard = FuzzedShard.create(directory)) { shard.engine().flush(); expected = FuzzedShard.runSearch(shard.engine(), SEARCH); }
+    try (var shard = FuzzedShard.create(directory)) {
+      shard.engine().flush();
+      expected = FuzzedShard.runSearch(shard.engine(), SEARCH);
+    }
     Path segment;
-    try (Stream<Path> files = Files.list(directory)) { segment = files.max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow(); }
-    segmentFuzzer.runDecoder(List.of(Files.readAllBytes(segment)), 2_000, bytes -> {
-      // The previous file may still be mapped.
-      Files.deleteIfExists(segment);
-      Files.write(segment, bytes);
-      try (var copy = ShardEngine.open(directory, FuzzedShard.SHARD_ID)) { String actual = FuzzedShard.runSearch(copy, SEARCH); if (comparesAnswers) { assertThat(actual).isEqualTo(expected); } }
-    });
-    segmentFuzzer.assertNoFaults(); }
+    try (Stream<Path> files = Files.list(directory)) {
+      segment = files.max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+    }
+    segmentFuzzer.runDecoder(
+        List.of(Files.readAllBytes(segment)),
+        2_000,
+        bytes -> {
+          // The previous file may still be mapped.
+          Files.deleteIfExists(segment);
+          Files.write(segment, bytes);
+          try (var copy = ShardEngine.open(directory, FuzzedShard.SHARD_ID)) {
+            String actual = FuzzedShard.runSearch(copy, SEARCH);
+            if (comparesAnswers) {
+              assertThat(actual).isEqualTo(expected);
+            }
+          }
+        });
+    segmentFuzzer.assertNoFaults();
+  }
 
-/** A segment of one page ends with its checksum, its length, two constants and the trailer's checksum. */
-private static byte[] mutateBelowChecksums(Random random, byte[] segment) {
- int contentLength = segment.length - 5 * Integer.BYTES;
- byte[] content = Fuzzer.mutateBinary(random, Arrays.copyOf(segment, contentLength));
- ByteBuffer file = ByteBuffer.wrap(segment.clone()).order(ByteOrder.LITTLE_ENDIAN).put(0, content, 0, Math.min(content.length, contentLength));
- int bodyLength = file.getInt(contentLength + Integer.BYTES);
- var checksum = new CRC32C(); checksum.update(file.array(), 0, bodyLength); file.putInt(contentLength, (int) checksum.getValue());
- checksum.reset(); checksum.update(file.array(), bodyLength, segment.length - Integer.BYTES - bodyLength);
- return file.putInt(segment.length - Integer.BYTES, (int) checksum.getValue()).array(); }
+  /**
+   * A segment of one page ends with its checksum, its length, two constants and the trailer's
+   * checksum.
+   */
+  private static byte[] mutateBelowChecksums(Random random, byte[] segment) {
+    int contentLength = segment.length - 5 * Integer.BYTES;
+    byte[] content = Fuzzer.mutateBinary(random, Arrays.copyOf(segment, contentLength));
+    ByteBuffer file =
+        ByteBuffer.wrap(segment.clone())
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(0, content, 0, Math.min(content.length, contentLength));
+    int bodyLength = file.getInt(contentLength + Integer.BYTES);
+    var checksum = new CRC32C();
+    checksum.update(file.array(), 0, bodyLength);
+    file.putInt(contentLength, (int) checksum.getValue());
+    checksum.reset();
+    checksum.update(file.array(), bodyLength, segment.length - Integer.BYTES - bodyLength);
+    return file.putInt(segment.length - Integer.BYTES, (int) checksum.getValue()).array();
+  }
 
   /** Finds the decoders by their signature, so that a new one is covered too. */
   @Test
@@ -100,9 +145,16 @@ private static byte[] mutateBelowChecksums(Random random, byte[] segment) {
     for (Method decoder : decoders) {
       decoder.setAccessible(true);
       boolean takesBytes = decoder.getParameterTypes()[0] == byte[].class;
-      fuzzer.runDecoder(seeds, 3_000, bytes -> {
-        try { decoder.invoke(null, takesBytes ? bytes : new ByteReader(bytes)); } catch (InvocationTargetException thrown) { throw thrown.getCause(); }
-      });
+      fuzzer.runDecoder(
+          seeds,
+          3_000,
+          bytes -> {
+            try {
+              Object input = takesBytes ? bytes : new ByteReader(bytes); decoder.invoke(null, input);
+            } catch (InvocationTargetException thrown) {
+              throw thrown.getCause();
+            }
+          });
     }
     fuzzer.assertNoFaults();
   }
@@ -110,7 +162,12 @@ private static byte[] mutateBelowChecksums(Random random, byte[] segment) {
   /** A version followed by small counts and lengths is a valid message of most types. */
   private List<byte[]> listMessageSeeds() throws IOException {
     List<byte[]> seeds = new ArrayList<>();
-    for (int variant = 0; variant < 15; variant++) { byte[] seed = new byte[96]; Arrays.fill(seed, (byte) (variant % 3)); seed[0] = (byte) (variant / 3); seeds.add(seed); }
+    for (int variant = 0; variant < 15; variant++) {
+      byte[] seed = new byte[96];
+      Arrays.fill(seed, (byte) (variant % 3));
+      seed[0] = (byte) (variant / 3);
+      seeds.add(seed);
+    }
     var request = new ByteWriter(1);
     SearchRequest.parse(Json.MAPPER.readTree(SEARCH), 0, null).writeTo(request);
     var definitions = new FieldDefinitions();
@@ -126,9 +183,17 @@ private static byte[] mutateBelowChecksums(Random random, byte[] segment) {
     for (String module : List.of("model", "protocol", "storage", "transport", "index", "server")) {
       Path root = Path.of("..", module, "src", "main", "java");
       try (Stream<Path> files = Files.walk(root)) {
-        for (Path file : files.filter(path -> path.toFile().getName().matches("\\w+\\.java")).toList()) {
-          String name = root.relativize(file).toString().replace(".java", "").replace(File.separatorChar, '.');
-          Stream.of(Class.forName(name, false, Fuzzer.class.getClassLoader()).getNestMembers()).flatMap(type -> Stream.of(type.getDeclaredMethods())).filter(BinaryFuzzTest::isDecoder).forEach(decoders::add);
+        for (Path file :
+            files.filter(path -> path.toFile().getName().matches("\\w+\\.java")).toList()) {
+          String name =
+              root.relativize(file)
+                  .toString()
+                  .replace(".java", "")
+                  .replace(File.separatorChar, '.');
+          Stream.of(Class.forName(name, false, Fuzzer.class.getClassLoader()).getNestMembers())
+              .flatMap(type -> Stream.of(type.getDeclaredMethods()))
+              .filter(BinaryFuzzTest::isDecoder)
+              .forEach(decoders::add);
         }
       }
     }
@@ -136,6 +201,10 @@ private static byte[] mutateBelowChecksums(Random random, byte[] segment) {
   }
 
   private static boolean isDecoder(Method method) {
-    return Modifier.isStatic(method.getModifiers()) && !Modifier.isPrivate(method.getModifiers()) && method.getName().matches("(read|decode|parse).*") && method.getParameterCount() == 1 && Set.of(ByteReader.class, byte[].class).contains(method.getParameterTypes()[0]);
+    return Modifier.isStatic(method.getModifiers())
+        && !Modifier.isPrivate(method.getModifiers())
+        && method.getName().matches("(read|decode|parse).*")
+        && method.getParameterCount() == 1
+        && Set.of(ByteReader.class, byte[].class).contains(method.getParameterTypes()[0]);
   }
 }

@@ -1,39 +1,43 @@
 package dev.convoy.server.fuzz;
 
-import java.util.ArrayList;
-import tools.jackson.databind.node.ArrayNode;
-import dev.convoy.model.ConvoyException;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.convoy.model.Json;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import dev.convoy.index.mapping.Mapping;
-import tools.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
-import java.util.Random;
-import dev.convoy.model.RequestId;
-import dev.convoy.index.engine.ShardEngine;
-import dev.convoy.index.ShardSnapshot;
-import dev.convoy.index.ShardWriter;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.convoy.model.WriteItem;
-import dev.convoy.model.WriteResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.ShardWriter;
+import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import tools.jackson.core.exc.StreamReadException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Fuzzes what clients send: bulks, sources, mappings and searches. */
 @Timeout(value = 60, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class RequestFuzzTest {
-  private static final Path RECORDED_SEARCHES = Path.of("../system-tests/src/test/resources/recorded/search-options.txt");
-  private static final JsonNode SUBSTITUTES = Json.MAPPER.readTree("""
+  private static final Path RECORDED_SEARCHES =
+      Path.of("../system-tests/src/test/resources/recorded/search-options.txt");
+  private static final JsonNode SUBSTITUTES =
+      Json.MAPPER.readTree(
+          """
       [null, true, 0, -1, 0.5, -0.0, 1e-300, 1e308, 1e999, 2147483647, 9223372036854775807,
        -9223372036854775808, 99999999999999999999, "", " ", "*", ".", "NaN", "-Infinity", "now/y",
        "now+999999999y", "9999999999d", "1nanos", "\\ud800", "ppyyyy", "[", "_id", "_index",
@@ -42,24 +46,35 @@ final class RequestFuzzTest {
       """);
 
   private final Fuzzer byteFuzzer = new Fuzzer(RequestFuzzTest::isBadRequest, Fuzzer::mutateBinary);
-  private final Fuzzer treeFuzzer = new Fuzzer(RequestFuzzTest::isBadRequest, RequestFuzzTest::mutateTree);
+  private final Fuzzer treeFuzzer =
+      new Fuzzer(RequestFuzzTest::isBadRequest, RequestFuzzTest::mutateTree);
 
   @TempDir private Path directory;
 
   @Test
   void bulksFailCleanly() throws ReflectiveOperationException {
-    Method parser = Class.forName("dev.convoy.server.write.BulkParser").getDeclaredMethod("parse", byte[].class, String.class, int.class);
+    Method parser =
+        Class.forName("dev.convoy.server.write.BulkParser")
+            .getDeclaredMethod("parse", byte[].class, String.class, int.class);
     parser.setAccessible(true);
-    String bulk = """
+    String bulk =
+        """
         {"create":{"_index":"a"}}
         {"n":1}
         {"delete":{"_id":"7"}}
         {"update":{"_id":"\\u00e9","if_seq_no":"3","if_primary_term":1,"routing":null}}
         {"doc":{}}
         """;
-    byteFuzzer.runDecoder(List.of(bulk.getBytes(UTF_8), "\r\n".getBytes(UTF_8)), 20_000, body -> {
-      try { parser.invoke(null, body, "events", 1_000); } catch (InvocationTargetException thrown) { throw thrown.getCause(); }
-    });
+    byteFuzzer.runDecoder(
+        List.of(bulk.getBytes(UTF_8), "\r\n".getBytes(UTF_8)),
+        20_000,
+        body -> {
+          try {
+            parser.invoke(null, body, "events", 1_000);
+          } catch (InvocationTargetException thrown) {
+            throw thrown.getCause();
+          }
+        });
     byteFuzzer.assertNoFaults();
   }
 
@@ -73,16 +88,23 @@ final class RequestFuzzTest {
 
   @Test
   void acceptedMappingLoadsAgain() {
-    treeFuzzer.runDecoder(List.of(FuzzedShard.INDEX.getMappingJson().getBytes(UTF_8)), 3_000, json -> {
-      String canonical = Mapping.fromTree(Json.MAPPER.readTree(json)).toJson();
-      assertThatCode(() -> Mapping.parse(canonical)).doesNotThrowAnyException();
-    });
+    treeFuzzer.runDecoder(
+        List.of(FuzzedShard.INDEX.getMappingJson().getBytes(UTF_8)),
+        3_000,
+        json -> {
+          String canonical = Mapping.fromTree(Json.MAPPER.readTree(json)).toJson();
+          assertThatCode(() -> Mapping.parse(canonical)).doesNotThrowAnyException();
+        });
     treeFuzzer.assertNoFaults();
   }
 
   @Test
   void searchesFailCleanly() throws IOException {
-    List<byte[]> seeds = Files.readAllLines(RECORDED_SEARCHES).stream().filter(line -> line.startsWith("POST")).map(line -> line.split(" ", 3)[2].getBytes(UTF_8)).toList();
+    List<byte[]> seeds =
+        Files.readAllLines(RECORDED_SEARCHES).stream()
+            .filter(line -> line.startsWith("POST"))
+            .map(line -> line.split(" ", 3)[2].getBytes(UTF_8))
+            .toList();
     try (var shard = FuzzedShard.create(directory)) {
       treeFuzzer.runDecoder(seeds, 5_000, body -> FuzzedShard.runSearch(shard.engine(), body));
       shard.engine().flush();
@@ -94,29 +116,49 @@ final class RequestFuzzTest {
   /** The first item teaches the writer a layout, so that the second can take the fast path. */
   private void writeAndReadSource(byte[] source) throws IOException {
     try (var engine = ShardEngine.open(directory, FuzzedShard.SHARD_ID)) {
-      List<WriteItem> items = List.of(FuzzedShard.createItem(null, FuzzedShard.createSource(0)), FuzzedShard.createItem(null, source));
-      if (engine.openWriter(1, 1).prepare(new RequestId(1, 1), items, FuzzedShard.INDEX) instanceof ShardWriter.Prepared prepared) {
-        if (prepared.results().getLast() instanceof WriteResult.Failure failure) { throw failure.error(); }
+      List<WriteItem> items =
+          List.of(
+              FuzzedShard.createItem(null, FuzzedShard.createSource(0)),
+              FuzzedShard.createItem(null, source));
+      if (engine.openWriter(1, 1).prepare(new RequestId(1, 1), items, FuzzedShard.INDEX)
+          instanceof ShardWriter.Prepared prepared) {
+        if (prepared.results().getLast() instanceof WriteResult.Failure failure) {
+          throw failure.error();
+        }
         engine.apply(prepared.record());
-        try (ShardSnapshot snapshot = engine.acquireSnapshot()) { assertThat(snapshot.getReader().numDocs()).isEqualTo(2); assertThat(snapshot.readDocument(1).source()).isEqualTo(source); }
+        try (ShardSnapshot snapshot = engine.acquireSnapshot()) {
+          assertThat(snapshot.getReader().numDocs()).isEqualTo(2);
+          assertThat(snapshot.readDocument(1).source()).isEqualTo(source);
+        }
       }
     }
   }
 
-  private static boolean isBadRequest(Throwable error) { return error instanceof StreamReadException || (error instanceof ConvoyException rejection && rejection.getStatus() == 400); }
+  private static boolean isBadRequest(Throwable error) {
+    return error instanceof StreamReadException
+        || (error instanceof ConvoyException rejection && rejection.getStatus() == 400);
+  }
 
   /** Replaces one value or property name, or removes a property. */
   private static byte[] mutateTree(Random random, byte[] json) {
     JsonNode root = Json.MAPPER.readTree(json);
     List<JsonNode> containers = new ArrayList<>(List.of(root));
-    for (int index = 0; index < containers.size(); index++) { containers.addAll(containers.get(index).valueStream().filter(child -> !child.isEmpty()).toList()); }
+    for (int index = 0; index < containers.size(); index++) {
+      containers.addAll(
+          containers.get(index).valueStream().filter(child -> !child.isEmpty()).toList());
+    }
     JsonNode container = containers.get(random.nextInt(containers.size()));
     JsonNode substitute = SUBSTITUTES.get(random.nextInt(SUBSTITUTES.size()));
-    if (container instanceof ArrayNode array) { array.set(random.nextInt(array.size()), substitute); }
-    else if (container instanceof ObjectNode object && !object.isEmpty()) {
+    if (container instanceof ArrayNode array) {
+      array.set(random.nextInt(array.size()), substitute);
+    } else if (container instanceof ObjectNode object && !object.isEmpty()) {
       String name = List.copyOf(object.propertyNames()).get(random.nextInt(object.size()));
       JsonNode removed = object.remove(name);
-      switch (random.nextInt(6)) { case 0 -> {} case 1 -> object.set(substitute.asString(name), removed); default -> object.set(name, substitute); }
+      switch (random.nextInt(6)) {
+        case 0 -> {}
+        case 1 -> object.set(substitute.asString(name), removed);
+        default -> object.set(name, substitute);
+      }
     }
     return Json.MAPPER.writeValueAsBytes(root);
   }

@@ -83,7 +83,10 @@ public final class Segment implements ColumnSet {
       columns.put(metadata.readString().intern(), new LazyColumn(metadata));
     }
     maxValueCount = metadata.readVarInt();
-    purgedCount = metadata.readVarInt(); if (Math.max(documentCount, replacedCount) > history.operationCount()) { throw new CorruptDataException(name + " has more documents or deletions than operations"); }
+    purgedCount = metadata.readVarInt();
+    if (Math.max(documentCount, replacedCount) > history.operationCount()) {
+      throw new CorruptDataException(name + " has more documents or deletions than operations");
+    }
   }
 
   public static Segment open(Path directory, SegmentName name, ShardId shardId) throws IOException {
@@ -176,7 +179,10 @@ public final class Segment implements ColumnSet {
 
   public long[] readReplacedSeqNos() {
     long[] seqNos = new long[replacedCount];
-    replacedSeqNos.copyTo(seqNos, 0, replacedCount); if (Arrays.stream(seqNos).anyMatch(seqNo -> seqNo < 0 || seqNo >= name.end())) { throw new CorruptDataException(name + " replaces a sequence number outside its history"); }
+    replacedSeqNos.copyTo(seqNos, 0, replacedCount);
+    if (Arrays.stream(seqNos).anyMatch(seqNo -> seqNo < 0 || seqNo >= name.end())) {
+      throw new CorruptDataException(name + " replaces a sequence number outside its history");
+    }
     return seqNos;
   }
 

@@ -137,7 +137,7 @@ final class CardinalityAggregation implements Aggregation {
     public void writeTo(ByteWriter output, ShardContext shard) {
       var buffer = new ByteWriter(Long.BYTES);
       source.visitCountedTerms(
-          shard, (term, _) -> addHash(computeHash(term.utf8ToString(), buffer), shard.budget));
+          shard, (term, _) -> addHash(computeHash(Values.decodeUtf8(term), buffer), shard.budget));
       output.writeVarLong(zeroBitCount);
       output.writeVarLong(hashes.size());
       Arrays.stream(hashes.toArray()).forEach(output::writeLong);

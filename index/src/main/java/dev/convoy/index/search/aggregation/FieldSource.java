@@ -70,14 +70,12 @@ final class FieldSource {
     if (own != null && parser.format() != null && own.type() != FieldType.DATE) {
       throw Fields.createTypeError(own, "format");
     }
-    if (lookup.listTargetDefinitions(name).isEmpty() && own == null) {
-      return;
-    }
+    boolean isMappedInTarget = !lookup.listTargetDefinitions(name).isEmpty();
     MappedField field = selectField(lookup);
     if (missing != null && field.type().isStoredAsLong()) {
-      var _ = parser.parseStoredValue(lookup.addTargetFormats(field), missing);
+      long stored = parser.parseStoredValue(lookup.addTargetFormats(field), missing); if (!Double.isFinite(field.type().decodeDouble(stored))) { throw Options.createError("[missing] must be finite but was [%.64s]".formatted(missing)); }
     }
-    if (own != null || missing != null) {
+    if (own != null || (missing != null && isMappedInTarget)) {
       lookup.getAggregatedFields().add(field);
     }
   }

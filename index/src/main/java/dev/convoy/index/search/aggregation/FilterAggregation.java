@@ -4,6 +4,7 @@ import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.match.ScorerCursor;
 import dev.convoy.index.search.match.SegmentRange;
 import dev.convoy.index.search.query.QueryCompiler;
+import dev.convoy.index.search.query.QuerySize;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
@@ -30,7 +31,7 @@ final class FilterAggregation extends BucketAggregation {
 
   @Override
   void resolveOwnFields(FieldLookup lookup) {
-    QueryCompiler.compile(query, lookup, nowMillis);
+    QueryCompiler.compile(query, lookup, nowMillis, new QuerySize());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.convoy.index.search.aggregation;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.query.QueryCompiler;
+import dev.convoy.index.search.query.QuerySize;
 import dev.convoy.index.search.query.SnapshotSearcher;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,12 @@ final class ShardContext {
 
   Query compileQuery(JsonNode query, long nowMillis) {
     return compiledQueries.computeIfAbsent(
-        query, _ -> QueryCompiler.compile(query, lookup, nowMillis));
+        query,
+        _ -> {
+          var size = new QuerySize();
+          Query compiled = QueryCompiler.compile(query, lookup, nowMillis, size);
+          budget.reserveBytes(size.getByteCount());
+          return compiled;
+        });
   }
 }

@@ -120,7 +120,7 @@ final class TermsAggregation extends BucketAggregation {
           if (kept.size() < shardSize) {
             shard.budget.reserveBytes(KEPT_BUCKET_BYTES + 2L * term.length);
           }
-          selector.accept(term.utf8ToString(), Bucket.ofCount(documentCount));
+          selector.accept(Values.decodeUtf8(term), Bucket.ofCount(documentCount));
         });
     buckets.droppedDocumentCount = dropped.getSum();
     buckets.bucketsByKey.clear();

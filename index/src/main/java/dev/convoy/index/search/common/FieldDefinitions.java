@@ -1,15 +1,15 @@
 package dev.convoy.index.search.common;
 
-import dev.convoy.model.CorruptDataException;
-import java.util.Locale;
 import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -22,7 +22,10 @@ public final class FieldDefinitions {
     var fields = new FieldDefinitions();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       String name = input.readString();
-      FieldType type = FieldType.findByJsonName(input.readString().toLowerCase(Locale.ROOT)); if (type == null) { throw new CorruptDataException("unknown type of field " + name); }
+      FieldType type = FieldType.findByJsonName(input.readString().toLowerCase(Locale.ROOT));
+      if (type == null) {
+        throw new CorruptDataException("unknown type of field " + name);
+      }
       String pattern = input.readString();
       DateFormat format = pattern.isEmpty() ? DateFormat.DEFAULT : DateFormat.of(pattern);
       fields.add(Fields.createField(name, type, format));

@@ -57,7 +57,7 @@ public final class KeywordReader {
     int slot = id & (cachedTerms.length - 1);
     String term = cachedTerms[slot];
     if (term == null || cachedIds[slot] != id) {
-      term = terms.readTerm(id).utf8ToString();
+      term = Values.decodeUtf8(terms.readTerm(id));
       cachedTerms[slot] = term;
       cachedIds[slot] = id;
     }

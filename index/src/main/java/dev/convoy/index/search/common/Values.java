@@ -1,5 +1,7 @@
 package dev.convoy.index.search.common;
 
+import org.apache.lucene.util.BytesRef;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.model.ByteReader;
@@ -36,7 +38,10 @@ public final class Values {
     return type == FieldType.IP ? new IpAddress(term) : term;
   }
 
-  /** Like {@link #decode}, but equal numbers of different types become equal objects. */
+  /** Unlike {@link BytesRef#utf8ToString}, does not assume that the bytes are valid. */
+public static String decodeUtf8(BytesRef term) { return new String(term.bytes, term.offset, term.length, UTF_8); }
+
+/** Like {@link #decode}, but equal numbers of different types become equal objects. */
   public static Number decodeKey(FieldType type, long storedValue) {
     if (!type.isFloatingPoint()) {
       return storedValue;

@@ -40,24 +40,26 @@ public final class QueryCompiler {
   private int clauseCount;
   private boolean isNegated;
 
-  private QueryCompiler(FieldLookup lookup, long nowMillis, boolean compilesSuperset) {
+  private QueryCompiler(
+      FieldLookup lookup, long nowMillis, QuerySize size, boolean compilesSuperset) {
     this.lookup = lookup;
     this.compilesSuperset = compilesSuperset;
-    this.termQueries = new TermQueries(lookup, new ValueParser(nowMillis));
+    this.termQueries = new TermQueries(lookup, new ValueParser(nowMillis), size);
     this.textQueries = new TextQueries(termQueries);
   }
 
   /** Compiles {@code query}. A missing node matches every document. */
-  public static Query compile(JsonNode query, FieldLookup lookup, long nowMillis) {
-    return new QueryCompiler(lookup, nowMillis, false).compileRoot(query);
+  public static Query compile(JsonNode query, FieldLookup lookup, long nowMillis, QuerySize size) {
+    return new QueryCompiler(lookup, nowMillis, size, false).compileRoot(query);
   }
 
   /**
    * Returns a query that matches whatever {@code query} could match if its rejected clauses were
    * valid.
    */
-  public static Query compileSuperset(JsonNode query, FieldLookup lookup, long nowMillis) {
-    return new QueryCompiler(lookup, nowMillis, true).compileRoot(query);
+  public static Query compileSuperset(
+      JsonNode query, FieldLookup lookup, long nowMillis, QuerySize size) {
+    return new QueryCompiler(lookup, nowMillis, size, true).compileRoot(query);
   }
 
   static ConvoyException createClauseLimitError() {
@@ -101,6 +103,7 @@ public final class QueryCompiler {
   }
 
   private Query dispatchClause(JsonNode clause, int depth) {
+    termQueries.size().checkLimit();
     SearchLimits.checkLimit("query nesting depth", depth, SearchLimits.MAX_NESTING_DEPTH);
     if (clauseCount++ > SearchLimits.MAX_CLAUSE_COUNT) {
       throw createClauseLimitError();

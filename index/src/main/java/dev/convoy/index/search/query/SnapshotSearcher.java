@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
@@ -40,13 +41,15 @@ public final class SnapshotSearcher extends IndexSearcher {
 
   private final ShardSnapshot snapshot;
   private final IndexInfo index;
+  private final SearchBudget budget;
   private final IdentityHashMap<Query, Weight> scoringWeights = new IdentityHashMap<>(1);
   private final IdentityHashMap<Query, Weight> filterWeights = new IdentityHashMap<>(1);
 
-  public SnapshotSearcher(ShardSnapshot snapshot, IndexInfo index) {
+  public SnapshotSearcher(ShardSnapshot snapshot, IndexInfo index, SearchBudget budget) {
     super(snapshot.getReader());
     this.snapshot = snapshot;
     this.index = index;
+    this.budget = budget;
     setQueryCache(null);
   }
 
@@ -87,6 +90,13 @@ public final class SnapshotSearcher extends IndexSearcher {
     } catch (TooManyClauses tooMany) {
       throw QueryCompiler.createClauseLimitError();
     }
+  }
+
+  /** Compound queries call this for each clause. */
+  @Override
+  public Weight createWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
+    budget.checkDeadline();
+    return TermSetWeight.wrapIfNeeded(super.createWeight(query, scoreMode, boost), query, budget);
   }
 
   @Override

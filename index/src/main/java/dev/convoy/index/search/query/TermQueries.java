@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Queries on values that are not analyzed. An unmapped field matches nothing. */
-record TermQueries(FieldLookup lookup, ValueParser parser) {
+record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
 
@@ -50,7 +50,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser) {
 
   /** Returns an instance that applies the {@code time_zone} and {@code format} options. */
   TermQueries withDateOptions(Options options) {
-    return new TermQueries(lookup, new ValueParser(parser.nowMillis(), options));
+    return new TermQueries(lookup, new ValueParser(parser.nowMillis(), options), size);
   }
 
   Query compileTerm(JsonNode body) {
@@ -155,11 +155,17 @@ record TermQueries(FieldLookup lookup, ValueParser parser) {
     }
     return switch (field.type()) {
       case TEXT, KEYWORD ->
-          TermRangeQuery.newStringRange(
-              name, lower.text, upper.text, lower.inclusive, upper.inclusive);
+          size.addQuery(
+              TermRangeQuery.newStringRange(
+                  name, lower.text, upper.text, lower.inclusive, upper.inclusive));
       case IP ->
-          TermRangeQuery.newStringRange(
-              name, encodeAddress(lower), encodeAddress(upper), lower.inclusive, upper.inclusive);
+          size.addQuery(
+              TermRangeQuery.newStringRange(
+                  name,
+                  encodeAddress(lower),
+                  encodeAddress(upper),
+                  lower.inclusive,
+                  upper.inclusive));
       case GEO_POINT -> throw Fields.createTypeError(field, "range");
       default -> createNumericRange(lookup.addTargetFormats(field), lower, upper);
     };
@@ -192,7 +198,8 @@ record TermQueries(FieldLookup lookup, ValueParser parser) {
     if (field.type() != FieldType.KEYWORD && field.type() != FieldType.TEXT) {
       throw Fields.createTypeError(field, "prefix, wildcard or case_insensitive");
     }
-    return new AutomatonQuery(new Term(name, pattern), compileAutomaton(pattern, ignoreCase));
+    return size.addQuery(
+        new AutomatonQuery(new Term(name, pattern), compileAutomaton(pattern, ignoreCase)));
   }
 
   static String escapeWildcards(String text) {
@@ -220,6 +227,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser) {
 
   private Query createTerms(String name, List<String> values) {
     SearchLimits.checkLimit("the number of terms", values.size(), SearchLimits.MAX_TERM_COUNT);
+    size.addSet(values);
     if (name.equals("_id")) {
       return createIdFilter(values);
     }
@@ -258,8 +266,9 @@ record TermQueries(FieldLookup lookup, ValueParser parser) {
         if (value.contains("/")) {
           List<IpAddress> block = IpAddress.parseBlock(value);
           builder.add(
-              TermRangeQuery.newStringRange(
-                  name, block.getFirst().term(), block.getLast().term(), true, true),
+              size.addQuery(
+                  TermRangeQuery.newStringRange(
+                      name, block.getFirst().term(), block.getLast().term(), true, true)),
               Occur.SHOULD);
         } else {
           terms.add(IpAddress.parse(value).term());
@@ -329,6 +338,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser) {
 
   /** No document has a term that the type of its field cannot hold. */
   private void reportInvalidTerm(String name, String text, ConvoyException error, boolean lenient) {
+    size.checkLimit();
     if (!lenient) {
       lookup.reportMismatch(name + ":" + text, error);
     }

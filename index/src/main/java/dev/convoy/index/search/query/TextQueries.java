@@ -8,6 +8,7 @@ import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Wildcards;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -62,7 +63,7 @@ record TextQueries(TermQueries terms) {
       try {
         return factory.get();
       } catch (ConvoyException invalidValue) {
-        if (lenient) {
+        if (lenient && !invalidValue.hasCode(ErrorCode.TOO_MANY_CLAUSES)) {
           return MatchNoDocsQuery.INSTANCE;
         }
         throw invalidValue;
@@ -166,6 +167,11 @@ record TextQueries(TermQueries terms) {
 
   /** Returns null if {@code text} has no tokens. */
   @Nullable Query createMatch(String name, String text, MatchMode mode) {
+    Query query = buildMatch(name, text, mode);
+    return query == null ? null : terms.size().addQuery(query);
+  }
+
+  private @Nullable Query buildMatch(String name, String text, MatchMode mode) {
     MappedField field = terms.lookup().getMapping().findField(name);
     if (field == null || field.type() != FieldType.TEXT || !field.indexed()) {
       return mode.applyLeniency(() -> createExactMatch(name, text, mode));
