@@ -125,7 +125,12 @@ final class DocumentReader {
   }
 
   private Edge readEdge(Dictionary dictionary, Column column, long seqNo, ByteReader literals) {
-    Edge edge = column.edges().readChoice(bits, seqNo); if (edge.text().length == 0) { edge = new Edge(dictionary.getColumn(literals.readVarInt()), literals.readByteArray()); } consumeBytes(edge.text().length); return edge;
+    Edge edge = column.edges().readChoice(bits, seqNo);
+    if (edge.text().length == 0) {
+      edge = new Edge(dictionary.getColumn(literals.readVarInt()), literals.readByteArray());
+    }
+    consumeBytes(edge.text().length);
+    return edge;
   }
 
   /** Reads the next value. Returns true if it is in {@link #value}, false for {@link #words}. */

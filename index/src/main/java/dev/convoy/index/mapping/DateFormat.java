@@ -32,9 +32,11 @@ public final class DateFormat {
     try {
       return new DateFormat(pattern);
     } catch (IllegalArgumentException e) {
-      throw ConvoyException.illegalArgument("Invalid format: [" + pattern + "]: " + e.getMessage()); } catch (ClassCastException paddedField) {
-// The JDK fails this way on a padded number that directly precedes another number.
-throw ConvoyException.illegalArgument("Invalid format: [" + pattern + "]: misplaced [p]"); }
+      throw ConvoyException.illegalArgument("Invalid format: [" + pattern + "]: " + e.getMessage());
+    } catch (ClassCastException paddedField) {
+      // The JDK fails this way on a padded number that directly precedes another number.
+      throw ConvoyException.illegalArgument("Invalid format: [" + pattern + "]: misplaced [p]");
+    }
   }
 
   public String getPattern() {

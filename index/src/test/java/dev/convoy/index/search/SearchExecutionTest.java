@@ -11,8 +11,10 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchResources;
 import dev.convoy.index.search.hit.SourceFilter;
 import dev.convoy.index.write.InMemoryShard;
+import dev.convoy.model.Branch;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -191,6 +193,25 @@ final class SearchExecutionTest {
             "{'query':{'ids':{'values':'d'}},'aggs':{'a':{'date_histogram':{'field':'@timestamp',"
                 + "'calendar_interval':'day','time_zone':'America/St_Johns'}}}}");
     assertThat(response.findValuesAsString("doc_count")).containsExactly("1", "1");
+  }
+
+  @Test
+  void recordKeepsTheDateRulesOfItsFeatureLevel(@TempDir Path directory) throws IOException {
+    IndexInfo index =
+        shard.index().toBuilder()
+            .setMappingJson(
+                InMemoryShard.toJson("{'properties':{'at':{'type':'date','format':'YYYY-MM-dd'}}}"))
+            .build();
+    try (var upgraded = SearchableShard.open(directory, index)) {
+      for (long incarnation : List.of(1L, Branch.MIN_INCARNATION)) {
+        upgraded.writeItems(List.of(createItem(null, "{'at':'2024-06-15'}")), incarnation);
+      }
+      assertThat(
+              upgraded
+                  .search("{'aggs':{'a':{'terms':{'field':'at'}}}}")
+                  .findValuesAsString("key_as_string"))
+          .containsExactly("1970-06-15", "2024-06-15");
+    }
   }
 
   @Test

@@ -60,8 +60,13 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
   }
 
   RecordBatch writeItems(List<WriteItem> items) throws IOException {
+    return writeItems(items, 1);
+  }
+
+  RecordBatch writeItems(List<WriteItem> items, long incarnation) throws IOException {
     var prepared =
-        (ShardWriter.Prepared) engine.openWriter(1, 1).prepare(new RequestId(1, 1), items, index);
+        (ShardWriter.Prepared)
+            engine.openWriter(1, incarnation).prepare(new RequestId(1, 1), items, index);
     assertThat(prepared.results()).allMatch(WriteResult.Success.class::isInstance);
     engine.apply(prepared.record());
     return prepared.record();

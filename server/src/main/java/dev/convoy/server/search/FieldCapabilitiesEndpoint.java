@@ -1,11 +1,11 @@
 package dev.convoy.server.search;
 
-import dev.convoy.model.ConvoyException;
-import dev.convoy.model.ErrorCode;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexInfo;
@@ -73,7 +73,11 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
     List<IndexGroup> groups = new ArrayList<>();
     Set<String> fieldNames = new TreeSet<>();
     indicesByMapping.forEach(
-        (mappingJson, indexNames) -> { if (request.context().isCancelled()) { throw new ConvoyException(ErrorCode.SEARCH_CANCELLED, "the client closed the connection"); }
+        (mappingJson, indexNames) -> {
+          if (request.context().isCancelled()) {
+            throw new ConvoyException(
+                ErrorCode.SEARCH_CANCELLED, "the client closed the connection");
+          }
           groups.add(
               new IndexGroup(indexNames, listCapabilities(Mapping.parse(mappingJson), patterns)));
           fieldNames.addAll(groups.getLast().capabilities.keySet());

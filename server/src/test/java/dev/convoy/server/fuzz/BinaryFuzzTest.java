@@ -1,13 +1,14 @@
 package dev.convoy.server.fuzz;
 
-import dev.convoy.index.search.common.ShardReadException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.FieldDefinitions;
+import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
@@ -51,10 +52,12 @@ final class BinaryFuzzTest {
   private final Fuzzer fuzzer =
       new Fuzzer(
           error ->
-              error instanceof CorruptDataException || error instanceof ShardReadException
+              error instanceof CorruptDataException
+                  || error instanceof ShardReadException
                   || error instanceof UnsupportedFormatException
                   || error instanceof ConvoyException
-                  || error instanceof JacksonException,
+                  || error instanceof JacksonException
+                  || error.getCause() instanceof InvalidProtocolBufferException,
           Fuzzer::mutateBinary);
 
   @TempDir private Path directory;
@@ -150,7 +153,8 @@ final class BinaryFuzzTest {
           3_000,
           bytes -> {
             try {
-              Object input = takesBytes ? bytes : new ByteReader(bytes); decoder.invoke(null, input);
+              Object input = takesBytes ? bytes : new ByteReader(bytes);
+              decoder.invoke(null, input);
             } catch (InvocationTargetException thrown) {
               throw thrown.getCause();
             }

@@ -4,9 +4,11 @@ import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -207,6 +209,9 @@ record TermDictionary(
         entry.readNext();
         term.length = entry.length;
         if (term.length + Long.BYTES > term.bytes.length) {
+          if (term.length > IndexWriter.MAX_TERM_LENGTH) {
+            throw new CorruptDataException("term " + id + " has " + term.length + " bytes");
+          }
           term.bytes = Arrays.copyOf(term.bytes, 2 * term.length + Long.BYTES);
         }
         entry.copySuffix(term.bytes);

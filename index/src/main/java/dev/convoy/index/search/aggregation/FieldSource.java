@@ -73,7 +73,10 @@ final class FieldSource {
     boolean isMappedInTarget = !lookup.listTargetDefinitions(name).isEmpty();
     MappedField field = selectField(lookup);
     if (missing != null && field.type().isStoredAsLong()) {
-      long stored = parser.parseStoredValue(lookup.addTargetFormats(field), missing); if (!Double.isFinite(field.type().decodeDouble(stored))) { throw Options.createError("[missing] must be finite but was [%.64s]".formatted(missing)); }
+      long stored = parser.parseStoredValue(lookup.addTargetFormats(field), missing);
+      if (!Double.isFinite(field.type().decodeDouble(stored))) {
+        throw Options.createError("[missing] must be finite but was [%.64s]".formatted(missing));
+      }
     }
     if (own != null || (missing != null && isMappedInTarget)) {
       lookup.getAggregatedFields().add(field);

@@ -1,13 +1,14 @@
 package dev.convoy.index.search.common;
 
-import org.apache.lucene.util.BytesRef;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -39,9 +40,11 @@ public final class Values {
   }
 
   /** Unlike {@link BytesRef#utf8ToString}, does not assume that the bytes are valid. */
-public static String decodeUtf8(BytesRef term) { return new String(term.bytes, term.offset, term.length, UTF_8); }
+  public static String decodeUtf8(BytesRef term) {
+    return new String(term.bytes, term.offset, term.length, UTF_8);
+  }
 
-/** Like {@link #decode}, but equal numbers of different types become equal objects. */
+  /** Like {@link #decode}, but equal numbers of different types become equal objects. */
   public static Number decodeKey(FieldType type, long storedValue) {
     if (!type.isFloatingPoint()) {
       return storedValue;
