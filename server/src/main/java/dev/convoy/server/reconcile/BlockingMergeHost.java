@@ -84,7 +84,7 @@ final class BlockingMergeHost implements MergeHost {
   @Override
   public void fetchTail(String address, TailRequest request, Callback<TailResponse> next) {
     byte[] response = Blocking.sendRequest(node.transport(), address, Action.TAIL_FETCH, request);
-    nextStep = () -> next.accept(TailResponse.parseFrom(response));
+    nextStep = () -> next.accept(ResponseCompression.parseTail(response));
   }
 
   @Override

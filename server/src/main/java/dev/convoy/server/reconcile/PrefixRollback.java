@@ -5,7 +5,6 @@ import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.protocol.merge.Rollback;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.server.copy.Corruption;
@@ -48,12 +47,12 @@ public record PrefixRollback(
       throws IOException {
     Rollback.Upstream upstream =
         fork ->
-            ForkResponse.parseFrom(
+            ResponseCompression.parseFork(
                 Blocking.sendRequest(
                     transport,
                     request.sourceAddress(),
                     Action.FORK_FETCH,
-                    fork.setKey(shardId.toKey()).build()));
+                    fork.setKey(shardId.toKey()).setAcceptsCompression(true).build()));
     Rollback rollback = Rollback.plan(index, upstream);
     if (rollback == null) {
       return false;

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordRequest;
@@ -174,7 +175,8 @@ public final class Reconciler implements Closeable {
     ShardId shardId = ShardId.fromKey(request.getKey());
     LocalCopy copy = node.shards().findCopy(shardId);
     try {
-      return TailExport.answerRequest(new BlockingMergeHost(node), request);
+      return ResponseCompression.compressTail(
+          TailExport.answerRequest(new BlockingMergeHost(node), request));
     } catch (IOException | RuntimeException failure) {
       if (copy == null || failure instanceof ConvoyException) {
         throw failure;
@@ -191,8 +193,9 @@ public final class Reconciler implements Closeable {
   private Message answerForkRequest(Peer sender, ForkRequest request) throws IOException {
     ShardId shardId = ShardId.fromKey(request.getKey());
     sender.followScope().checkIndex(node.metadata().getState(), shardId.indexUuid());
-    return Rollback.answerRequest(
-        new BlockingMergeHost(node).openPrimary(shardId, getPlacement(shardId).getTerm()), request);
+    ShardContents contents =
+        new BlockingMergeHost(node).openPrimary(shardId, getPlacement(shardId).getTerm());
+    return ResponseCompression.compressFork(request, Rollback.answerRequest(contents, request));
   }
 
   private RecordResponse answerRecordRequest(RecordRequest request) throws IOException {
