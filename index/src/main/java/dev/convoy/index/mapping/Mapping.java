@@ -244,7 +244,7 @@ public final class Mapping {
     int ordinal = ordinals.computeIfAbsent(path, _ -> ordinals.size());
     var multiFields = new ArrayList<MappedField>();
     for (var entry : definition.path("fields").properties()) {
-      multiFields.add(addField(path + "." + entry.getKey(), entry.getValue(), ordinals));
+      multiFields.add(addField((path + "." + entry.getKey()).intern(), entry.getValue(), ordinals));
     }
     String analyzerName = definition.path("analyzer").asString(Analyzers.STANDARD);
     JsonNode format = definition.get("format");

@@ -1,5 +1,7 @@
 package dev.convoy.index.mapping;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
 import static dev.convoy.index.mapping.Mapping.createParsingError;
 
 import dev.convoy.model.ConvoyException;
@@ -18,6 +20,9 @@ import tools.jackson.databind.node.StringNode;
  */
 final class MappingNormalizer {
   private static final int MAX_PATH_DEPTH = 64;
+
+  /** By their JSON. Most fields of most mappings have one of a few definitions. */
+  private static final Cache<String, ObjectNode> SHARED_LEAVES = Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   private MappingNormalizer() {}
 
@@ -118,15 +123,19 @@ final class MappingNormalizer {
       if (Mapping.isMetadataField(prefix + names.getFirst())) {
         throw createParsingError("Field [" + names.getFirst() + "] is a metadata field");
       }
-      ObjectNode definition = normalizeField(path, entry.getValue());
+      ObjectNode definition = shareIfLeaf(normalizeField(path, entry.getValue()));
       for (String name : names.subList(1, names.size()).reversed()) {
         ObjectNode parent = Json.MAPPER.createObjectNode();
         parent.putObject("properties").set(name, definition);
         definition = parent;
       }
-      MappingMerger.EXPLICIT.mergeProperty(prefix, result, names.getFirst(), definition);
+      MappingMerger.EXPLICIT.mergeProperty(prefix, result, names.getFirst().intern(), definition);
     }
     return MappingMerger.sortProperties(result);
+  }
+
+  private static ObjectNode shareIfLeaf(ObjectNode definition) {
+    return isObjectField(definition) ? definition : SHARED_LEAVES.get(definition.toString(), _ -> definition);
   }
 
   private static ObjectNode normalizeLeaf(
