@@ -54,6 +54,16 @@ class CatalogMutationTest extends MutationTestCase {
             "catalog freshness dates from the response's arrival",
             "catalog.CatalogPoller",
             "long nanos = sentAtNanos +",
-            "long nanos = effects.getNanoTime() +"));
+            "long nanos = effects.getNanoTime() +"),
+        new Mutation(
+            "a merged deletion drops a later branch's writes",
+            "controller.PendingDeletions",
+            "if (isWritten) {",
+            "if (false) {"),
+        new Mutation(
+            "a hidden index's documents are not merged",
+            "controller.IndexMerges",
+            "addSource(transaction, index, key.getShard());",
+            ""));
   }
 }

@@ -1,9 +1,9 @@
 package dev.convoy.index.mapping;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Cache;
 import static dev.convoy.index.mapping.Mapping.createParsingError;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import java.util.List;
@@ -22,7 +22,8 @@ final class MappingNormalizer {
   private static final int MAX_PATH_DEPTH = 64;
 
   /** By their JSON. Most fields of most mappings have one of a few definitions. */
-  private static final Cache<String, ObjectNode> SHARED_LEAVES = Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+  private static final Cache<String, ObjectNode> SHARED_LEAVES =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   private MappingNormalizer() {}
 
@@ -135,7 +136,9 @@ final class MappingNormalizer {
   }
 
   private static ObjectNode shareIfLeaf(ObjectNode definition) {
-    return isObjectField(definition) ? definition : SHARED_LEAVES.get(definition.toString(), _ -> definition);
+    return isObjectField(definition)
+        ? definition
+        : SHARED_LEAVES.get(definition.toString(), _ -> definition);
   }
 
   private static ObjectNode normalizeLeaf(

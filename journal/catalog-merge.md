@@ -1,0 +1,67 @@
+# Merging catalogs
+
+## Problem
+
+The first release treated the leader's catalog as the truth, and recovered only indices from other clusters. Client histories on real processes showed what that cost:
+
+- East was cut off from home only, and was then elected. It reverted changes that home and west both held: a revoked key worked again, a deleted index returned, and a
+  policy that had been raised from 40 s to 365 days deleted 100 events.
+- A stream that the new leader had deleted came back with the generations that only the old leader had.
+- An adopted stream stayed out of its template's alias, which counted 100 of 201 events and claimed to be complete.
+- Two leaders created one hourly index. The second was renamed, so a pattern counted 140 of 100 ids and the alias 40.
+- One write to a rebuilt region before it joined made it skip that stream for good. Once elected, it answered with 10 of 111 events.
+- One boot of the former leader without its disk made the new leader forget it, and its 100 events were dropped when the disk returned.
+- A follower's `number_of_replicas: 0` became everybody's after a switchover and back.
+
+The simulator could find none of these. It never changed the catalog after the setup, and it had its own poller.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Elect the cluster with the newest catalog, as Raft would | Rejected. A restored leader resumes without any election, and an executable model of the leadership rules gives a counterexample in which it overwrites an acknowledged change. It also does nothing without a group. |
+| Replay the other cluster's catalog log | Rejected. Raft snapshots discard the log, and a command that was valid on one leader can fail on another. |
+| Marks alone: a value that is absent although the marks cover it was deleted | Kept for retention, which would otherwise leave 9,600 tombstones a day. It is not enough for users: a key that the old leader changed and the new one revoked is above the new leader's marks, so it would return. |
+| One origin on each template, alias and index | Rejected. Every new stream rewrites its alias, so a leader's automatic change would displace an acknowledged change to another member. Two settings of one index conflict in the same way. |
+| One table from a key to the origin of its last change | Chosen. A key names a resource, one member of an alias, one setting of an index, or a deleted name. The values stay where they were, so no reader changed, and one loop merges all four kinds. |
+
+Only the leader merges. Followers still overwrite their catalogs, which keeps a stream's order one that a leader had. That is safe because every poll carries the follower's marks,
+and the leader answers only if its own cover them. The same marks show when a majority holds a change, so the acknowledgement needed no new message.
+
+The first release kept one mark per cluster and took versions from the wall clock. A restored leader's next change then covered everything it had forgotten. Marks are now per branch.
+
+A grant counts only after the grantor's changes are merged. A whole catalog cannot be exchanged until every index has its new role, which takes seconds at 100,000 shards, so the leader first asks
+for just the changes above its marks.
+
+## Deletions
+
+A tombstone holds a name, not a UUID. In a model of the merge rules, a tombstone by UUID misses an index that the old leader had deleted and recreated. The same model shows that a tombstone which
+always wins drops a later leader's acknowledged writes, so it spares an index in which a later branch logged anything.
+
+Only primaries know that, and a write could arrive between their answer and the deletion. The index therefore refuses writes from a new term on, and the primaries of that term report.
+
+Two versions of this were wrong, and both were found by working through chains of two failovers by hand:
+
+- The first compared a tombstone with each generation's own origin, and treated the current write index as a special case. Every promotion rolls every stream over, so an intermediate leader's empty generation was later
+  than the tombstone and kept the stream alive. Each generation now carries the origin of its stream.
+- The second decided from the leader's own shards, and relied on other holders offering the index again. A member that had already reported does not; it mirrors the deletion, with the writes that only it held.
+  The deletion now waits for the tails of such members.
+
+## Plain indices of one name
+
+The direct way is to make the other cluster's index a tail source of the leader's. The holder then needs a new rule for how long to keep an index that the leader does not list, and one cluster can hold tails of
+both UUIDs. Instead the leader adopts the index under its own UUID and hides it. Its tails are recovered and followed like any other's, and the leader joins it into the visible index locally.
+The price is that the hidden index stays on disk until the visible one is deleted. It holds the lag window's documents, or a joining cluster's.
+
+A cluster that joins a group uses the same path. It turns its indices into followed ones under a mark that nobody else has, and its next poll makes the leader adopt them. Without a group, local indices are a
+documented feature and stay local.
+
+## Overrides
+
+Keeping overrides out of `IndexInfo.settings` would have changed every reader of a setting, and nodes of the first release would have ignored them during an upgrade. The field keeps the effective values instead,
+the catalog's values of overridden keys are stored beside it, and the export puts them back.
+
+## Names
+
+A hash of the branch in every backing index name would be simplest, but it changes `.ds-NAME-000001`, which scripts and examples use. The branch that begins a catalog keeps the plain names. A joining cluster's plain
+names can collide with them, and get the suffix of any other collision at adoption.
