@@ -111,7 +111,7 @@ final class SimulatedRebuild implements RebuildHost {
 
   @Override
   public void readReplacedMarks(Callback<HighWaterMarks> callback) {
-    scheduleStep(node.sampleDiskNanos(), () -> completeStep(callback, HighWaterMarks.EMPTY));
+    scheduleStep(node.sampleDiskNanos(), () -> completeStep(callback, copy.getApplied().marks));
   }
 
   @Override
@@ -136,7 +136,7 @@ final class SimulatedRebuild implements RebuildHost {
         callback,
         new StagedCommit(
             new RecoveredCopy(copy.shardId, copyId, history.getEnd(), history.digest),
-            HighWaterMarks.EMPTY));
+            history.marks));
   }
 
   private <T> void storeHistory(

@@ -24,6 +24,7 @@ final class Reports {
           ShardReconciler.reconcile(transaction, shard.clearOutgoingVoters());
       case REPAIR_FINISHED ->
           ShardReconciler.reconcile(transaction, shard.clearRepairTerm().clearAcceptsDataLoss());
+      case END_INCARNATION -> ShardRepairs.endIncarnation(transaction, report.getEndIncarnation());
       case LEASES ->
           transaction.putShard(
               shard.clearLeases().addAllLeases(report.getLeases().getLeasesList()));

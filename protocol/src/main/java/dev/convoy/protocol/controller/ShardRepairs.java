@@ -10,7 +10,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The operator's command for shards that cannot elect a primary; see docs/damage.md. */
+/** Repairs, and other elections that may lose committed operations; see docs/damage.md. */
 final class ShardRepairs {
   private ShardRepairs() {}
 
@@ -38,6 +38,13 @@ final class ShardRepairs {
     }
     // The lost sequence numbers are used again, and a follower may still hold their operations.
     if (losesOwnHistory) {
+      MemberReports.requestAfterLoss(transaction);
+    }
+  }
+
+  /** All shards that start their terms in {@code incarnation} share one successor of it. */
+  static void endIncarnation(Transaction transaction, long incarnation) {
+    if (transaction.getCluster().getIncarnation() == incarnation) {
       MemberReports.requestAfterLoss(transaction);
     }
   }

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
@@ -12,15 +13,21 @@ import org.jspecify.annotations.Nullable;
 final class Candidate implements CopyRole {
   private final NodeContext node;
   private final ShardCopy copy;
+
+  /** No earlier term has written in an incarnation above this one. */
+  private final long initialIncarnation;
+
   private @Nullable String nominee;
   private boolean reportDue;
   private boolean blockedByLoss;
+  private boolean needsIncarnation;
   private boolean restoreAttempted;
   private boolean discardsCommit;
 
   Candidate(NodeContext node, ShardCopy copy) {
     this.node = node;
     this.copy = copy;
+    this.initialIncarnation = node.state.cluster().getIncarnation();
   }
 
   @Override
@@ -33,8 +40,14 @@ final class Candidate implements CopyRole {
     return blockedByLoss;
   }
 
+  /** Returns whether the incarnation that this candidate asked for has begun. */
+  boolean isRecountDue() {
+    return needsIncarnation && hasNewIncarnation();
+  }
+
   /** Returns whether this copy has won. Otherwise nominates a better voter, if there is one. */
   boolean countVotes() {
+    needsIncarnation = false;
     ShardPlacement placement = copy.getPlacement();
     NavigableMap<String, LogSummary> votes = collectOtherVotes();
     if (node.damagedShards.isSettingAside(copy.shardId)) {
@@ -70,6 +83,16 @@ final class Candidate implements CopyRole {
       return false;
     }
     if (placement.getTerm() > 1) {
+      // Sequence numbers may be used again, so their origins must differ from those of lost writes.
+      needsIncarnation =
+          !Election.hasReliableMajority(placement, votes)
+              && !copy.getIndex().hasFollow()
+              && FeatureLevel.BRANCHES.isActive(node.state.cluster())
+              && !hasNewIncarnation();
+      if (needsIncarnation) {
+        reportDue = true;
+        return false;
+      }
       copy.emitEvent(ReplicationEvent.Type.ELECTION, "won with the votes " + votes);
     }
     return true;
@@ -83,6 +106,9 @@ final class Candidate implements CopyRole {
     reportDue = false;
     if (nominee != null) {
       reports.add(copy.createReport().setNominatePrimary(nominee).build());
+    }
+    if (needsIncarnation) {
+      reports.add(copy.createReport().setEndIncarnation(initialIncarnation).build());
     }
     if (discardsCommit) {
       reports.add(copy.createReport().setCommit(StoredCommit.getDefaultInstance()).build());
@@ -108,6 +134,10 @@ final class Candidate implements CopyRole {
       copy.startRebuild(
           new RebuildRequest(placement.getTerm(), false, "", null, placement.getCommit()));
     }
+  }
+
+  private boolean hasNewIncarnation() {
+    return node.state.cluster().getIncarnation() > initialIncarnation;
   }
 
   private void nominate(@Nullable String voter) {

@@ -41,8 +41,8 @@ final class Election {
       Map<String, LogSummary> votes,
       Predicate<String> isRemoved,
       boolean allowsLoss) {
-    Predicate<String> hasReliableVote = matchVote(votes, vote -> !vote.abstaining());
-    boolean hasReliableMajority = Quorum.hasMajority(placement, hasReliableVote);
+    Predicate<String> hasReliableVote = matchReliableVote(votes);
+    boolean hasReliableMajority = hasReliableMajority(placement, votes);
     if (!hasReliableMajority && !Quorum.isUnanimous(placement, isRemoved.or(votes::containsKey))) {
       return NoWinner.TOO_FEW_VOTES;
     }
@@ -66,6 +66,17 @@ final class Election {
     }
     return new Winner(
         votes.keySet().stream().filter(matchVote(votes, best::equals)).findFirst().orElseThrow());
+  }
+
+  /**
+   * Without one, an old disk that passes for a crashed one can make the election lose operations.
+   */
+  static boolean hasReliableMajority(ShardPlacement placement, Map<String, LogSummary> votes) {
+    return Quorum.hasMajority(placement, matchReliableVote(votes));
+  }
+
+  private static Predicate<String> matchReliableVote(Map<String, LogSummary> votes) {
+    return matchVote(votes, vote -> !vote.abstaining());
   }
 
   private static boolean mayLackOperations(

@@ -364,11 +364,11 @@ final class ShardCopy {
     if (role instanceof Primary primary) {
       primary.advanceHandover(maintenance);
     }
-    if (maintenance) {
+    if (maintenance || (role instanceof Candidate candidate && candidate.isRecountDue())) {
       reconcileRole();
-      if (subscription != null) {
-        subscription.reportProgress();
-      }
+    }
+    if (maintenance && subscription != null) {
+      subscription.reportProgress();
     }
     Primary primary = findLeaderPrimary();
     if (primary != null && hasWriteLease) {

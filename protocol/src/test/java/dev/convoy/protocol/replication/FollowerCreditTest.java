@@ -3,29 +3,19 @@ package dev.convoy.protocol.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ByteWriter;
-import dev.convoy.model.ClusterState;
-import dev.convoy.model.FollowScope;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower primary pulls a backlog while the disk of its only backup is stalled. */
 class FollowerCreditTest {
@@ -36,12 +26,10 @@ class FollowerCreditTest {
   private static final ReplicationSettings SETTINGS =
       new ReplicationSettings(WINDOW_BYTES, 4000, Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
 
-  private final Map<String, TestNode> nodes = new LinkedHashMap<>();
-  private final Queue<Runnable> deliveries = new ArrayDeque<>();
-  private final TestNode leader = new TestNode("leader");
-  private final TestNode primary = new TestNode("primary");
-  private final TestNode backup = new TestNode("backup");
-  private long nowNanos;
+  private final TestNetwork network = new TestNetwork(SETTINGS);
+  private final TestNetwork.TestNode leader = network.addNode("leader");
+  private final TestNetwork.TestNode primary = network.addNode("primary");
+  private final TestNetwork.TestNode backup = network.addNode("backup");
 
   @BeforeEach
   void stallBackupAndWriteBacklog() {
@@ -54,7 +42,7 @@ class FollowerCreditTest {
             .setUpstream(RemoteShard.newBuilder().setCluster("home").setTransportAddress("leader"));
     primary.joinCluster("east", index, placement);
     backup.joinCluster("east", index, placement);
-    advanceTime(Duration.ofSeconds(1));
+    network.advanceTime(Duration.ofSeconds(1));
 
     backup.isDiskStalled = true;
     var body = new ByteWriter(0);
@@ -70,13 +58,13 @@ class FollowerCreditTest {
 
   @Test
   void primaryHoldsOneWindowOfUncommittedRecordsAndThenCatchesUp() {
-    advanceTime(Duration.ofSeconds(9));
+    network.advanceTime(Duration.ofSeconds(9));
 
     assertThat(primary.measureCheckpointBytes()).isBetween(WINDOW_BYTES, WINDOW_BYTES * 5 / 4);
     assertThat(primary.appliedCount).isZero();
 
     backup.isDiskStalled = false;
-    advanceTime(Duration.ofSeconds(30));
+    network.advanceTime(Duration.ofSeconds(30));
     assertThat(backup.appliedCount).isEqualTo(SHARD_COUNT * RECORDS_PER_SHARD);
     assertThat(primary.measureCheckpointBytes()).isLessThan(RECORD_BYTES);
   }
@@ -84,102 +72,23 @@ class FollowerCreditTest {
   /** A shard without a majority must not stop the other shards of its session for good. */
   @Test
   void creditOfUncommittedRecordsReturnsAfterTenSeconds() {
-    advanceTime(Duration.ofSeconds(19));
+    network.advanceTime(Duration.ofSeconds(19));
 
     assertThat(primary.measureCheckpointBytes()).isBetween(2 * WINDOW_BYTES, WINDOW_BYTES * 5 / 2);
   }
 
-  private void advanceTime(Duration duration) {
-    for (long endNanos = nowNanos + duration.toNanos(); nowNanos < endNanos; ) {
-      nowNanos += ReplicationNode.TICK_INTERVAL.toNanos();
-      nodes.values().forEach(node -> node.replication.tick());
-      do {
-        while (!deliveries.isEmpty()) {
-          deliveries.remove().run();
-        }
-        nodes.values().forEach(TestNode::flushAndSync);
-      } while (!deliveries.isEmpty());
-    }
-  }
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWithAFullDiskTakesNoRecordsUntilSpaceIsFreed(boolean isPrimary) {
+    TestNetwork.TestNode node = isPrimary ? primary : backup;
+    backup.isDiskStalled = false;
+    node.isDiskFull = true;
+    network.advanceTime(Duration.ofSeconds(30));
+    // The probe that carries the revocation is answered first.
+    assertThat(node.appliedCount * RECORD_BYTES).isLessThan(WINDOW_BYTES * 5 / 4);
 
-  /** A node whose address is its name, on a network without delay. */
-  private final class TestNode {
-    final String name;
-    final ReplicationNode replication;
-    boolean isDiskStalled;
-    int appliedCount;
-    private int lastFrameBytes;
-    private long lastTicket;
-
-    TestNode(String name) {
-      this.name = name;
-      replication = new ReplicationNode(name, 1, SETTINGS, createHost(ReplicationHost.class));
-      nodes.put(name, this);
-    }
-
-    void joinCluster(String cluster, IndexInfo.Builder index, ShardPlacement.Builder placement) {
-      var registration =
-          MetadataDelta.newBuilder()
-              .setVersion(1)
-              .setCluster(ClusterInfo.newBuilder().setName(cluster).setUuid(cluster));
-      for (String voter : placement.getVotersList()) {
-        registration.addNodes(NodeInfo.newBuilder().setName(voter).setTransportAddress(voter));
-      }
-      ClusterState state = ClusterState.EMPTY.apply(registration.build());
-      replication.onStateChanged(state, registration.build(), CopyStatus.NEVER);
-      var creation = MetadataDelta.newBuilder().setVersion(2).addIndices(index);
-      placement.setTerm(1).setPrimary(placement.getVoters(0));
-      IntStream.range(0, SHARD_COUNT)
-          .forEach(shard -> creation.addShards(placement.setKey(new ShardId(1, shard).toKey())));
-      replication.onStateChanged(state.apply(creation.build()), creation.build(), CopyStatus.NEVER);
-    }
-
-    void flushAndSync() {
-      replication.flush();
-      if (!isDiskStalled) {
-        replication.onDurable(lastTicket);
-        replication.flush();
-      }
-    }
-
-    /** A checkpoint repeats the records that the node holds and has not committed. */
-    int measureCheckpointBytes() {
-      replication.writeCheckpoint();
-      return lastFrameBytes;
-    }
-
-    /** Each host has its own status, which matters for a {@link CopyHost}. */
-    private <T> T createHost(Class<T> type) {
-      var status = new CopyStatus();
-      return type.cast(
-          Proxy.newProxyInstance(
-              type.getClassLoader(),
-              new Class<?>[] {type},
-              (_, method, arguments) -> handleCall(method, arguments, status)));
-    }
-
-    private Object handleCall(Method method, Object[] arguments, CopyStatus status) {
-      return switch (method.getName()) {
-        case "getNanoTime" -> nowNanos;
-        case "getWallTimeMillis", "getCopyId", "getAppliedEnd" -> 0L;
-        case "hasWriteLease" -> true;
-        case "isCongested", "isIdle", "isDiskFull" -> false;
-        case "getStatus" -> status;
-        case "createCopy" -> createHost(CopyHost.class);
-        case "apply" -> appliedCount += ((RecordBatch) arguments[0]).operationCount();
-        case "writeLog" -> {
-          lastFrameBytes = ((byte[]) arguments[0]).length;
-          lastTicket = (long) arguments[1];
-          yield null;
-        }
-        case "send" -> {
-          var sender = new Sender(name, name, (boolean) arguments[1], FollowScope.UNLIMITED);
-          ReplicationNode receiver = nodes.get((String) arguments[0]).replication;
-          yield deliveries.add(() -> receiver.onFrame(sender, (byte[]) arguments[2]));
-        }
-        case "report", "onEvent", "startWrites", "acknowledgeWrites" -> null;
-        default -> throw new UnsupportedOperationException(method.getName());
-      };
-    }
+    node.isDiskFull = false;
+    network.advanceTime(Duration.ofSeconds(30));
+    assertThat(node.appliedCount).isEqualTo(SHARD_COUNT * RECORDS_PER_SHARD);
   }
 }

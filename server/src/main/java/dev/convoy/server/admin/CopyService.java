@@ -86,7 +86,7 @@ final class CopyService implements Transport.RequestHandler {
         switch (operation) {
           case READ_STATE, READ_CHECKPOINT, READ_STATISTICS ->
               CompletableFuture.completedFuture(copy);
-          case WAIT_UNTIL_APPLIED -> copy.waitUntilApplied(target.getArgument(), APPLY_TIMEOUT);
+          case WAIT_UNTIL_APPLIED -> copy.refresh(target.getArgument(), APPLY_TIMEOUT);
           case FLUSH -> copy.flush();
           case FORCE_MERGE -> copy.forceMerge(Math.toIntExact(target.getArgument()));
           case UNRECOGNIZED -> throw ConvoyException.illegalArgument("unknown copy operation");

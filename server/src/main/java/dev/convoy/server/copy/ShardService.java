@@ -81,6 +81,11 @@ public interface ShardService {
     /** Completes once the applied end reaches {@code end}, or fails with 503 on a timeout. */
     CompletableFuture<@Nullable Void> waitUntilApplied(long end, Duration timeout);
 
+    /** Completes once no read of this copy can miss an operation below {@code end}. */
+    default CompletableFuture<@Nullable Void> refresh(long end, Duration timeout) {
+      return waitUntilApplied(end, timeout);
+    }
+
     /** Keeps a recovering copy from starting below {@code end}, which a refresh has promised. */
     void deferReadsUntil(long end);
 

@@ -7,7 +7,6 @@ import dev.convoy.model.ShardId;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.CopyStatus;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -41,14 +40,13 @@ final class CopyHostAdapter implements CopyHost {
 
   static CopyHost publishEmptyCopy(ShardContext context, ShardId shardId, long copyId) {
     Path path = context.directory.getCopyDirectory(shardId, copyId);
-    try {
-      return publish(
-          context,
-          new HostedCopy(
-              context, shardId, copyId, ShardEngine.open(path, shardId, context.engineResources)));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    return publish(
+        context,
+        new HostedCopy(
+            context,
+            shardId,
+            copyId,
+            ShardEngine.createEmpty(path, shardId, context.engineResources)));
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.server.copy.Corruption;
 import dev.convoy.server.copy.ShardService;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,6 +55,7 @@ final class CopyMaintenance {
   private volatile boolean isSearchExpected = true;
   private volatile boolean isWarmingUp;
   private volatile boolean isPreloaded;
+  private volatile boolean hasCorruptFile;
   // Confined to the protocol loop.
   private long lastAppliedEnd;
   private long lastWriteNanos = System.nanoTime();
@@ -219,7 +221,7 @@ final class CopyMaintenance {
   private boolean isUploadDue(boolean idle) {
     ShardPlacement placement = findPlacement();
     // A pending merge is about to replace files.
-    if (placement == null || (idle && (merging.get() || mergeAtNanos != null))) {
+    if (placement == null || hasCorruptFile || (idle && (merging.get() || mergeAtNanos != null))) {
       return false;
     }
     long storedEnd = placement.getCommit().getEnd();
@@ -264,6 +266,7 @@ final class CopyMaintenance {
   private void handleUploadFailure(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof ShardReadException localFailure) {
+        hasCorruptFile = Corruption.isCauseOf(localFailure);
         copy.reportFailure(localFailure.getFailure());
         return;
       }

@@ -157,8 +157,7 @@ final class CopyRebuild implements RebuildHost {
             context.flushers,
             () -> {
               try {
-                previous.getIndex().getLineage();
-                return HighWaterMarks.EMPTY;
+                return previous.getIndex().getLineage().getMarks();
               } catch (IOException | RuntimeException | InternalError failure) {
                 previous.reportFailure(failure);
                 throw failure;
@@ -202,7 +201,7 @@ final class CopyRebuild implements RebuildHost {
   private StagedCommit openStagedCommit(Path directory) throws IOException {
     try (ShardIndex index = context.openIndex(directory, shardId)) {
       return new StagedCommit(
-          DiskRecovery.readFlushedCopy(shardId, copyId, index), HighWaterMarks.EMPTY);
+          DiskRecovery.readFlushedCopy(shardId, copyId, index), index.getLineage().getMarks());
     }
   }
 

@@ -7,6 +7,7 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.write.RetryDetector;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.copy.ShardService;
@@ -197,6 +198,16 @@ final class HostedCopy implements ShardService.LocalCopy {
   @Override
   public CompletableFuture<@Nullable Void> waitUntilApplied(long end, Duration timeout) {
     return applier.waitUntilApplied(end, timeout);
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> refresh(long end, Duration timeout) {
+    if (!context.diskSpace.isExhausted()) {
+      return waitUntilApplied(end, timeout);
+    }
+    // No records arrive, so the copy leaves reads to the others.
+    deferReadsUntil(end);
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

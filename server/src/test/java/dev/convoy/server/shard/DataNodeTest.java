@@ -17,6 +17,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.ScriptedMetadata;
@@ -26,10 +27,14 @@ import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.TestRuntime;
+import dev.convoy.server.store.CommitStore;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,10 +47,16 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.zip.CRC32C;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataNodeTest {
   private static final ShardId SHARD_ID = new ShardId(1, 0);
@@ -54,6 +65,8 @@ class DataNodeTest {
   private final ScriptedMetadata metadata = new ScriptedMetadata();
   private final Map<String, MonitorRegistry> monitors = new HashMap<>();
   private final Deque<Closeable> components = new ArrayDeque<>();
+
+  private CommitStore commitStore;
 
   @AfterEach
   void closeComponents() throws IOException {
@@ -202,6 +215,62 @@ class DataNodeTest {
         .hasMessageContaining("no majority");
   }
 
+  /** The store's own verification is bypassed, as by damage after it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void downloadThatCannotBeOpenedReplacesNothing(boolean hasValidChecksum, @TempDir Path directory)
+      throws IOException {
+    var content = new AtomicReference<byte[]>();
+    var fileName = new AtomicReference<Path>();
+    var downloadCount = new AtomicInteger();
+    commitStore =
+        (CommitStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {CommitStore.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("download")) {
+                    Files.write(
+                        Files.createDirectories((Path) arguments[1]).resolve(fileName.get()),
+                        content.get());
+                    downloadCount.incrementAndGet();
+                  }
+                  return CompletableFuture.completedFuture(StoredCommit.getDefaultInstance());
+                });
+    LocalCopy primary = startShard(directory).getFirst().findCopy(SHARD_ID);
+    commitWrite(primary, WriteItem.Type.CREATE, "{}");
+    Path segment = flushAndUnmap(primary);
+    fileName.set(segment.getFileName());
+    content.set(raiseSegmentVersion(Files.readAllBytes(segment), hasValidChecksum));
+    DataNode learner = startNode("c", directory);
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .addShards(
+                metadata.getState().shards().get(SHARD_ID).toBuilder()
+                    .addLearners("c")
+                    .setCommit(StoredCommit.newBuilder().setEnd(1))));
+
+    await().atMost(TIMEOUT).until(() -> downloadCount.get() > 1);
+    assertThat(directory.resolve("c/shards")).isEmptyDirectory();
+
+    content.set(Files.readAllBytes(segment));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> learner.findCopy(SHARD_ID).getState() == ShardService.State.STARTED);
+  }
+
+  private static byte[] raiseSegmentVersion(byte[] bytes, boolean updatesChecksum) {
+    ByteBuffer footer =
+        ByteBuffer.wrap(bytes).slice(bytes.length - 16, 16).order(ByteOrder.LITTLE_ENDIAN);
+    footer.putInt(4, 99);
+    if (updatesChecksum) {
+      var checksum = new CRC32C();
+      checksum.update(bytes, footer.getInt(0), bytes.length - Integer.BYTES - footer.getInt(0));
+      footer.putInt(12, (int) checksum.getValue());
+    }
+    return bytes;
+  }
+
   /** Leaves a copy of one operation as the limit on mappings does, and returns its only file. */
   private static Path flushAndUnmap(LocalCopy copy) throws IOException {
     copy.waitUntilApplied(1, TIMEOUT).join();
@@ -293,7 +362,7 @@ class DataNodeTest {
             config,
             transport,
             metadata,
-            null,
+            commitStore,
             TestRuntime.createBudgets(),
             TestRuntime.createExecutors(),
             monitors.computeIfAbsent(name, _ -> new MonitorRegistry("home", name)));

@@ -4,6 +4,7 @@ import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Map;
@@ -17,6 +18,40 @@ class CorruptTailTest extends FaultScenario {
 
   @Test
   void unreadableTailStaysIncompleteUntilItsLossIsAccepted() throws Exception {
+    RestClient home = cluster.getClient("home");
+    RestClient east = cluster.getClient("east");
+    control.kill("home-store");
+    failOverWithCorruptTail();
+    control.start("home-store");
+    Path log = cluster.getDataDirectory("east-0").resolveSibling("output.log");
+    waitUntilAsserted(() -> assertThat(log).content().contains("/_failover/accept_loss"));
+    assertThat(east.get("/_failover").required("incomplete_indices").asInt()).isOne();
+
+    east.post("/_failover/accept_loss", null);
+
+    cluster.waitUntilConverged("parcels");
+    waitUntilAsserted(
+        () ->
+            assertThat(home.get("/parcels/_search?max_staleness=5s").findValuesAsString("_id"))
+                .containsExactlyInAnyOrder("shared", "new"));
+    assertThat(east.get("/_failover").required("unreconciled_shards")).isEmpty();
+  }
+
+  @Test
+  void corruptTailIsRecoveredFromItsRegionsStore() throws Exception {
+    failOverWithCorruptTail();
+    cluster.waitUntilConverged("parcels");
+    waitUntilAsserted(
+        () ->
+            assertThat(
+                    cluster
+                        .getClient("home")
+                        .get("/parcels/_search?max_staleness=5s")
+                        .findValuesAsString("_id"))
+                .containsExactlyInAnyOrder("shared", "tail", "new"));
+  }
+
+  private void failOverWithCorruptTail() throws IOException {
     RestClient home = cluster.getClient("home");
     RestClient east = cluster.getClient("east");
     // Without indexed fields, the middle of the segment file is the tail's history.
@@ -35,17 +70,5 @@ class CorruptTailTest extends FaultScenario {
 
     control.start("home-0");
     control.heal();
-    Path log = cluster.getDataDirectory("east-0").resolveSibling("output.log");
-    waitUntilAsserted(() -> assertThat(log).content().contains("/_failover/accept_loss"));
-    assertThat(east.get("/_failover").required("incomplete_indices").asInt()).isOne();
-
-    east.post("/_failover/accept_loss", null);
-
-    cluster.waitUntilConverged("parcels");
-    waitUntilAsserted(
-        () ->
-            assertThat(home.get("/parcels/_search?max_staleness=5s").findValuesAsString("_id"))
-                .containsExactlyInAnyOrder("shared", "new"));
-    assertThat(east.get("/_failover").required("unreconciled_shards")).isEmpty();
   }
 }

@@ -1,0 +1,85 @@
+package dev.convoy.protocol.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.FollowInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.ShardPlacement;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class CopyReplacementTest {
+  private static final ShardId SHARD_ID = new ShardId(1, 0);
+
+  private final TestNetwork network = new TestNetwork(ReplicationSettings.DEFAULT);
+
+  @Test
+  void followerOfARestoredLeaderKeepsItsCopyUntilAReplacementCoversItsMarks() {
+    startLeader().replication.append(SHARD_ID, createRecord(0));
+    TestNetwork.TestNode follower = network.addNode("follower");
+    follower.joinCluster(
+        "east",
+        createIndex().setFollow(FollowInfo.newBuilder().setRemoteCluster("home")),
+        ShardPlacement.newBuilder()
+            .addVoters("follower")
+            .setUpstream(
+                RemoteShard.newBuilder().setCluster("home").setTransportAddress("leader")));
+    network.advanceTime(Duration.ofSeconds(1));
+    follower.ownMarks = HighWaterMarks.EMPTY.raise(new Branch(1, 1), 1);
+
+    startLeader();
+    network.advanceTime(Duration.ofMinutes(1));
+    assertThat(follower.deletedCopyCount).isZero();
+    assertThat(follower.events)
+        .as("attempts with backoff")
+        .filteredOn(event -> event.type() == ReplicationEvent.Type.REBUILD_FAILURE)
+        .hasSizeBetween(5, 12);
+
+    follower.stagedMarks = follower.ownMarks;
+    network.advanceTime(Duration.ofSeconds(10));
+    assertThat(follower.deletedCopyCount).isOne();
+  }
+
+  @Test
+  void violatedInvariantSetsOnlyThatCopyAside() {
+    TestNetwork.TestNode leader = startLeader();
+
+    leader.replication.append(SHARD_ID, createRecord(5));
+    leader.replication.append(new ShardId(1, 1), createRecord(0));
+    network.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(leader.events)
+        .map(ReplicationEvent::type)
+        .containsSubsequence(
+            ReplicationEvent.Type.INVARIANT_VIOLATION,
+            ReplicationEvent.Type.DAMAGE,
+            ReplicationEvent.Type.RESIGNATION);
+    assertThat(leader.deletedCopyCount).isZero();
+    assertThat(leader.replication.listDamagedCopies())
+        .map(DamagedCopy::shardId)
+        .containsExactly(SHARD_ID);
+    assertThat(leader.appliedCount).isOne();
+  }
+
+  private TestNetwork.TestNode startLeader() {
+    TestNetwork.TestNode leader = network.addNode("leader");
+    leader.joinCluster("home", createIndex(), ShardPlacement.newBuilder().addVoters("leader"));
+    network.advanceTime(Duration.ofSeconds(1));
+    return leader;
+  }
+
+  private static IndexInfo.Builder createIndex() {
+    return IndexInfo.newBuilder().setUuid(1).setName("events").setShardCount(2);
+  }
+
+  private static RecordBatch createRecord(long seqNo) {
+    return RecordBatch.ofRecord(seqNo, 1, 1, 1, new RequestId(1, seqNo), new ByteWriter(0));
+  }
+}

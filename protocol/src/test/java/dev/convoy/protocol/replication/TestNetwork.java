@@ -1,0 +1,168 @@
+package dev.convoy.protocol.replication;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.FollowScope;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.IntStream;
+
+/**
+ * Real {@link ReplicationNode}s whose hosts do no I/O. They hold the shards of the index with UUID
+ * 1.
+ */
+final class TestNetwork {
+
+  private final Map<String, TestNode> nodes = new LinkedHashMap<>();
+  private final Queue<Runnable> deliveries = new ArrayDeque<>();
+  private final ReplicationSettings settings;
+  private long nowNanos;
+
+  TestNetwork(ReplicationSettings settings) {
+    this.settings = settings;
+  }
+
+  TestNode addNode(String name) {
+    return new TestNode(name);
+  }
+
+  void advanceTime(Duration duration) {
+    for (long endNanos = nowNanos + duration.toNanos(); nowNanos < endNanos; ) {
+      nowNanos += ReplicationNode.TICK_INTERVAL.toNanos();
+      nodes.values().forEach(node -> node.replication.tick());
+      do {
+        while (!deliveries.isEmpty()) {
+          deliveries.remove().run();
+        }
+        nodes.values().forEach(TestNode::flushAndSync);
+      } while (!deliveries.isEmpty());
+    }
+  }
+
+  /** A node whose address is its name, on a network without delay. */
+  final class TestNode {
+    final String name;
+    final ReplicationNode replication;
+    final List<ReplicationEvent> events = new ArrayList<>();
+    boolean isDiskStalled;
+    boolean isDiskFull;
+    int deletedCopyCount;
+
+    /** The marks of a copy that is rebuilt, and those of its replacement. */
+    HighWaterMarks ownMarks = HighWaterMarks.EMPTY;
+
+    HighWaterMarks stagedMarks = HighWaterMarks.EMPTY;
+    int appliedCount;
+    private int lastFrameBytes;
+    private long lastTicket;
+
+    TestNode(String name) {
+      this.name = name;
+      replication = new ReplicationNode(name, 1, settings, createHost(ReplicationHost.class));
+      nodes.put(name, this);
+    }
+
+    void joinCluster(String cluster, IndexInfo.Builder index, ShardPlacement.Builder placement) {
+      var registration =
+          MetadataDelta.newBuilder()
+              .setVersion(1)
+              .setCluster(
+                  ClusterInfo.newBuilder()
+                      .setName(cluster)
+                      .setUuid(cluster)
+                      .setFeatureLevel(FeatureLevel.LATEST.getNumber()));
+      for (String voter : placement.getVotersList()) {
+        registration.addNodes(NodeInfo.newBuilder().setName(voter).setTransportAddress(voter));
+      }
+      ClusterState state = ClusterState.EMPTY.apply(registration.build());
+      replication.onStateChanged(state, registration.build(), CopyStatus.NEVER);
+      var creation = MetadataDelta.newBuilder().setVersion(2).addIndices(index);
+      placement.setTerm(1).setPrimary(placement.getVoters(0));
+      IntStream.range(0, index.getShardCount())
+          .forEach(shard -> creation.addShards(placement.setKey(new ShardId(1, shard).toKey())));
+      replication.onStateChanged(state.apply(creation.build()), creation.build(), CopyStatus.NEVER);
+    }
+
+    void flushAndSync() {
+      replication.flush();
+      if (!isDiskStalled) {
+        replication.onDurable(lastTicket);
+        replication.flush();
+      }
+    }
+
+    /** A checkpoint repeats the records that the node holds and has not committed. */
+    int measureCheckpointBytes() {
+      replication.writeCheckpoint();
+      return lastFrameBytes;
+    }
+
+    /** Each host has its own status, which matters for a {@link CopyHost}. */
+    private <T> T createHost(Class<T> type) {
+      var status = new CopyStatus();
+      return type.cast(
+          Proxy.newProxyInstance(
+              type.getClassLoader(),
+              new Class<?>[] {type},
+              (_, method, arguments) -> handleCall(method, arguments, status)));
+    }
+
+    @SuppressWarnings("unchecked")
+    private boolean completeStep(Object[] arguments, Object result) {
+      return deliveries.add(
+          () -> ((RebuildHost.Callback<Object>) arguments[arguments.length - 1]).onSuccess(result));
+    }
+
+    private Object handleCall(Method method, Object[] arguments, CopyStatus status) {
+      return switch (method.getName()) {
+        case "getNanoTime" -> nowNanos;
+        case "getWallTimeMillis", "getCopyId", "getAppliedEnd", "getFlushedEnd" -> 0L;
+        case "hasWriteLease" -> true;
+        case "isCongested", "isIdle" -> false;
+        case "isDiskFull" -> isDiskFull;
+        case "onEvent" -> events.add((ReplicationEvent) arguments[0]);
+        case "delete" -> deletedCopyCount++;
+        case "createRebuildHost" -> createHost(RebuildHost.class);
+        case "storeSharedPrefix" -> completeStep(arguments, true);
+        case "stageStoredCommit" ->
+            completeStep(
+                arguments,
+                new RebuildHost.StagedCommit(
+                    new RecoveredCopy(new ShardId(1, 0), 0, 0, 0), stagedMarks));
+        case "readReplacedMarks" -> completeStep(arguments, ownMarks);
+        case "install" -> completeStep(arguments, createHost(CopyHost.class));
+        case "getStatus" -> status;
+        case "createCopy" -> createHost(CopyHost.class);
+        case "apply" -> appliedCount += ((RecordBatch) arguments[0]).operationCount();
+        case "writeLog" -> {
+          lastFrameBytes = ((byte[]) arguments[0]).length;
+          lastTicket = (long) arguments[1];
+          yield null;
+        }
+        case "send" -> {
+          var sender = new Sender(name, name, (boolean) arguments[1], FollowScope.UNLIMITED);
+          ReplicationNode receiver = nodes.get((String) arguments[0]).replication;
+          yield deliveries.add(() -> receiver.onFrame(sender, (byte[]) arguments[2]));
+        }
+        case "report", "close", "setAside", "stopWrites", "startWrites", "acknowledgeWrites" ->
+            null;
+        default -> throw new UnsupportedOperationException(method.getName());
+      };
+    }
+  }
+}
