@@ -17,6 +17,10 @@ import java.util.Set;
 /** Checks every cluster state that any region commits. */
 final class CatalogChecker {
   final CatalogChangeChecker changes = new CatalogChangeChecker();
+
+  /** The indices that a region created before it joined. They are local until it offers them. */
+  final Set<Long> indicesOfJoiners = new HashSet<>();
+
   private final Set<List<Long>> leaderOrders = new HashSet<>();
   private final Map<Long, String> leadersByEpoch = new HashMap<>();
   private final IdentityHashMap<ClusterState, Integer> versionTags = new IdentityHashMap<>();
@@ -60,10 +64,11 @@ final class CatalogChecker {
   }
 
   /** Only an old generation may get its role late, and a former leader is fenced until then. */
-  private static boolean isUsable(ClusterState state, long uuid) {
+  private boolean isUsable(ClusterState state, long uuid) {
     IndexInfo index = state.indices().get(uuid);
     return index != null
         && (index.hasFollow() != Leadership.isLeader(state.cluster())
+            || (!index.hasFollow() && indicesOfJoiners.contains(uuid))
             || (RoleChanges.isPending(state.cluster())
                 && index.getRolledOverMillis() != 0
                 && (index.hasFollow() || Leadership.isFenced(state.cluster()))))

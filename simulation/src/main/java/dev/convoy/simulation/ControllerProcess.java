@@ -8,11 +8,13 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.failover.LeadershipConfirmation;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ final class ControllerProcess {
   final FailoverHost failover;
   final CatalogHost catalog;
   private final World world;
+  private final boolean isBoot;
   private final LeadershipConfirmation confirmation = new LeadershipConfirmation(RAFT_TERM);
   private final long startNanos;
   private final Map<Long, Long> heartbeatNanosBySession = new HashMap<>();
@@ -64,7 +67,22 @@ final class ControllerProcess {
             region.getState(),
             (current, update, _, _) -> SimulatedMappings.mergeJson(current, update),
             world.scheduler.random.split());
+    this.isBoot = isBoot;
+    region.controllerLoops.add(loop);
+    if (region.getState().version() == 0
+        && world.scenario.faults().contains(Scenario.Fault.UPGRADE)) {
+      controller.update(
+          loop.getWallTimeMillis(),
+          transaction -> transaction.updateCluster(ClusterInfo.Builder::clearFeatureLevel));
+    }
     failover = new FailoverHost(this, isBoot);
+    if (!region.restoredUuid.isEmpty()) {
+      controller.execute(
+          Command.newBuilder()
+              .setCheckBoot(Boots.createRestoreEvidence(region.restoredUuid))
+              .build(),
+          loop.getWallTimeMillis());
+    }
     catalog = new CatalogHost(this);
     loop.scheduleRepeatedly(TICK_NANOS, () -> submitTask(this::runMaintenance));
   }
@@ -98,6 +116,9 @@ final class ControllerProcess {
                     : batchReceipts.computeIfAbsent(
                         commandId, _ -> controller.execute(command, loop.getWallTimeMillis()));
             recordHeartbeat(result.getSessionId());
+            if (command.hasAcceptLoss()) {
+              world.exemptions.recordAcceptedLoss(region);
+            }
             runAfterCommit(() -> callback.accept(result));
           } catch (ConvoyException refusal) {
             world.scheduler.trace(loop.host, () -> "refused: " + refusal.getMessage());
@@ -138,6 +159,10 @@ final class ControllerProcess {
         .createStatus(
             committedState, getConfirmedAtNanos(), catalog.getMirroredAtNanos(), loop.getNanoTime())
         .build();
+  }
+
+  boolean hasRecordedBoot() {
+    return !isBoot || failover.getAuthority().isBootRecorded();
   }
 
   boolean isDeposed() {
@@ -222,6 +247,10 @@ final class ControllerProcess {
                       delta.getCluster().getLeader()));
     }
     region.metadata.append(delta);
+    if (!world.hasJoined(region)) {
+      delta.getIndicesList().forEach(index -> world.catalogs.indicesOfJoiners.add(index.getUuid()));
+    }
+    world.exemptions.recordCommit(region, committedState.cluster(), region.getState().cluster());
     world.scheduler.trace(loop.host, () -> formatDelta(delta));
     if (delta.hasCluster()
         || delta.getStreamsCount() + delta.getIndicesCount() + delta.getRemovedShardsCount() > 0) {

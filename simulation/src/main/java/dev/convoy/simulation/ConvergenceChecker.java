@@ -6,6 +6,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.VoterCounts;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.ConflictErasure;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,15 +77,18 @@ record ConvergenceChecker(World world) {
    */
   void checkAcknowledgedWrites() {
     world.catalogs.changes.checkConvergedRegions(world);
+    Predicate<History> isRequired = write -> !world.exemptions.isDestroyed(write);
+    world.histories.checkListsShards(
+        Invariant.ACKNOWLEDGED_WRITES_SURVIVE,
+        world.findLeader().getState(),
+        isRequired,
+        Long.MAX_VALUE);
     for (ShardId shardId : world.histories.getWrittenShards()) {
-      Optional<SimulatedCopy> primary = findLeaderPrimary(shardId);
-      Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
-          primary.isPresent(), () -> "the leader lacks " + shardId);
-      world.histories.checkHoldsWrites(
-          Invariant.ACKNOWLEDGED_WRITES_SURVIVE,
-          primary.orElseThrow(),
-          0,
-          world.scheduler.getNowNanos() + 1);
+      findLeaderPrimary(shardId)
+          .ifPresent(
+              primary ->
+                  world.histories.checkHoldsWrites(
+                      Invariant.ACKNOWLEDGED_WRITES_SURVIVE, primary, isRequired, Long.MAX_VALUE));
     }
     eraseConflicts();
     world.documents.checkDocuments(
@@ -121,7 +126,9 @@ record ConvergenceChecker(World world) {
                 placement.getVotersList().stream(), placement.getSearchReplicasList().stream())
             .toList()) {
       SimulatedCopy copy = region.findCopy(node, shardId);
-      if (copy == null || !copy.isStarted() || copy.getIndex().getIncomplete()) {
+      if (copy == null
+          || !copy.isStarted()
+          || Completeness.mayLackWrites(copy.node.getState().cluster(), copy.getIndex())) {
         return Optional.of("a copy is not started or is incomplete: " + node + "/" + shardId);
       }
       if (!expected.equals(Optional.of(copy.getApplied()))) {
@@ -163,6 +170,8 @@ record ConvergenceChecker(World world) {
     return !CatalogWorkload.DELETABLE_NAMES.stream()
             .anyMatch(ClusterState.getAccessName(index)::startsWith)
         && !index.getStream().equals(RetentionWorkload.STREAM)
+        && ClusterState.isVisible(index)
+        && !index.getName().contains("-recovered-")
         && (stream == null || stream.getIndexUuidsList().getLast() == uuid);
   }
 }

@@ -22,6 +22,7 @@ final class FaultInjector {
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Operator operator;
+  private final RegionFaultInjector regionFaults;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private final DiskFaultInjector diskFaults;
 
@@ -31,22 +32,27 @@ final class FaultInjector {
     scheduler = world.scheduler;
     random = scheduler.random;
     diskFaults = new DiskFaultInjector(world, this::scheduleRepair);
+    regionFaults = new RegionFaultInjector(world, operator, this::scheduleRepair);
   }
 
   /** Runs the fault phase, and then ends every fault. */
   void runFaultPhase() {
     Scenario scenario = world.scenario;
     // Faults interact only within a cluster, so most of them hit one region.
-    List<Region> replicatedRegions =
-        world.regions.stream().filter(region -> region.machines.size() > 1).toList();
-    Region focus = scheduler.sampleElement(replicatedRegions);
+    boolean failsRegions = scenario.failsWholeRegions();
+    List<Region> targets =
+        world.regions.stream()
+            .filter(region -> failsRegions || region.machines.size() > 1)
+            .toList();
+    Region focus = scheduler.sampleElement(targets);
     long endNanos = scheduler.getNowNanos() + scenario.faultPhaseNanos();
     while (scheduler.getNowNanos() < endNanos && !scenario.faults().isEmpty()) {
       Region region =
-          scheduler.sampleBoolean(0.7) ? focus : scheduler.sampleElement(replicatedRegions);
+          !failsRegions && scheduler.sampleBoolean(0.7) ? focus : scheduler.sampleElement(targets);
       Machine machine = selectTarget(region);
       Fault fault = scheduler.sampleElement(scenario.faults());
-      long durationNanos = scheduler.sampleNanos(20 * MILLISECOND, scenario.maxFaultNanos());
+      long durationNanos =
+          scheduler.sampleNanos(failsRegions ? SECOND : 20 * MILLISECOND, scenario.maxFaultNanos());
       scheduler.trace(
           "FAULT", () -> "%s on %s for %.3f s".formatted(fault, machine, durationNanos / 1e9));
       world.countEvent("faults");
@@ -160,10 +166,22 @@ final class FaultInjector {
       case ROLLOVER -> operator.rollOverStreams();
       case REGION_OUTAGE -> injectRegionOutage(region, durationNanos);
       case PROMOTION -> {
-        if (world.scenario.hasFailoverGroup()) {
-          scheduler.sampleElement(world.regions).getController().failover.requestPromotion(false);
+        Region candidate = scheduler.sampleElement(world.regions);
+        if ((world.scenario.hasFailoverGroup() || world.scenario.failsWholeRegions())
+            && world.hasJoined(candidate)) {
+          candidate.getController().failover.requestPromotion(false);
         }
       }
+      case REGION_PARTITION -> regionFaults.partitionRegions();
+      case SPLIT_CONTROLLERS -> regionFaults.splitControllers(durationNanos);
+      case REGION_RESTART -> regionFaults.restart(region, durationNanos);
+      case REGION_BACKUP -> regionFaults.backUp(region);
+      case REGION_RESTORE -> regionFaults.restore(region, durationNanos);
+      case EMPTY_REGION, WRITES_BEFORE_JOIN ->
+          regionFaults.bootEmpty(region, fault == Fault.WRITES_BEFORE_JOIN, durationNanos);
+      case FORCED_PROMOTION -> regionFaults.forcePromotion(region);
+      case ACCEPTED_LOSS -> Runbook.acceptLoss(world);
+      case UPGRADE -> Runbook.raiseFeatureLevel(world);
     }
   }
 

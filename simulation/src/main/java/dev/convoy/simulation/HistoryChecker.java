@@ -6,10 +6,14 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.Epochs;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.controller.Leadership;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Knows every record and acknowledgement in true time, and checks the copies against them. */
 final class HistoryChecker {
@@ -90,54 +96,77 @@ final class HistoryChecker {
    */
   void recordAcknowledged(SimulatedCopy copy, History history) {
     recordCommitted(copy, history);
-    Invariant.SINGLE_WRITABLE_REGION.check(
-        !recordsCommittedLate.contains(getPosition(copy.shardId, history)),
-        () ->
-            "%s acknowledges %s after a write of epoch %d".formatted(copy, history, writableEpoch));
-    writableEpoch = Math.max(writableEpoch, history.branch.epoch());
+    copy.node.world.exemptions.recordAcknowledged(copy, history);
+    if (holdsGroupLease(copy.node)) {
+      checkSingleWriter(copy, history);
+    }
     acknowledgements
         .computeIfAbsent(copy.shardId, _ -> new TreeMap<>())
         .computeIfAbsent(history.branch, _ -> new TreeMap<>())
         .put(scheduler.getNowNanos(), history);
   }
 
-  /** Requires {@code copy} to hold the writes of {@code minEpoch} or later from before a time. */
-  void checkHoldsWrites(Invariant invariant, SimulatedCopy copy, long minEpoch, long beforeNanos) {
-    History history = copy.getApplied();
+  /** Requires {@code copy} to hold the selected writes that were acknowledged before a time. */
+  void checkHoldsWrites(
+      Invariant invariant, SimulatedCopy copy, Predicate<History> isRequired, long beforeNanos) {
+    checkHoldsWrites(invariant, copy, copy.shardId, copy.getApplied(), isRequired, beforeNanos);
+  }
+
+  private void checkHoldsWrites(
+      Invariant invariant,
+      Object holder,
+      ShardId shardId,
+      History contents,
+      Predicate<History> isRequired,
+      long beforeNanos) {
     for (TreeMap<Long, History> byTime :
-        acknowledgements
-            .getOrDefault(copy.shardId, new TreeMap<>())
-            .tailMap(new Branch(minEpoch, 0))
-            .values()) {
-      Map.Entry<Long, History> latest = byTime.lowerEntry(beforeNanos);
-      if (latest != null) {
+        acknowledgements.getOrDefault(shardId, new TreeMap<>()).values()) {
+      for (Map.Entry<Long, History> write :
+          byTime.headMap(beforeNanos, false).reversed().entrySet()) {
+        if (contents.containsWrites(write.getValue())) {
+          break;
+        }
         invariant.check(
-            history.containsWrites(latest.getValue()),
+            !isRequired.test(write.getValue()),
             () ->
                 "%s has %s, which lacks %s, acknowledged at %.6f s (required before %.6f s)"
                     .formatted(
-                        copy,
-                        history,
-                        latest.getValue(),
-                        latest.getKey() / 1e9,
+                        holder,
+                        contents,
+                        write.getValue(),
+                        write.getKey() / 1e9,
                         beforeNanos / 1e9));
       }
     }
   }
 
+  /** Requires {@code state} to list the shard of each selected write from before a time. */
+  void checkListsShards(
+      Invariant invariant, ClusterState state, Predicate<History> isRequired, long beforeNanos) {
+    for (ShardId shardId : acknowledgements.keySet()) {
+      if (!state.shards().containsKey(shardId)) {
+        checkHoldsWrites(
+            invariant,
+            state.cluster().getName() + " without " + shardId,
+            shardId,
+            History.EMPTY,
+            isRequired,
+            beforeNanos);
+      }
+    }
+  }
+
   /**
-   * Requires {@code state} to list every shard that its epoch wrote to before {@code freshAtNanos}.
+   * Returns the last acknowledged write of the first branch that {@code contents} lacks, or null.
    */
-  void checkCatalogFreshness(ClusterState state, long freshAtNanos) {
-    acknowledgements.forEach(
-        (shardId, byBranch) ->
-            Invariant.NO_SILENT_GAP.check(
-                state.shards().containsKey(shardId)
-                    || byBranch.tailMap(new Branch(state.cluster().getEpoch(), 0)).values().stream()
-                        .allMatch(byTime -> byTime.firstKey() >= freshAtNanos),
-                () ->
-                    "the catalog of %s is fresh at %.6f s but lacks %s"
-                        .formatted(state.cluster().getName(), freshAtNanos / 1e9, shardId)));
+  @Nullable History findMissingWrite(ShardId shardId, History contents) {
+    for (TreeMap<Long, History> byTime :
+        acknowledgements.getOrDefault(shardId, new TreeMap<>()).values()) {
+      if (!contents.containsWrites(byTime.lastEntry().getValue())) {
+        return byTime.lastEntry().getValue();
+      }
+    }
+    return null;
   }
 
   boolean isCommitted(ShardId shardId, History history) {
@@ -150,13 +179,11 @@ final class HistoryChecker {
         .anyMatch(byTime -> byTime.lastKey() >= sinceNanos);
   }
 
-  long getAcknowledgedEnd(ShardId shardId, long epoch) {
-    return acknowledgements
-        .getOrDefault(shardId, new TreeMap<>())
-        .subMap(new Branch(epoch, 0), new Branch(epoch + 1, 0))
-        .values()
-        .stream()
-        .mapToLong(byTime -> byTime.lastEntry().getValue().getEnd())
+  long getAcknowledgedEnd(ShardId shardId, Predicate<History> isSelected) {
+    return acknowledgements.getOrDefault(shardId, new TreeMap<>()).values().stream()
+        .map(byTime -> byTime.lastEntry().getValue())
+        .filter(isSelected)
+        .mapToLong(History::getEnd)
         .max()
         .orElse(0);
   }
@@ -165,8 +192,38 @@ final class HistoryChecker {
     return acknowledgements.keySet();
   }
 
+  /**
+   * After a restore an earlier epoch can resume, but only once the later one has lost its lease.
+   */
+  private void checkSingleWriter(SimulatedCopy copy, History history) {
+    World world = copy.node.world;
+    Invariant.SINGLE_WRITABLE_REGION.check(
+        !recordsCommittedLate.contains(getPosition(copy.shardId, history))
+            || (world.exemptions.hasReplacedDisks()
+                && world.regions.stream()
+                    .filter(
+                        region ->
+                            !region.equals(copy.node.machine.region)
+                                && !Leadership.isHandingOver(region.getState().cluster())
+                                && Leadership.isLeader(region.getState().cluster()))
+                    .flatMap(region -> region.machines.stream())
+                    .map(Machine::getProcess)
+                    .noneMatch(node -> node != null && holdsGroupLease(node))),
+        () ->
+            "%s acknowledges %s after a write of epoch %s"
+                .formatted(copy, history, Epochs.format(writableEpoch)));
+    writableEpoch = Math.max(writableEpoch, history.branch.epoch());
+  }
+
+  private static boolean holdsGroupLease(NodeProcess node) {
+    ClusterInfo cluster = node.getState().cluster();
+    return Leadership.hasGroup(cluster) && node.world.hasJoined(cluster) && node.hasWriteLease();
+  }
+
   private void recordCommitted(SimulatedCopy copy, History history) {
     history.committedRegions.add(copy.node.machine.region.name);
+    copy.node.machine.region.committedMarks.merge(
+        copy.shardId, history.marks, HighWaterMarks::union);
     if (history.branch.epoch() < writableEpoch && !isCommitted(copy.shardId, history)) {
       recordsCommittedLate.add(getPosition(copy.shardId, history));
     }

@@ -1,5 +1,6 @@
 package dev.convoy.simulation;
 
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.NodeInfo;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class Machine {
             .setName(host.name)
             .setZone("zone-" + index % 3)
             .setTransportAddress(host.name + ":9300")
+            .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
             .setHoldsData(true)
             .build();
   }

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.protocol.failover.NodeLeaseTracker;
+import dev.convoy.protocol.read.ReadAdmission;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,10 @@ final class MetadataClient {
 
   long getCatalogFreshAtNanos() {
     return tracker.getCatalogFreshAtNanos();
+  }
+
+  ReadAdmission createReadAdmission() {
+    return ReadAdmission.create(tracker, this::getState, loop::getNanoTime);
   }
 
   boolean hasWriteLease() {
@@ -80,6 +85,10 @@ final class MetadataClient {
       long catalogFreshAtNanos = tracker.getCatalogFreshAtNanos();
       state = region.metadata.getState(version);
       tracker.recordState(state, loop.getNanoTime());
+      // Readers see the state before replication does.
+      node.copies
+          .values()
+          .forEach(copy -> node.world.reads.checkCopy(copy, region.metadata.getState(baseVersion)));
       if (state.nodes().getOrDefault(loop.host.name, NodeInfo.getDefaultInstance()).getSessionId()
           != registration.getSessionId()) {
         // The node was removed, or an earlier boot's registration arrived late. It exits and
@@ -141,7 +150,7 @@ final class MetadataClient {
               loop,
               () -> {
                 unansweredHeartbeatCount = 0;
-                tracker.recordStatus(status, sentAtNanos);
+                tracker.recordStatus(status, sentAtNanos, loop.getNanoTime());
                 fetchState(status.getStateVersion());
               });
         });

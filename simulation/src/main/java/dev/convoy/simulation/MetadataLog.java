@@ -18,6 +18,14 @@ final class MetadataLog {
   private final List<ClusterState> states = new ArrayList<>(List.of(ClusterState.EMPTY));
   private final List<MetadataDelta> deltas = new ArrayList<>();
 
+  MetadataLog createSnapshot() {
+    var snapshot = new MetadataLog();
+    snapshot.receipts.putAll(receipts);
+    snapshot.states.addAll(states.subList(1, states.size()));
+    snapshot.deltas.addAll(deltas);
+    return snapshot;
+  }
+
   void append(MetadataDelta delta) {
     deltas.add(delta);
     states.add(getLatestState().apply(delta));

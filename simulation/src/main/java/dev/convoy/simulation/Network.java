@@ -4,13 +4,17 @@ import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 
 /** Delivers messages in order on each link, unless a {@link Disruption} applies to them. */
 final class Network {
   private final Scheduler scheduler;
   private final List<Disruption> disruptions = new ArrayList<>();
+
+  private final Map<String, Integer> stopCounts = new HashMap<>();
 
   /** One direction between two hosts. */
   static final class Link {
@@ -47,12 +51,26 @@ final class Network {
                     && disruption.links.test(source, destination));
   }
 
+  /**
+   * Drops the messages that are on their way to {@code region}, whose connections have all closed.
+   */
+  void resetConnections(String region) {
+    stopCounts.merge(region, 1, Integer::sum);
+  }
+
   /** Sends a reply, which only the process that awaits it can receive. */
   void send(Host source, EventLoop destination, Runnable delivery) {
     send(source, destination.host, () -> destination.execute(delivery));
   }
 
-  void send(Host source, Host destination, Runnable delivery) {
+  void send(Host source, Host destination, Runnable message) {
+    int stopCount = stopCounts.getOrDefault(destination.region, 0);
+    Runnable delivery =
+        () -> {
+          if (stopCounts.getOrDefault(destination.region, 0) == stopCount) {
+            message.run();
+          }
+        };
     long delayNanos =
         scheduler.random.nextLong(MILLISECOND / 5, MILLISECOND)
             + (source.region.equals(destination.region) ? 0 : 40 * MILLISECOND);

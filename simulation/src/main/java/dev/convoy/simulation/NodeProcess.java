@@ -269,8 +269,7 @@ final class NodeProcess implements ReplicationHost {
     copies.values().forEach(SimulatedCopy::tick);
     if (world.scheduler.sampleBoolean(0.05)) {
 
-      world.histories.checkCatalogFreshness(
-          getState(), loop.toTrueNanos(metadata.getCatalogFreshAtNanos()));
+      world.reads.checkCatalog(this);
     }
   }
 

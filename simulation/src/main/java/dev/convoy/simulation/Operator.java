@@ -38,7 +38,7 @@ final class Operator {
   void setUpRegions() {
     world.regions.forEach(region -> region.machines.forEach(Machine::startProcess));
     scheduler.runFor(SECOND / 10);
-    world.regions.forEach(this::configureRegion);
+    world.regions.forEach(region -> configureRegion(region, world.regions.getFirst()));
     new CatalogWorkload(world, PLAIN_INDEX)
         .scheduleChanges(
             () -> world.faultsStarted && !faultsEnded && !world.scenario.faults().isEmpty());
@@ -47,8 +47,12 @@ final class Operator {
       world.retention.startStream(home, () -> !faultsEnded);
     }
 
+    createIndices(home);
+  }
+
+  void createIndices(Region region) {
     putResource(
-        home,
+        region,
         Resource.Kind.INDEX_TEMPLATE,
         """
         {"index_patterns": ["stream-*"], "data_stream": {},
@@ -56,9 +60,9 @@ final class Operator {
         """
             .formatted(world.scenario.retentionLeaseMillis()));
     for (int index = 0; index < world.scenario.streamCount(); index++) {
-      home.submitCommand(Command.newBuilder().setCreateStream("stream-" + index));
+      region.submitCommand(Command.newBuilder().setCreateStream("stream-" + index));
     }
-    home.submitCommand(
+    region.submitCommand(
         Command.newBuilder()
             .setCreateIndex(
                 CreateIndex.newBuilder()
@@ -157,7 +161,8 @@ final class Operator {
     }
   }
 
-  private void configureRegion(Region region) {
+  /** Makes {@code region} follow {@code source}, unless they are the same. */
+  void configureRegion(Region region, Region source) {
     SettingsChange.Builder settings =
         SettingsChange.newBuilder()
             .putUpdated(
@@ -171,13 +176,14 @@ final class Operator {
       }
     }
     region.submitCommand(Command.newBuilder().setUpdateClusterSettings(settings));
-    if (!region.equals(world.regions.getFirst())) {
+    if (!region.equals(source)) {
       putResource(
           region,
           Resource.Kind.AUTO_FOLLOW_PATTERN,
           """
-          {"remote_cluster": "home", "leader_index_patterns": ["*"]}
-          """);
+          {"remote_cluster": "%s", "leader_index_patterns": ["*"]}
+          """
+              .formatted(source.name));
     }
     if (world.scenario.hasFailoverGroup()) {
       region.submitCommand(

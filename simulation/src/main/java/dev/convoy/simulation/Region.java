@@ -1,9 +1,13 @@
 package dev.convoy.simulation;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +17,29 @@ final class Region {
   final World world;
   final String name;
   final List<Machine> machines;
-  final MetadataLog metadata = new MetadataLog();
+
   final ObjectStore store = new ObjectStore();
+  MetadataLog metadata = new MetadataLog();
+
+  /** The writes that have committed on this region's disks, for the checkers. */
+  final Map<ShardId, HighWaterMarks> committedMarks = new HashMap<>();
+
+  /** The disks that are detached while the region runs on empty ones. */
+  @Nullable Disks intactDisks;
+
+  /** The UUID that an operator declares restored when the region boots, or "". */
+  String restoredUuid = "";
+
+  final List<EventLoop> controllerLoops = new ArrayList<>();
+  private int stopCount;
   private ControllerProcess controller;
 
   /** A deposed Raft leader keeps answering until it tries to commit or is killed. */
   private @Nullable ControllerProcess deposedController;
+
+  /** A copy of all that a region has made durable, apart from its object store. */
+  record Disks(
+      MetadataLog metadata, List<Disk> nodeDisks, Map<ShardId, HighWaterMarks> committedMarks) {}
 
   Region(World world, String name, int nodeCount) {
     this.world = world;
@@ -71,13 +92,63 @@ final class Region {
     }
     previous.depose();
     deposedController = previous;
-    world.scheduler.schedule(electionNanos, () -> controller = new ControllerProcess(this, false));
+    int expectedStopCount = stopCount;
+    world.scheduler.schedule(
+        electionNanos,
+        () -> {
+          if (stopCount == expectedStopCount) {
+            controller = new ControllerProcess(this, !previous.hasRecordedBoot());
+          }
+        });
     world.scheduler.schedule(
         deposedLifetimeNanos,
         () -> {
           previous.loop.kill();
           deposedController = null;
         });
+  }
+
+  int getStopCount() {
+    return stopCount;
+  }
+
+  /** Kills every process, including the controllers. */
+  void stop() {
+    stopCount++;
+    if (!controller.isDeposed()) {
+      controller.depose();
+    }
+    controllerLoops.forEach(EventLoop::kill);
+    controllerLoops.clear();
+    machines.forEach(machine -> machine.stopProcess(false));
+    world.network.resetConnections(name);
+  }
+
+  void boot() {
+    controller = new ControllerProcess(this, true);
+    machines.forEach(Machine::startProcess);
+  }
+
+  Disks copyDisks() {
+    return new Disks(
+        metadata.createSnapshot(),
+        machines.stream().map(machine -> machine.disk.createSnapshot()).toList(),
+        Map.copyOf(committedMarks));
+  }
+
+  Disks createEmptyDisks() {
+    return new Disks(new MetadataLog(), machines.stream().map(_ -> new Disk()).toList(), Map.of());
+  }
+
+  /** The region must be stopped. */
+  void installDisks(Disks disks) {
+    metadata = disks.metadata.createSnapshot();
+    for (int index = 0; index < machines.size(); index++) {
+      machines.get(index).disk = disks.nodeDisks.get(index).createSnapshot();
+    }
+    committedMarks.clear();
+    committedMarks.putAll(disks.committedMarks);
+    world.catalogs.changes.recordStart(name, getState().cluster());
   }
 
   @Override

@@ -5,15 +5,16 @@ import static dev.convoy.simulation.Scheduler.SECOND;
 
 import dev.convoy.protocol.replication.ReplicationSettings;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * The parameters of one run.
  *
  * @param nodeCounts the data nodes of each region, home first
- * @param hasFailoverGroup whether the regions elect their leader; otherwise home always leads
+ * @param hasFailoverGroup whether the regions elect their leader; otherwise an operator does
  * @param pausesWrites whether clients write in bursts, between which the copies become idle
  * @param faults a random subset per run, because one kind of fault often masks another
  */
@@ -59,7 +60,30 @@ record Scenario(
     FOLLOW_PAUSE,
     ROLLOVER,
     REGION_OUTAGE,
-    PROMOTION
+    PROMOTION,
+    REGION_PARTITION,
+    SPLIT_CONTROLLERS,
+    REGION_RESTART,
+    REGION_BACKUP,
+    REGION_RESTORE,
+    EMPTY_REGION,
+    WRITES_BEFORE_JOIN,
+    FORCED_PROMOTION,
+    ACCEPTED_LOSS,
+    /** The regions start at the first feature level, and this raises it. */
+    UPGRADE;
+
+    /** Returns the faults of every scenario but the one for whole regions. */
+    static List<Fault> listNodeFaults() {
+      return List.copyOf(EnumSet.range(CRASH, PROMOTION));
+    }
+  }
+
+  /** The seeds that are multiples of this number run {@link #sampleRegionScenario}. */
+  static final int REGION_SEED_INTERVAL = 5;
+
+  boolean failsWholeRegions() {
+    return faults.contains(Fault.REGION_PARTITION);
   }
 
   /** Returns whether wall clocks are wrong from the start, and a stream's generations expire. */
@@ -81,7 +105,7 @@ record Scenario(
     long faultIntervalNanos = scheduler.sampleNanos(100 * MILLISECOND, 2 * SECOND);
     double faultShare = random.nextDouble(0.2, 0.8);
     List<Fault> faults =
-        Arrays.stream(Fault.values()).filter(_ -> scheduler.sampleBoolean(faultShare)).toList();
+        Fault.listNodeFaults().stream().filter(_ -> scheduler.sampleBoolean(faultShare)).toList();
     if (scheduler.sampleBoolean(0.4)) {
       return sampleElectionScenario(scheduler, smallLimits, faults);
     }
@@ -136,6 +160,57 @@ record Scenario(
         15 * SECOND);
   }
 
+  /**
+   * Fails, restores and promotes small regions for two minutes, which allows chains of failovers.
+   */
+  static Scenario sampleRegionScenario(Scheduler scheduler) {
+    boolean hasFailoverGroup = scheduler.sampleBoolean(0.75);
+    List<Fault> faults =
+        new ArrayList<>(
+            List.of(
+                Fault.PAUSE,
+                Fault.CONTROLLER_FAILOVER,
+                Fault.SPLIT_CONTROLLERS,
+                Fault.UNRELIABLE_NETWORK,
+                Fault.FOLLOW_PAUSE,
+                Fault.ROLLOVER,
+                Fault.PROMOTION,
+                Fault.REGION_RESTART,
+                Fault.ACCEPTED_LOSS));
+    faults.removeIf(_ -> scheduler.sampleBoolean(0.6));
+    faults.addAll(List.of(Fault.REGION_PARTITION, Fault.REGION_PARTITION));
+    if (!hasFailoverGroup) {
+      faults.add(Fault.PROMOTION);
+    }
+    // The first feature level promises nothing across restores, or without a group.
+    if (hasFailoverGroup && scheduler.sampleBoolean(0.15)) {
+      faults.add(Fault.UPGRADE);
+    } else {
+      if (scheduler.sampleBoolean(0.5)) {
+        faults.addAll(List.of(Fault.REGION_BACKUP, Fault.REGION_RESTORE));
+      }
+      if (scheduler.sampleBoolean(0.3)) {
+        faults.add(Fault.EMPTY_REGION);
+      }
+      if (scheduler.sampleBoolean(0.15)) {
+        faults.add(Fault.FORCED_PROMOTION);
+      }
+    }
+    return new Scenario(
+        Stream.generate(() -> scheduler.sampleBoolean(0.15) ? 3 : 1).limit(3).toList(),
+        1,
+        hasFailoverGroup,
+        ReplicationSettings.DEFAULT,
+        scheduler.sampleElement(List.of(2_000L, 3_600_000L)),
+        scheduler.sampleNanos(100 * MILLISECOND, SECOND),
+        false,
+        scheduler.sampleNanos(5 * SECOND, 100 * SECOND),
+        faults,
+        scheduler.sampleNanos(3 * SECOND, 12 * SECOND),
+        30 * SECOND,
+        120 * SECOND);
+  }
+
   /** Returns a production-like scenario with 60% of {@code nodeCount} nodes in the home region. */
   static Scenario createLargeScenario(int nodeCount) {
     int followerCount = nodeCount / 5;
@@ -148,7 +223,7 @@ record Scenario(
         MILLISECOND,
         false,
         10 * SECOND,
-        List.of(Fault.values()),
+        Fault.listNodeFaults(),
         SECOND / 2,
         12 * SECOND,
         30 * SECOND);

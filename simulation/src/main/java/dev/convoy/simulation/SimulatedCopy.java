@@ -58,13 +58,10 @@ final class SimulatedCopy implements CopyHost {
     return status.isReadable(applied.getEnd()) && !status.isStale();
   }
 
-  /** Returns the true time as of which a search of this copy would claim to be fresh, or NEVER. */
+  /** Returns the true time as of which this copy is fresh, or NEVER. */
   long getFreshAtTrueNanos() {
     long freshAtNanos = status.getFreshAtNanos(applied.getEnd());
-    // Searches always apply the catalog's bound, but only a change of leader should need it.
-    if (world.catalogs.getPromotionCount() > 0) {
-      freshAtNanos = Math.min(freshAtNanos, node.metadata.getCatalogFreshAtNanos());
-    }
+
     return isStarted() ? node.loop.toTrueNanos(freshAtNanos) : CopyStatus.NEVER;
   }
 
@@ -73,10 +70,7 @@ final class SimulatedCopy implements CopyHost {
   }
 
   void tick() {
-    // An incomplete index tells its readers that it may lack the writes of earlier epochs.
-    long minEpoch = getIndex().getIncomplete() ? node.getState().cluster().getEpoch() : 0;
-    world.histories.checkHoldsWrites(
-        Invariant.NO_SILENT_GAP, this, minEpoch, getFreshAtTrueNanos());
+    world.reads.checkCopy(this, node.getState());
     if (world.scheduler.sampleBoolean(0.1)) {
       node.machine.disk.writeCopy(copyId, shardId, applied);
     }
@@ -91,7 +85,8 @@ final class SimulatedCopy implements CopyHost {
 
   private void checkRealtimeRead() {
     long requiredEnd =
-        world.histories.getAcknowledgedEnd(shardId, node.getState().cluster().getEpoch());
+        world.histories.getAcknowledgedEnd(
+            shardId, world.reads.selectOwnWrites(node.getState().cluster()));
     LongConsumer checkEnd =
         end -> {
           world.countEvent("realtime reads");

@@ -124,7 +124,10 @@ final class SimulatedWriter {
       // A deposed primary may lack writes. It cannot commit any.
       if (current != null && current.getTerm() == term) {
         world.histories.checkHoldsWrites(
-            Invariant.ACKNOWLEDGED_WRITES_SURVIVE, copy, epoch, world.scheduler.getNowNanos());
+            Invariant.ACKNOWLEDGED_WRITES_SURVIVE,
+            copy,
+            world.reads.selectOwnWrites(node.getState().cluster()),
+            world.scheduler.getNowNanos());
       }
     }
     return logged;

@@ -41,10 +41,7 @@ public final class Simulation {
    */
   public static Result runSeed(long seed, int nodeCount, @Nullable PrintStream traceOutput) {
     var scheduler = new Scheduler(seed, traceOutput);
-    Scenario scenario =
-        nodeCount == 0
-            ? Scenario.sampleScenario(scheduler)
-            : Scenario.createLargeScenario(nodeCount);
+    Scenario scenario = selectScenario(scheduler, seed, nodeCount);
     var world = new World(scheduler, scenario);
     scheduler.trace("seed " + seed, world.scenario::toString);
     String failure = null;
@@ -70,6 +67,15 @@ public final class Simulation {
                 .formatted(
                     failure, scheduler.getNowNanos() / 1e9, world.catalogs.getPromotionCount()),
         world.counters);
+  }
+
+  private static Scenario selectScenario(Scheduler scheduler, long seed, int nodeCount) {
+    if (nodeCount > 0) {
+      return Scenario.createLargeScenario(nodeCount);
+    }
+    return seed % Scenario.REGION_SEED_INTERVAL == 0
+        ? Scenario.sampleRegionScenario(scheduler)
+        : Scenario.sampleScenario(scheduler);
   }
 
   /** {@code faultPhase} must end its faults before it returns. */
@@ -107,6 +113,7 @@ public final class Simulation {
         scheduler.runUntil(
             () -> {
               operator.resumeNormalOperation();
+              Runbook.repairRegions(world, operator);
               return findProblemSince.apply(startNanos).isEmpty();
             },
             LIVENESS_TIMEOUT_NANOS);

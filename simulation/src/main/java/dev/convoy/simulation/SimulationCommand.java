@@ -22,8 +22,13 @@ public final class SimulationCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "The first seed.")
   long firstSeed = 1;
 
-  @Option(names = "--count", description = "The number of consecutive seeds.")
+  @Option(names = "--count", description = "The number of seeds.")
   int seedCount = 1;
+
+  @Option(
+      names = "--step",
+      description = "The distance between seeds. Multiples of 5 fail whole regions.")
+  int seedStep = 1;
 
   @Option(names = "--threads", description = "Seeds to run concurrently.")
   int threadCount = Runtime.getRuntime().availableProcessors();
@@ -45,7 +50,8 @@ public final class SimulationCommand implements Callable<Integer> {
     int passCount = 0;
     try (var executor = Executors.newFixedThreadPool(threadCount)) {
       for (Future<Boolean> passed :
-          LongStream.range(firstSeed, firstSeed + seedCount)
+          LongStream.range(0, seedCount)
+              .map(index -> firstSeed + index * seedStep)
               .mapToObj(seed -> executor.submit(() -> runSeed(seed)))
               .toList()) {
         passCount += passed.get() ? 1 : 0;

@@ -2,6 +2,8 @@ package dev.convoy.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +22,8 @@ final class World {
   final HistoryChecker histories;
   final DocumentChecker documents = new DocumentChecker();
   final DocumentWorkload workload;
+  final ReadChecker reads = new ReadChecker(this);
+  final Exemptions exemptions = new Exemptions(this);
   final CatalogChecker catalogs = new CatalogChecker();
   final RetentionWorkload retention = new RetentionWorkload(this);
   final List<Region> regions = new ArrayList<>();
@@ -28,6 +32,9 @@ final class World {
   final Map<String, Long> counters = new TreeMap<>();
 
   boolean faultsStarted;
+
+  /** The lineage that home founded. A region that boots empty has another one until it joins. */
+  private final String lineage;
 
   private final Map<String, Machine> machinesByAddress = new HashMap<>();
 
@@ -43,6 +50,20 @@ final class World {
       region.machines.forEach(
           machine -> machinesByAddress.put(machine.info.getTransportAddress(), machine));
     }
+    lineage = regions.getFirst().getController().controller.getState().cluster().getUuid();
+  }
+
+  boolean hasJoined(ClusterInfo cluster) {
+    return cluster.getCatalog().getLineage().equals(lineage);
+  }
+
+  /** Returns whether a region created {@code index} before it joined. */
+  boolean predatesJoin(IndexInfo index) {
+    return catalogs.indicesOfJoiners.contains(index.getUuid());
+  }
+
+  boolean hasJoined(Region region) {
+    return hasJoined(region.getState().cluster());
   }
 
   Region getRegion(String name) {
@@ -55,10 +76,15 @@ final class World {
 
   /** Returns the leader of the highest epoch. */
   Region findLeader() {
-    Region newest =
-        Collections.max(
-            regions, Comparator.comparingLong(region -> region.getState().cluster().getEpoch()));
-    return getRegion(newest.getState().cluster().getLeader());
+    return getRegion(findNewestRegion().getState().cluster().getLeader());
+  }
+
+  /** Returns a region that is in the highest epoch. */
+  Region findNewestRegion() {
+    return Collections.max(
+        regions,
+        Comparator.comparingLong(
+            region -> hasJoined(region) ? region.getState().cluster().getEpoch() : 0));
   }
 
   void countEvent(String name) {

@@ -2,13 +2,109 @@ package dev.convoy.simulation;
 
 import java.util.List;
 
+/** Reverts the rules of leases, boots, reports and read admission, one at a time. */
 class LeadershipMutationTest extends MutationTestCase {
+  @Override
+  int getSeedStep() {
+    return Scenario.REGION_SEED_INTERVAL;
+  }
+
   static List<Mutation> listMutations() {
     return List.of(
         new Mutation(
-            "a region votes before its grant has expired",
+            "a node's lease is not capped by the confirmation of Raft leadership",
+            "failover.LeaderAuthority",
+            "Math.min(writeLease.getExpiryNanos(cluster), maxExpiryNanos)",
+            "writeLease.getExpiryNanos(cluster)"),
+        new Mutation(
+            "a node dates its lease from the response's arrival",
+            "failover.NodeLeaseTracker",
+            "sentAtNanos + WriteLease.discountClockDrift(status.getLeaseRemainingNanos())",
+            "nowNanos + status.getLeaseRemainingNanos()"),
+        new Mutation(
+            "a region votes and grants before its grant has expired",
+            "failover.FailoverAgent",
+            "+ grant.getDurationNanos())",
+            "+ 2 * grant.getDurationNanos())"),
+        new Mutation(
+            "a copy answers before replication has processed a failover",
+            "read.ReadAdmission",
+            "processed.version() == newest.version()",
+            "true"),
+        new Mutation(
+            "freshness from before the leader became complete counts",
+            "read.ReadAdmission",
+            "freshAtNanos < minFreshAtNanos",
+            "false"),
+        new Mutation(
+            "a region grants to two leaders at once",
+            "failover.OwnGrant",
+            "|| isHeldByOther(current, grant.getHolder(), nowNanos)",
+            ""),
+        new Mutation(
+            "a region does not wait after a boot",
+            "controller.Boots",
+            ".setWait(BootInfo.Wait.ALL_LEASES)",
+            ""),
+        new Mutation(
+            "a leader needs no reports after its own boot",
+            "controller.Boots",
+            "MemberReports.restartAll(transaction);",
+            ""),
+        new Mutation(
+            "a grant counts for reads without reports",
+            "controller.MemberReports",
+            "&& haveAllReported(cluster, member.getRequiredRound())",
+            ""),
+        new Mutation(
+            "a grantor's boot needs no new reports",
+            "controller.Members",
+            "MemberReports.restartAfterMemberBoot(transaction, name);",
+            ""),
+        new Mutation(
+            "an epoch needs no proof",
+            "controller.Completeness",
+            "|| !EpochProofs.listUnproven(cluster).isEmpty()",
+            ""),
+        new Mutation(
+            "a rebuilt or restored region proves its predecessor's epoch",
+            "controller.EpochProofs",
+            "record.getLeaderUuid().equals(uuid)",
+            "true"),
+        new Mutation(
+            "a restored region keeps its UUID",
+            "controller.Boots",
+            "cluster.setUuid(uuid)",
+            "cluster"),
+        new Mutation(
+            "two promotions can begin the same epoch",
+            "failover.Election",
+            "transaction.getRandom().nextInt()",
+            "0"),
+        new Mutation(
+            "a restored leader repeats an incarnation",
+            "controller.Boots",
+            "Incarnations.beginAbove(transaction, 0);",
+            ""),
+        new Mutation(
+            "a leader without a group needs no read leases",
             "failover.Leases",
-            "return grantedUntilNanos;",
-            "return grantedUntilNanos - WriteLease.DURATION_NANOS / 2;"));
+            "if (expiries.isEmpty()) { return NO_EXPIRY;",
+            "if (!Leadership.hasGroup(cluster)) { return NO_EXPIRY;"),
+        new Mutation(
+            "a promotion without a group does not wait for the read lease",
+            "failover.FailoverAgent",
+            "if (!ownGrant.isHeldByOther(cluster, cluster.getName(), nowNanos))",
+            "if (true)"),
+        new Mutation(
+            "a successor takes over before it has caught up",
+            "failover.ManualPromotion",
+            "< sample.getEnd()",
+            "< 0"),
+        new Mutation(
+            "a region that has just joined answers as complete",
+            "controller.Completeness",
+            "lacksCatalog ? 0 :",
+            ""));
   }
 }

@@ -22,6 +22,11 @@ abstract class MutationTestCase {
 
   private record Detection(long seed, String failure) {}
 
+  /** Returns the number whose multiples are tried as seeds. */
+  int getSeedStep() {
+    return 1;
+  }
+
   @ParameterizedTest
   @MethodSource("listMutations")
   void simulatorDetectsMutation(Mutation mutation, @TempDir Path outputDirectory) throws Exception {
@@ -36,6 +41,7 @@ abstract class MutationTestCase {
           firstSeed += BATCH_SIZE) {
         detection =
             LongStream.range(firstSeed, firstSeed + BATCH_SIZE)
+                .map(index -> index * getSeedStep())
                 .parallel()
                 .mapToObj(seed -> new Detection(seed, findFailure(runSeed, seed)))
                 .filter(candidate -> isSafetyViolation(candidate.failure))

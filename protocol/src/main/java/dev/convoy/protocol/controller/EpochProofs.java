@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import java.util.List;
@@ -35,6 +36,11 @@ public final class EpochProofs {
     return null;
   }
 
+  public static long getHighestEpoch(ClusterInfo cluster) {
+    List<EpochRecord> records = cluster.getLeadership().getEpochsList();
+    return records.isEmpty() ? cluster.getEpoch() : records.getLast().getEpoch();
+  }
+
   /** Returns a hash that tells two clusters whether they have records to exchange. */
   public static long computeHash(ClusterInfo cluster) {
     long hash = 0;
@@ -48,6 +54,11 @@ public final class EpochProofs {
 
   /** Adds another cluster's records. An own epoch that is unknown here is evidence of a restore. */
   public static void mergeRecords(Transaction transaction, List<EpochRecord> records) {
+    if (!records.isEmpty() && !Completeness.isTracked(transaction.getCluster())) {
+      // Only a leader that has raised the feature level makes records. This cluster missed that.
+      Upgrades.raiseLevel(transaction, FeatureLevel.BRANCHES.getNumber());
+      Completeness.trackLineage(transaction);
+    }
     ClusterInfo cluster = transaction.getCluster();
     List<EpochRecord> known = cluster.getLeadership().getEpochsList();
     if (!Completeness.isTracked(cluster) || known.containsAll(records)) {
@@ -85,6 +96,13 @@ public final class EpochProofs {
 
   static void acceptLoss(Transaction transaction) {
     setOutcome(transaction, _ -> true, EpochRecord.Outcome.LOSS_ACCEPTED);
+  }
+
+  /** Returns whether some epoch awaits the proof of {@code member}. */
+  static boolean awaitsProof(ClusterInfo cluster, String member) {
+    return listUnproven(cluster).stream()
+        .anyMatch(
+            record -> record.getEpoch() < cluster.getEpoch() && isLedBy(cluster, record, member));
   }
 
   /** Returns whether one of {@code epochs} awaits the proof of {@code member}. */

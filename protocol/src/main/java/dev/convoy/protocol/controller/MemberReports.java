@@ -66,6 +66,9 @@ public final class MemberReports {
     if (!member.hasRequiredRound() && !member.getWaiting()) {
       long round = requestReports(transaction, Members.listAll(transaction.getCluster()));
       Members.updateMember(transaction, grantor, updated -> updated.setRequiredRound(round));
+    } else if (!isOutstanding(transaction.getCluster(), grantor)
+        && EpochProofs.awaitsProof(transaction.getCluster(), grantor)) {
+      requestReport(transaction, grantor);
     }
   }
 

@@ -133,7 +133,7 @@ public final class FailoverAgent {
         response != null
             && response.getCluster().equals(request.cluster())
             && observeResponse(transaction, response, nowNanos);
-    peers.completeRequest(request, answered, nowNanos);
+    peers.completeRequest(request, answered);
     if (response == null || !answered) {
       return;
     }
@@ -141,11 +141,14 @@ public final class FailoverAgent {
     if (response.getLeaseNanos() > 0) {
       leases.recordGrant(request, response);
     }
-    if (response.getEpoch() == cluster.getEpoch() && Leadership.isLeader(cluster)) {
-      completeness.recordResponse(transaction, request, nowNanos);
-    }
-    if (response.getEpoch() == cluster.getEpoch() && promotion != null) {
-      promotion.recordResponse(response);
+    if (response.getEpoch() == cluster.getEpoch()) {
+      peers.recordAnswerInEpoch(request.cluster(), nowNanos);
+      if (Leadership.isLeader(cluster)) {
+        completeness.recordResponse(transaction, request, nowNanos);
+      }
+      if (promotion != null) {
+        promotion.recordResponse(response);
+      }
     }
     if (election != null) {
       election.recordResponse(cluster, request, response);

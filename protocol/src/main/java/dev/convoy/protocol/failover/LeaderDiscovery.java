@@ -53,6 +53,10 @@ final class LeaderDiscovery {
     } else if (message.getEpoch() > current.getEpoch()) {
       // This cluster's disks predate its own promotion, so that epoch has no leader.
       Leadership.resign(transaction, message.getEpoch());
+    } else if (Leadership.isLeader(current)
+        && EpochProofs.getHighestEpoch(current) > current.getEpoch()) {
+      // A later epoch has no member left, but it may have closed this one's record.
+      Leadership.resign(transaction, EpochProofs.getHighestEpoch(current));
     } else if (winsTie(current, message)) {
       Leadership.promote(
           transaction,

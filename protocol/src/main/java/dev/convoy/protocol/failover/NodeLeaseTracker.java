@@ -33,8 +33,8 @@ public final class NodeLeaseTracker {
   private record Completion(long id, long seenAtNanos) {}
 
   /** Records a Raft leader's answer to a heartbeat that was sent at {@code sentAtNanos}. */
-  public synchronized void recordStatus(ControllerStatus status, long sentAtNanos) {
-    leaderHeardAtNanos = Math.max(leaderHeardAtNanos, sentAtNanos);
+  public synchronized void recordStatus(ControllerStatus status, long sentAtNanos, long nowNanos) {
+    leaderHeardAtNanos = nowNanos;
     noWritableShard = status.getNoWritableShard();
     if (status.getBootWitnessed()) {
       bootWitnessed = true;
@@ -118,10 +118,7 @@ public final class NodeLeaseTracker {
             && held.expiresAtNanos() <= nowNanos);
   }
 
-  /**
-   * Returns when the last heartbeat was sent that a Raft leader answered, or {@link
-   * CopyStatus#NEVER}.
-   */
+  /** Returns when a Raft leader last answered, or {@link CopyStatus#NEVER}. */
   long getLeaderHeardAtNanos() {
     return leaderHeardAtNanos;
   }

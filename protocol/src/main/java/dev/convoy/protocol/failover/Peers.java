@@ -69,19 +69,22 @@ final class Peers {
     peers.values().forEach(peer -> peer.sentAtNanos.clear());
   }
 
-  void completeRequest(PeerRequest request, boolean answered, long nowNanos) {
+  void completeRequest(PeerRequest request, boolean answered) {
     Peer peer = getPeer(request.cluster());
     peer.inFlight.remove(request.message().getKind());
     peer.answeredLastRequest = answered;
-    if (answered) {
-      peer.answeredAtNanos = nowNanos;
-    }
+  }
+
+  /** A restored leader also answers, but from before the epoch that it led. */
+  void recordAnswerInEpoch(String cluster, long nowNanos) {
+    getPeer(cluster).answeredAtNanos = nowNanos;
   }
 
   boolean hasAnsweredLastRequest(String cluster) {
     return getPeer(cluster).answeredLastRequest;
   }
 
+  /** Returns when {@code cluster} last answered from this cluster's epoch. */
   long getAnsweredAtNanos(String cluster) {
     return getPeer(cluster).answeredAtNanos;
   }

@@ -5,6 +5,7 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -20,6 +21,14 @@ import java.util.Set;
  */
 public record MinCheckpoint(CheckpointToken token) {
   public static final MinCheckpoint NONE = new MinCheckpoint(new CheckpointToken(0, Map.of()));
+
+  /**
+   * Returns whether a snapshot satisfies the results of {@link #getMinEnd} and {@link #getMarks}.
+   */
+  public static boolean isReached(
+      long minEnd, HighWaterMarks minMarks, long end, LogLineage lineage) {
+    return end >= minEnd && (minMarks.isEmpty() || lineage.getMarks().covers(minMarks));
+  }
 
   public boolean isPresent() {
     return !token.committedEnds().isEmpty();

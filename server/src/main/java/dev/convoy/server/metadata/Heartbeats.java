@@ -100,7 +100,7 @@ final class Heartbeats {
 
   /** Returns whether the sender is the newest leader that this node has heard from. */
   private synchronized boolean recordLeaderStatus(ControllerStatus status, long sentAtNanos) {
-    tracker.recordStatus(status, sentAtNanos);
+    tracker.recordStatus(status, sentAtNanos, System.nanoTime());
 
     leaderTerm = Math.max(leaderTerm, status.getRaftTerm());
     return status.getRaftTerm() == leaderTerm;

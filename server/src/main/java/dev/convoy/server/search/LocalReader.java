@@ -11,6 +11,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
+import dev.convoy.protocol.read.MinCheckpoint;
 import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.read.Violation;
 import dev.convoy.server.copy.ShardService;
@@ -233,7 +234,11 @@ record LocalReader(
     var shared =
         new SharedSnapshot(
             ShardReadException.attributeFailure(shardId, copy.getIndex()::acquireSnapshot));
-    if (shared.getSnapshot().getEnd() < target.minEnd()) {
+    if (!MinCheckpoint.isReached(
+        target.minEnd(),
+        target.minMarks(),
+        shared.getSnapshot().getEnd(),
+        shared.getSnapshot().getLineage())) {
       shared.release();
       return createViolationFailure(target, Violation.BEFORE_CHECKPOINT, promise, freshness);
     }

@@ -1,0 +1,144 @@
+package dev.convoy.simulation;
+
+import dev.convoy.model.Epochs;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.controller.Leadership;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Knows which acknowledged writes fall under the limits in docs/failover.md. The invariants hold
+ * for every other write.
+ */
+final class Exemptions {
+  private final World world;
+  private final List<Write> writes = new ArrayList<>();
+
+  /** The writes that no disk is known to hold. */
+  private final Set<History> destroyedWrites = new HashSet<>();
+
+  /** The writes that a complete read may lack. */
+  private final Set<History> waivedWrites = new HashSet<>();
+
+  /** The writes that a leader acknowledged after it had left its group by force. */
+  private final Set<History> forcedWrites = new HashSet<>();
+
+  private int replacementCount;
+  private boolean hadManualLeader;
+
+  private record Write(ShardId shardId, History history, Region writer) {
+    boolean isHeldBy(Map<ShardId, HighWaterMarks> marks) {
+      return marks.getOrDefault(shardId, HighWaterMarks.EMPTY).getEnd(history.branch)
+          >= history.getEnd();
+    }
+  }
+
+  Exemptions(World world) {
+    this.world = world;
+  }
+
+  void recordAcknowledged(SimulatedCopy copy, History history) {
+    var write = new Write(copy.shardId, history, copy.node.machine.region);
+    writes.add(write);
+    if (world.predatesJoin(copy.getIndex())
+        && !(world.hasJoined(copy.node.getState().cluster())
+            && Leadership.isLeader(copy.node.getState().cluster()))) {
+      world.countEvent("writes before a join");
+      waivedWrites.add(history);
+    }
+    if (world.scenario.hasFailoverGroup() && !Leadership.hasGroup(copy.node.getState().cluster())) {
+      forcedWrites.add(history);
+    }
+    world.regions.forEach(region -> waiveExcludedWrites(region, List.of(write)));
+  }
+
+  void recordCommit(Region region, ClusterInfo before, ClusterInfo after) {
+    hadManualLeader |=
+        !Leadership.hasGroup(after)
+            && after.getEpoch() > Epochs.FIRST
+            && Leadership.isLeader(after);
+    if (after.getEpoch() != before.getEpoch()
+        || !after
+            .getLeadership()
+            .getExcludedMembersList()
+            .equals(before.getLeadership().getExcludedMembersList())) {
+      waiveExcludedWrites(region, writes);
+    }
+  }
+
+  void recordAcceptedLoss(Region leader) {
+    world.countEvent("accepted losses");
+    writes.stream()
+        .filter(write -> !write.isHeldBy(leader.committedMarks))
+        .forEach(write -> waivedWrites.add(write.history));
+  }
+
+  /**
+   * Call it after a region's disks were replaced. Reads must report a lost write as {@code
+   * incomplete} only if this is the first replacement, it is evident, and every leader was elected.
+   */
+  void recordReplacement(boolean isEvident) {
+    replacementCount++;
+    for (Write write : writes) {
+      if (world.regions.stream().noneMatch(region -> write.isHeldBy(region.committedMarks))) {
+        if (!isEvident || replacementCount > 1 || hadManualLeader) {
+          waivedWrites.add(write.history);
+        }
+        if (world.regions.stream()
+            .noneMatch(
+                region ->
+                    region.intactDisks != null
+                        && write.isHeldBy(region.intactDisks.committedMarks()))) {
+          destroyedWrites.add(write.history);
+        }
+      }
+    }
+    world.regions.forEach(region -> waiveExcludedWrites(region, writes));
+  }
+
+  /** Returns whether a leader may have forgotten writes of its own epoch. */
+  boolean hasReplacedDisks() {
+    return replacementCount > 0;
+  }
+
+  /** Returns whether no disks were replaced and every leader was elected. */
+  boolean hadOnlyOutages() {
+    return !hasReplacedDisks() && !hadManualLeader;
+  }
+
+  boolean isDestroyed(History write) {
+    return destroyedWrites.contains(write);
+  }
+
+  /** Returns whether a complete read in {@code reader} may lack {@code write}. */
+  boolean isWaived(History write, ClusterInfo reader) {
+    return waivedWrites.contains(write)
+        || (forcedWrites.contains(write)
+            && Leadership.hasGroup(reader)
+            && reader.getEpoch() != write.branch.epoch());
+  }
+
+  private void waiveExcludedWrites(Region leader, List<Write> candidates) {
+    ClusterInfo cluster = leader.getState().cluster();
+    List<String> excluded = cluster.getLeadership().getExcludedMembersList();
+    if (excluded.isEmpty() || !Leadership.isLeader(cluster) || hadOnlyOutages()) {
+      return;
+    }
+    for (Write write : candidates) {
+      if (!write.isHeldBy(leader.committedMarks)
+          && (excluded.contains(write.writer.name)
+              || world.regions.stream()
+                  .noneMatch(
+                      region ->
+                          !excluded.contains(region.name)
+                              && write.isHeldBy(region.committedMarks)))) {
+        waivedWrites.add(write.history);
+      }
+    }
+  }
+}

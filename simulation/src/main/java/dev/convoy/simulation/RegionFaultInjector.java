@@ -1,0 +1,184 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.MILLISECOND;
+import static dev.convoy.simulation.Scheduler.SECOND;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+
+/** Injects the faults and operator actions that concern whole regions. */
+final class RegionFaultInjector {
+  private final World world;
+  private final Scheduler scheduler;
+  private final Operator operator;
+  private final RepairScheduler repairs;
+  private final Map<Region, Region.Disks> backups = new HashMap<>();
+  private Runnable healRegions = () -> {};
+
+  /** Runs a repair after a delay, or when the faults end. */
+  @FunctionalInterface
+  interface RepairScheduler {
+    void scheduleRepair(long delayNanos, Runnable repair);
+  }
+
+  RegionFaultInjector(World world, Operator operator, RepairScheduler repairs) {
+    this.world = world;
+    this.operator = operator;
+    this.repairs = repairs;
+    scheduler = world.scheduler;
+    if (world.scenario.faults().contains(Scenario.Fault.REGION_RESTORE)) {
+      world.regions.forEach(this::backUp);
+    }
+  }
+
+  /** Replaces the previous partition. Half of them isolate the leader. */
+  void partitionRegions() {
+    healRegions.run();
+    String isolated = scheduler.random.nextBoolean() ? world.findLeader().name : "";
+    Set<String> cutLinks = new HashSet<>();
+    for (String first : World.REGION_NAMES) {
+      for (String second : World.REGION_NAMES) {
+        if (!first.equals(second)
+            && (first.equals(isolated)
+                || scheduler.sampleBoolean(isolated.isEmpty() ? 0.25 : 0.05))) {
+          cutLinks.add(first + second);
+          if (scheduler.sampleBoolean(0.9)) {
+            cutLinks.add(second + first);
+          }
+        }
+      }
+    }
+    healRegions =
+        dropMessages(
+            (source, destination) -> cutLinks.contains(source.region + destination.region));
+    repairs.scheduleRepair(60 * SECOND, healRegions);
+  }
+
+  /**
+   * Elects a second Raft leader while the first one keeps the nodes and one other region. Only the
+   * third region hears the second.
+   */
+  void splitControllers(long durationNanos) {
+    Region region = world.findLeader();
+    Host deposed = region.getController().loop.host;
+    String third =
+        scheduler.sampleElement(
+                world.regions.stream().filter(other -> !other.equals(region)).toList())
+            .name;
+    Predicate<Host> isOnNewSide =
+        host ->
+            host.region.equals(third) || (host.name.equals(deposed.name) && !host.equals(deposed));
+    region.replaceController(10 * MILLISECOND, durationNanos);
+    repairs.scheduleRepair(
+        durationNanos + 20 * SECOND,
+        dropMessages(
+            (source, destination) -> isOnNewSide.test(source) != isOnNewSide.test(destination)));
+  }
+
+  void backUp(Region region) {
+    if (world.hasJoined(region) && region.intactDisks == null) {
+      backups.put(region, region.copyDisks());
+    }
+  }
+
+  void restart(Region region, long durationNanos) {
+    region.stop();
+    scheduleBoot(region, durationNanos, () -> {});
+  }
+
+  /**
+   * Half of the restored regions can at first reach only one other, which may be a deposed leader.
+   */
+  void restore(Region region, long durationNanos) {
+    if (region.intactDisks != null) {
+      return;
+    }
+    boolean isDeclared = scheduler.sampleBoolean(0.3);
+    replaceDisks(region, Objects.requireNonNull(backups.get(region)), isDeclared);
+
+    if (scheduler.random.nextBoolean()) {
+      String unreachable = world.findLeader().name;
+      healRegions.run();
+      healRegions =
+          dropMessages(
+              (source, destination) ->
+                  source.region.equals(unreachable) != destination.region.equals(unreachable));
+      repairs.scheduleRepair(40 * SECOND, healRegions);
+    }
+    scheduleBoot(region, durationNanos / 4, () -> {});
+  }
+
+  /** Boots without disks. The region may then be set up again, and its intact disks may return. */
+  void bootEmpty(Region region, boolean takesWrites, long durationNanos) {
+    // A region joins only while the other two can elect a leader.
+    if (!world.regions.stream()
+        .allMatch(other -> world.hasJoined(other) && other.intactDisks == null)) {
+      return;
+    }
+    boolean keepsDisks = scheduler.random.nextBoolean();
+    Region.Disks intactDisks = region.copyDisks();
+    region.intactDisks = keepsDisks ? intactDisks : null;
+    replaceDisks(region, region.createEmptyDisks(), true);
+    boolean isSetUp = !keepsDisks || scheduler.random.nextBoolean();
+    scheduleBoot(
+        region,
+        durationNanos / 4,
+        () -> {
+          EventLoop loop = region.getController().loop;
+          if (takesWrites) {
+            loop.schedule(SECOND / 2, () -> operator.createIndices(region));
+          }
+          if (isSetUp) {
+            loop.schedule(3 * SECOND, () -> Runbook.setUpRebuiltRegion(region, operator));
+          }
+        });
+    if (keepsDisks) {
+      repairs.scheduleRepair(
+          durationNanos + scheduler.random.nextLong(50 * SECOND),
+          () -> {
+            region.intactDisks = null;
+            replaceDisks(region, intactDisks, false);
+            scheduleBoot(region, 0, () -> {});
+          });
+    }
+  }
+
+  void forcePromotion(Region region) {
+    if (world.hasJoined(region)) {
+      region.getController().failover.requestPromotion(true);
+    }
+  }
+
+  private void replaceDisks(Region region, Region.Disks disks, boolean isEvident) {
+    world.countEvent("replaced regions");
+    scheduler.trace(
+        region,
+        () -> "gets the disks of state version " + disks.metadata().getLatestState().version());
+    region.stop();
+    region.installDisks(disks);
+    region.restoredUuid = isEvident ? region.getState().cluster().getUuid() : "";
+    world.exemptions.recordReplacement(isEvident);
+  }
+
+  private void scheduleBoot(Region region, long delayNanos, Runnable onBoot) {
+    int stopCount = region.getStopCount();
+    repairs.scheduleRepair(
+        delayNanos,
+        () -> {
+          if (region.getStopCount() == stopCount) {
+            world.countEvent("region boots");
+            region.boot();
+            onBoot.run();
+          }
+        });
+  }
+
+  private Runnable dropMessages(BiPredicate<Host, Host> links) {
+    return world.network.addDisruption(new Network.Disruption(links, Network.Effect.DROP, 1));
+  }
+}
