@@ -120,7 +120,10 @@ final class Exemptions {
     return waivedWrites.contains(write)
         || (forcedWrites.contains(write)
             && Leadership.hasGroup(reader)
-            && reader.getEpoch() != write.branch.epoch());
+            && write.branch.epoch()
+                != (Leadership.isLeader(reader)
+                    ? reader.getEpoch()
+                    : reader.getCatalog().getAppliedEpoch()));
   }
 
   private void waiveExcludedWrites(Region leader, List<Write> candidates) {

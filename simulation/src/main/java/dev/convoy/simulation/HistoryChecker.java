@@ -97,7 +97,7 @@ final class HistoryChecker {
   void recordAcknowledged(SimulatedCopy copy, History history) {
     recordCommitted(copy, history);
     copy.node.world.exemptions.recordAcknowledged(copy, history);
-    if (holdsGroupLease(copy.node)) {
+    if (isInGroup(copy.node)) {
       checkSingleWriter(copy, history);
     }
     acknowledgements
@@ -208,16 +208,16 @@ final class HistoryChecker {
                                 && Leadership.isLeader(region.getState().cluster()))
                     .flatMap(region -> region.machines.stream())
                     .map(Machine::getProcess)
-                    .noneMatch(node -> node != null && holdsGroupLease(node))),
+                    .noneMatch(node -> node != null && isInGroup(node) && node.hasWriteLease())),
         () ->
             "%s acknowledges %s after a write of epoch %s"
                 .formatted(copy, history, Epochs.format(writableEpoch)));
     writableEpoch = Math.max(writableEpoch, history.branch.epoch());
   }
 
-  private static boolean holdsGroupLease(NodeProcess node) {
+  private static boolean isInGroup(NodeProcess node) {
     ClusterInfo cluster = node.getState().cluster();
-    return Leadership.hasGroup(cluster) && node.world.hasJoined(cluster) && node.hasWriteLease();
+    return Leadership.hasGroup(cluster) && node.world.hasJoined(cluster);
   }
 
   private void recordCommitted(SimulatedCopy copy, History history) {

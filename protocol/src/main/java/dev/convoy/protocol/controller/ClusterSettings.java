@@ -47,6 +47,10 @@ public final class ClusterSettings {
   public static Map<String, List<String>> getRemoteSeeds(ClusterInfo cluster) {
     Map<String, List<String>> seeds = new TreeMap<>();
     cluster
+        .getLeadership()
+        .getAnnouncedSeedsMap()
+        .forEach((name, value) -> seeds.put(name, splitAddresses(value)));
+    cluster
         .getSettingsMap()
         .forEach(
             (key, value) -> {

@@ -16,6 +16,11 @@ public final class Members {
 
   /** Returns whether {@code cluster} can send requests to {@code name}, as it must to a member. */
   public static boolean hasSeeds(ClusterInfo cluster, String name) {
+    return hasConfiguredSeeds(cluster, name)
+        || cluster.getLeadership().containsAnnouncedSeeds(name);
+  }
+
+  public static boolean hasConfiguredSeeds(ClusterInfo cluster, String name) {
     return !cluster.getSettingsOrDefault("cluster.remote." + name + ".seeds", "").isBlank()
         && !name.equals(cluster.getName());
   }
@@ -80,6 +85,10 @@ public final class Members {
     for (String name : cluster.getLeadership().getMembersMap().keySet()) {
       if (!hasSeeds(cluster, name)) {
         removeMember(transaction, name);
+      } else if (cluster.getLeadership().containsAnnouncedSeeds(name)
+          && hasConfiguredSeeds(cluster, name)) {
+        transaction.updateCluster(
+            updated -> updated.getLeadershipBuilder().removeAnnouncedSeeds(name));
       }
     }
   }
@@ -91,7 +100,8 @@ public final class Members {
     if (!transaction.getCluster().getFailover().getGroupList().contains(name)) {
       MemberReports.cancelRequest(transaction, name);
       MemberReports.endExclusion(transaction, name);
-      transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().removeMembers(name));
+      transaction.updateCluster(
+          cluster -> cluster.getLeadershipBuilder().removeMembers(name).removeAnnouncedSeeds(name));
     }
   }
 

@@ -100,7 +100,7 @@ public final class FailoverAgent {
   public FailoverMessage handleRequest(
       Transaction transaction, FailoverMessage request, long nowNanos, long confirmedAtNanos) {
     FailoverMessage.Builder response = FailoverMessage.newBuilder();
-    if (observeMessage(transaction, request, nowNanos)) {
+    if (observeMessage(transaction, request, /* isResponse= */ false, nowNanos)) {
       ownGrant.releaseGrant(transaction, request.getReleasedGrant(), nowNanos);
       switch (request.getKind()) {
         case LEASE ->
@@ -230,17 +230,18 @@ public final class FailoverAgent {
       highestVotedEpoch = 0;
       restartTimers(nowNanos);
     }
-    if (!observeMessage(transaction, response, nowNanos)) {
+    if (!observeMessage(transaction, response, /* isResponse= */ true, nowNanos)) {
       return false;
     }
     MemberDiscovery.recordDescription(transaction, response);
     return true;
   }
 
-  private boolean observeMessage(Transaction transaction, FailoverMessage message, long nowNanos) {
+  private boolean observeMessage(
+      Transaction transaction, FailoverMessage message, boolean isResponse, long nowNanos) {
     Completeness.trackLineage(transaction);
     ClusterInfo before = transaction.getCluster();
-    if (!LeaderDiscovery.observeMessage(transaction, message)) {
+    if (!LeaderDiscovery.observeMessage(transaction, message, isResponse)) {
       return false;
     }
     ClusterInfo after = transaction.getCluster();

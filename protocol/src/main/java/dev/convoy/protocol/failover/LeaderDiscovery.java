@@ -37,7 +37,8 @@ final class LeaderDiscovery {
   }
 
   /** Returns whether the sender holds a copy of this cluster's catalog, and its message counts. */
-  static boolean observeMessage(Transaction transaction, FailoverMessage message) {
+  static boolean observeMessage(
+      Transaction transaction, FailoverMessage message, boolean isResponse) {
     if (Leadership.isJoining(transaction.getCluster())
         || !message.getLineage().equals(transaction.getCluster().getCatalog().getLineage())) {
       MemberDiscovery.observeOutsider(transaction, message);
@@ -64,7 +65,7 @@ final class LeaderDiscovery {
           Leadership.Handover.DRAINED);
     }
     confirmGroup(transaction, message);
-    MemberDiscovery.observeMember(transaction, message);
+    MemberDiscovery.observeMember(transaction, message, isResponse);
     return true;
   }
 

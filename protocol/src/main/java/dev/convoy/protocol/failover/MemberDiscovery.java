@@ -25,7 +25,7 @@ final class MemberDiscovery {
     ClusterInfo cluster = transaction.getCluster();
     String sender = message.getCluster();
     Member member = Members.getMember(cluster, sender);
-    if (!Completeness.isTracked(cluster) || !Members.hasSeeds(cluster, sender)) {
+    if (!mayBeMember(cluster, sender, false)) {
       return;
     }
     if (message.getLineage().isEmpty()) {
@@ -55,10 +55,13 @@ final class MemberDiscovery {
   }
 
   /** Handles a message from this lineage, after this cluster has entered the sender's epoch. */
-  static void observeMember(Transaction transaction, FailoverMessage message) {
+  static void observeMember(Transaction transaction, FailoverMessage message, boolean isResponse) {
     ClusterInfo cluster = transaction.getCluster();
     String sender = message.getCluster();
-    if (!Completeness.isTracked(cluster) || !Members.hasSeeds(cluster, sender)) {
+    if (!isResponse) {
+      recordAnnouncedSeeds(transaction, message);
+    }
+    if (!mayBeMember(cluster, sender, isResponse)) {
       return;
     }
     Incarnations.observeIncarnation(transaction, message.getIncarnation());
@@ -104,6 +107,30 @@ final class MemberDiscovery {
     if (current.getLeadership().getUnlisted() != response.getReceiverIsUnlisted()) {
       transaction.updateCluster(
           cluster -> cluster.getLeadershipBuilder().setUnlisted(response.getReceiverIsUnlisted()));
+    }
+  }
+
+  /**
+   * A follower that cannot be reached could never grant or report, so announced seeds need an
+   * answer.
+   */
+  private static boolean mayBeMember(ClusterInfo cluster, String sender, boolean hasAnswered) {
+    return Completeness.isTracked(cluster)
+        && ((hasAnswered || cluster.getLeadership().containsMembers(sender))
+            ? Members.hasSeeds(cluster, sender)
+            : Members.hasConfiguredSeeds(cluster, sender));
+  }
+
+  private static void recordAnnouncedSeeds(Transaction transaction, FailoverMessage request) {
+    ClusterInfo current = transaction.getCluster();
+    if (request.getControllerAddressesCount() > 0
+        && Completeness.isTracked(current)
+        && Leadership.isLeader(current)
+        && !Leadership.hasGroup(current)
+        && !Members.hasConfiguredSeeds(current, request.getCluster())) {
+      String seeds = String.join(",", request.getControllerAddressesList());
+      transaction.updateCluster(
+          cluster -> cluster.getLeadershipBuilder().putAnnouncedSeeds(request.getCluster(), seeds));
     }
   }
 

@@ -66,7 +66,8 @@ final class OwnGrant {
             ? grant.toBuilder().setDurationNanos(WriteLease.DURATION_NANOS).build()
             : grant;
     if (Completeness.isTracked(current) && !stored.equals(current.getLeadership().getGrant())) {
-      transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setGrant(stored));
+      transaction.updateCluster(
+          cluster -> cluster.getLeadershipBuilder().setGrant(stored).clearUnlisted());
     }
     return true;
   }

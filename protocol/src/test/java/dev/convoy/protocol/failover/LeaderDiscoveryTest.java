@@ -71,7 +71,7 @@ class LeaderDiscoveryTest {
             0,
             transaction -> {
               LeaderDiscovery.joinLineage(transaction, status);
-              LeaderDiscovery.observeMessage(transaction, status);
+              LeaderDiscovery.observeMessage(transaction, status, true);
             });
     return home.getState().cluster();
   }

@@ -101,7 +101,10 @@ final class FailoverDriver {
     LeaderClient client = remotes.getClient(request.cluster());
     loop.runOnCompletion(
         client
-            .request(Action.FAILOVER, request.message().toByteArray(), REQUEST_TIMEOUT)
+            .request(
+                Action.FAILOVER,
+                remotes.announceControllers(request.message()).toByteArray(),
+                REQUEST_TIMEOUT)
             .thenApply(bytes -> MetadataCodec.parse(FailoverMessage.parser(), bytes)),
         (controller, response) -> {
           response.ifPresent(
@@ -184,7 +187,7 @@ final class FailoverDriver {
               "it did not get every write of [%s] within %d s, so that cluster resumes"
                   .formatted(leader, ManualPromotion.DRAIN_TIMEOUT.toSeconds());
           case UNLISTED ->
-              "[%s] has no seeds for it or omits it from its group, and would go on answering complete reads; stop that cluster and set [force=true]"
+              "[%s] has never reached it or omits it from its group, and would go on answering complete reads; stop that cluster and set [force=true]"
                   .formatted(leader);
         };
   }

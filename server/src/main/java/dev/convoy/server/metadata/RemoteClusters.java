@@ -1,5 +1,6 @@
 package dev.convoy.server.metadata;
 
+import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.protocol.controller.ClusterSettings;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,15 @@ final class RemoteClusters {
       remotes.put(cluster, remote);
     }
     return remote.client();
+  }
+
+  /** Adds this cluster's addresses to {@code request} while the leader may have none. */
+  FailoverMessage announceControllers(FailoverMessage request) {
+    return context.history().getState().cluster().getLeadership().getUnlisted()
+        ? request.toBuilder()
+            .addAllControllerAddresses(context.controllers().getAddresses().values())
+            .build()
+        : request;
   }
 
   private record Remote(List<String> seeds, LeaderClient client) {}

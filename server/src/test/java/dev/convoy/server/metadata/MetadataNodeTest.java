@@ -188,9 +188,7 @@ class MetadataNodeTest {
           .atMost(Duration.ofMinutes(1))
           .until(() -> follower.getCatalogFreshAtNanos() < majorityLostNanos);
 
-      assertThatThrownBy(() -> follower.promote(false).join())
-          .hasMessageContaining("[home] has no seeds for it");
-      follower.promote(true).join();
+      follower.promote(false).join();
       assertThat(follower.getState().indices().values())
           .allMatch(index -> !index.hasFollow() && index.getIncomplete());
       assertThat(follower.getWriteLeaseRemainingNanos()).isPositive();
