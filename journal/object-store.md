@@ -61,3 +61,27 @@ in the same five-second intervals, so much of the increase is contention for the
 as replication, and the voters feeding twenty more subscribers.
 
 In these runs the nodes' own byte counts were within 0.05% of the emulator's, for the store and within and between zones.
+
+## A hash does not prove a file
+
+A chunk's hash is computed from the bytes that were read, so a segment with one inverted byte was uploaded as valid. A
+new backup then downloaded and discarded it 449 times in 21 s, and a damaged trailer halted two of three nodes. Files are
+now checked against their page checksums on both sides, at the cost of one more read of each new file. Checking only
+before the upload would leave the commits of the first release unverified.
+
+A reader cannot tell which chunk is wrong, so it reports the first, and the primary reads that whole file again. A
+follower's repair imports the commit again, which would fetch the same bytes for ever. An import therefore passes a report
+on to the store that it reads. A reported manifest is read again before anything is uploaded: a partner with a wrong
+bucket policy reports every manifest, and must not cause uploads of whole shards.
+
+## Rules in the simulator
+
+The rules for reuse, pins and garbage were tested only with hand-picked interleavings. They are now I/O-free, and the
+simulator runs them with delayed deletions and corrupt objects. The existing rules held. Each of five mutants is caught
+within 750 seeds: ignoring pins, deleting newer generations, reusing unreferenced old objects, keys without a generation,
+and recording a commit whose base was replaced. The simulator does not run the repair by import.
+
+## Slow responses
+
+A minimum transfer rate did not end slow responses at first. The traffic counter wrapped the body in a stream that could
+not be aborted, so the SDK's `abort` closed it, and closing reads the rest of the body.

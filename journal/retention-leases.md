@@ -9,8 +9,9 @@ second for shards that nobody writes to.
 ## The design
 
 An open subscription is the renewal. The replicated lease changes only when a follower arrives, leaves
-or expires, or when the stored commit changes. A lease that has lost its subscription records the wall
-time; a clock jump can then expire it early, which costs a bootstrap and never a gap.
+or expires, or when the stored commit changes. A lease that lost its subscription first recorded the primary's
+wall time, and a clock jump of 13 h then ended a 12 h lease and cost a bootstrap. The controller now
+dates and expires idle leases in [running time](running-time.md).
 
 ## What changed from the plan
 

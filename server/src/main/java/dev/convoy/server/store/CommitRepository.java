@@ -67,6 +67,11 @@ final class CommitRepository {
     return manifest;
   }
 
+  /** Makes the next read of the manifest go to the store. */
+  void evictManifest(ObjectKey key) {
+    manifests.invalidate(key);
+  }
+
   ObjectKey writeManifest(Function<String, ObjectKey> keyByHash, CommitManifest manifest)
       throws IOException {
     byte[] content = manifest.toByteArray();

@@ -52,6 +52,10 @@ final class CommitWriter {
     ObjectKey baseKey = plan.findBaseManifestKey();
     storedSizes =
         isFirstAttempt && baseKey == null ? Map.of() : repository.listObjects(plan.getDirectory());
+    if (baseKey != null && plan.isDamaged(baseKey.getName())) {
+      // If the manifest really is damaged, its chunks may be too, and none of them is reused.
+      repository.evictManifest(baseKey);
+    }
     // Without the manifest, live objects cannot be told from garbage, so everything is uploaded.
     List<ObjectKey> baseChunks = baseKey == null ? null : repository.findChunkKeys(baseKey);
     if (baseKey != null && baseChunks != null) {

@@ -144,7 +144,10 @@ class RejectedRequestTest {
     List<String> coveredRoutes =
         listRequests()
             .map(request -> request.split(" ", 3))
-            .map(parts -> formatRoute(router.findRoute(parts[0], parts[1]).route()))
+            .map(
+                parts ->
+                    formatRoute(
+                        router.findRoute(parts[0], parts[1].replaceFirst("\\?.*", "")).route()))
             .toList();
 
     assertThat(

@@ -14,6 +14,7 @@ import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -86,8 +87,8 @@ class ObjectStoreTest {
     client.post(
         "/parcels/_bulk", "{\"index\":{}}\n{\"depot\":\"Bergen\"}\n".repeat(DOCUMENT_COUNT));
     client.post("/parcels/_flush", null);
-    waitUntilAsserted(() -> assertThat(store.listObjects("")).hasSizeGreaterThan(1));
-    Map<String, Long> corrupted = store.listObjects("");
+    waitUntilAsserted(() -> assertThat(listShardObjects(store)).hasSizeGreaterThan(1));
+    Map<String, Long> corrupted = listShardObjects(store);
     for (Map.Entry<String, Long> object : corrupted.entrySet()) {
       store.putObject(object.getKey(), new byte[object.getValue().intValue()]);
     }
@@ -100,12 +101,12 @@ class ObjectStoreTest {
     }
     waitUntilAsserted(
         () ->
-            assertThat(store.listObjects("").keySet())
+            assertThat(listShardObjects(store).keySet())
                 .isNotEmpty()
                 .doesNotContainAnyElementsOf(corrupted.keySet()));
 
     client.delete("/parcels");
-    waitUntilAsserted(() -> assertThat(store.listObjects("")).isEmpty());
+    waitUntilAsserted(() -> assertThat(listShardObjects(store)).isEmpty());
   }
 
   private static ObjectStoreConfig readStoreConfig(String node) throws IOException {
@@ -114,5 +115,11 @@ class ObjectStoreTest {
 
   private static Path getConfigFile(String node) {
     return cluster.getControl().getDirectory().resolve(node).resolve("node.yaml");
+  }
+
+  private static Map<String, Long> listShardObjects(ObjectStore store) throws IOException {
+    Map<String, Long> sizes = new HashMap<>(store.listObjects(""));
+    sizes.keySet().removeIf(key -> key.contains("/boot-"));
+    return sizes;
   }
 }
