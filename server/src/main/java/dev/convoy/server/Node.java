@@ -221,7 +221,7 @@ public final class Node implements Closeable {
             ConnectionTimeouts.DEFAULT,
             config.limits().maxBodySize(),
             budgets,
-            executors.requestWorkers,
+            executors,
             metrics);
 
     HttpServer server = addComponent(new HttpServer(address, options));

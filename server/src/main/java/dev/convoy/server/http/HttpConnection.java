@@ -202,7 +202,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         new ResponseWriter(
             context,
             current.openEncoder(),
-            options.workers(),
+            options.executors().requestWorkers,
             isReusable -> {
               current.releaseMemory();
               writer = null;

@@ -33,12 +33,19 @@ final class HttpExchange implements RequestContext {
 
   private static final int MAX_DEFLATE_RATIO = 1032;
 
+  /**
+   * What a coordinator holds per shard: the entries of requests to other nodes and of their
+   * answers.
+   */
+  private static final int TARGET_BYTES = 512;
+
   private static final Set<String> CONTENT_ENCODINGS = Set.of("identity", "gzip", "deflate");
   private static final Pattern UNSUPPORTED_MEDIA_TYPE = Pattern.compile("[/+](yaml|cbor|smile)");
 
   private final HttpServer.Options options;
   private final HttpRequest head;
   private final long receivedNanos = System.nanoTime();
+  private final MemoryAccount targetMemory;
   private Router.@Nullable Match match;
   private @Nullable Admission admission;
   private @Nullable RestResponse response;
@@ -58,6 +65,7 @@ final class HttpExchange implements RequestContext {
   HttpExchange(HttpServer.Options options, HttpRequest head, Runnable headReservation) {
     this.options = options;
     this.head = head;
+    targetMemory = new MemoryAccount(options.budgets().parsedBodies);
     bodyMemory = new MemoryAccount(options.budgets().readBodies);
     responseMemory = new MemoryAccount(options.budgets().responses);
     try {
@@ -103,6 +111,11 @@ final class HttpExchange implements RequestContext {
     responseMemory.resize(byteCount);
   }
 
+  @Override
+  public void reserveTargets(int shardCount) {
+    targetMemory.reserve((long) TARGET_BYTES * shardCount - targetMemory.getHeldBytes());
+  }
+
   /** Buffers a part of the body. Discards it if the request was refused or needs no credential. */
   void appendContent(ByteBuf content) {
     if (admission != null && !hasPrivilege(Privilege.PUBLIC)) {
@@ -129,23 +142,17 @@ final class HttpExchange implements RequestContext {
       return;
     }
     admission = null;
-    long maxExpandedBytes =
-        (long) admitted.body.getLength()
-            * (getContentEncoding().equals("identity") ? 1 : MAX_DEFLATE_RATIO);
-    boolean isInline =
-        maxExpandedBytes
-            <= (hasPrivilege(Privilege.WRITE) ? MAX_INLINE_WRITE_BYTES : MAX_INLINE_OTHER_BYTES);
     var treeMemory = new MemoryAccount(options.budgets().parsedBodies);
     var _ =
         CompletableFuture.completedFuture(admitted)
             .thenComposeAsync(
-                _ -> invokeHandler(admitted, treeMemory, ioThread),
-                isInline ? Runnable::run : options.workers())
+                _ -> invokeHandler(admitted, treeMemory, ioThread), selectExecutor(admitted))
             .thenApply(this::admitResponse)
             .exceptionally(RestResponse::ofError)
             .thenAcceptAsync(
                 result -> {
                   treeMemory.close();
+                  targetMemory.close();
                   setResponse(result);
                   onResponse.run();
                 },
@@ -166,6 +173,19 @@ final class HttpExchange implements RequestContext {
 
   void releaseMemory() {
     responseMemory.close();
+  }
+
+  private Executor selectExecutor(Admission admitted) {
+    if (admitted.match.route().handler() instanceof Route.ListingHandler) {
+      return options.executors().listingWorkers;
+    }
+    long maxExpandedBytes =
+        (long) admitted.body.getLength()
+            * (getContentEncoding().equals("identity") ? 1 : MAX_DEFLATE_RATIO);
+    return maxExpandedBytes
+            <= (hasPrivilege(Privilege.WRITE) ? MAX_INLINE_WRITE_BYTES : MAX_INLINE_OTHER_BYTES)
+        ? Runnable::run
+        : options.executors().requestWorkers;
   }
 
   /** Only a read's response may be refused: the client of a change must learn its outcome. */

@@ -1,6 +1,7 @@
 package dev.convoy.server.http;
 
 import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -17,7 +18,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +93,6 @@ public final class HttpServer implements Closeable {
    * What the server serves, and its limits.
    *
    * @param sslContext null for plain HTTP
-   * @param workers run the work that is too long for an I/O thread
    */
   public record Options(
       Router router,
@@ -103,7 +102,7 @@ public final class HttpServer implements Closeable {
       ConnectionTimeouts timeouts,
       long maxBodyBytes,
       HeapBudgets budgets,
-      Executor workers,
+      NodeExecutors executors,
       ResponseObserver observer) {}
 
   /** Sees the response to every routed request, on an I/O thread. */

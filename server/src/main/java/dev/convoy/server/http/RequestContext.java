@@ -12,6 +12,9 @@ public interface RequestContext {
 
         @Override
         public void reserveResponse(long byteCount) {}
+
+        @Override
+        public void reserveTargets(int shardCount) {}
       };
 
   /** Returns whether the client of a read has disconnected. Other requests are never cancelled. */
@@ -23,4 +26,7 @@ public interface RequestContext {
    * state.
    */
   void reserveResponse(long byteCount);
+
+  /** Reserves the heap for addressing {@code shardCount} shards at a time, or throws a 429. */
+  void reserveTargets(int shardCount);
 }

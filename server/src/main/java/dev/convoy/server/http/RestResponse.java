@@ -3,6 +3,8 @@ package dev.convoy.server.http;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,6 +25,18 @@ public record RestResponse(int status, String contentType, byte[] buffer, int le
 
   public static RestResponse ofJson(int status, byte[] body) {
     return new RestResponse(status, JSON_TYPE, body, body.length);
+  }
+
+  /**
+   * Returns the JSON that {@code writer} generates, or throws a 429 as soon as it does not fit the
+   * heap.
+   */
+  public static RestResponse generateJson(RestRequest request, Consumer<JsonGenerator> writer) {
+    var buffer = new ResponseBuffer(request.context());
+    JsonGenerator generator = Json.MAPPER.createGenerator(buffer);
+    writer.accept(generator);
+    generator.close();
+    return buffer.toJsonResponse();
   }
 
   public static RestResponse ofText(String contentType, String body) {

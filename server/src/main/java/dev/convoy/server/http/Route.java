@@ -28,4 +28,15 @@ public record Route(
   public interface Handler {
     CompletableFuture<RestResponse> handle(RestRequest request);
   }
+
+  /**
+   * A handler whose time and heap grow with the catalog. The server runs few at a time, on their
+   * own threads.
+   */
+  record ListingHandler(Handler delegate) implements Handler {
+    @Override
+    public CompletableFuture<RestResponse> handle(RestRequest request) {
+      return delegate.handle(request);
+    }
+  }
 }

@@ -51,19 +51,24 @@ public final class Router {
     }
   }
 
-  /** Like {@link #add}, for a handler that answers at once. */
+  /**
+   * Like {@link #add}, for a handler that waits for nothing. If it needs a privilege, it may read
+   * the whole catalog, because it runs as a {@link Route.ListingHandler}.
+   */
   public void addSynchronous(
       String methods,
       String patterns,
       Privilege privilege,
       Set<String> parameters,
       Function<RestRequest, RestResponse> handler) {
+    Route.Handler direct = request -> CompletableFuture.completedFuture(handler.apply(request));
+    boolean isStatusCheck = privilege == Privilege.PUBLIC || privilege == Privilege.AUTHENTICATED;
     add(
         methods,
         patterns,
         privilege,
         parameters,
-        request -> CompletableFuture.completedFuture(handler.apply(request)));
+        isStatusCheck ? direct : new Route.ListingHandler(direct));
   }
 
   public List<Route> listRoutes() {

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Mappings, index settings and cluster settings. The controller validates every change. */
 public final class CatalogEndpoints {
@@ -106,13 +107,21 @@ public final class CatalogEndpoints {
         Privilege.READ,
         Route.addParameters(TARGET_PARAMETERS, "flat_settings", "local"),
         request -> {
-          ObjectNode response = Json.MAPPER.createObjectNode();
           BiConsumer<IndexInfo, ObjectNode> formatter = view.createFormatter(request);
-          for (IndexInfo index : TargetResolver.resolveIndices(metadata.getState(), request)) {
-            formatter.accept(index, response.putObject(index.getName()));
-          }
-          response.removeIf(JsonNode::isEmpty);
-          return RestResponse.ofJson(response);
+          List<IndexInfo> indices = TargetResolver.resolveIndices(metadata.getState(), request);
+          return RestResponse.generateJson(
+              request,
+              json -> {
+                json.writeStartObject();
+                for (IndexInfo index : indices) {
+                  ObjectNode entry = Json.MAPPER.createObjectNode();
+                  formatter.accept(index, entry);
+                  if (!entry.isEmpty()) {
+                    json.writePOJOProperty(index.getName(), entry);
+                  }
+                }
+                json.writeEndObject();
+              });
         });
   }
 
@@ -130,7 +139,7 @@ public final class CatalogEndpoints {
 
   private static void addMapping(IndexInfo index, ObjectNode entry) {
     String json = index.getMappingJson();
-    entry.set("mappings", Json.MAPPER.readTree(json.isEmpty() ? "{}" : json));
+    entry.putRawValue("mappings", new RawValue(json.isEmpty() ? "{}" : json));
   }
 
   private BiConsumer<IndexInfo, ObjectNode> describeSettings(RestRequest request) {

@@ -61,7 +61,7 @@ public final class MaintenanceEndpoints {
 
   private RestResponse getPolicies(RestRequest request) {
     ObjectNode response = Json.MAPPER.createObjectNode();
-    for (Resource policy : resources.findResources(request, Resource.Kind.LIFECYCLE_POLICY)) {
+    for (Resource policy : resources.loadResources(request, Resource.Kind.LIFECYCLE_POLICY)) {
       response.set(policy.getName(), Json.MAPPER.readTree(policy.getJson()));
     }
     return RestResponse.ofJson(response);

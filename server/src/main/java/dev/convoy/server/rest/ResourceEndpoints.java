@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.NameExpression;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
@@ -16,6 +17,7 @@ import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -86,8 +88,21 @@ public final class ResourceEndpoints {
                     .toList()));
   }
 
+  /**
+   * Like {@link #findResources}, and reserves the heap for a response that holds their JSON trees.
+   */
+  public List<Resource> loadResources(RestRequest request, Resource.Kind kind) {
+    List<Resource> resources = findResources(request, kind);
+    long treeBytes = 0;
+    for (Resource resource : resources) {
+      treeBytes += JsonTreeSize.estimateBytes(resource.getJson().getBytes(StandardCharsets.UTF_8));
+      request.context().reserveResponse(treeBytes);
+    }
+    return resources;
+  }
+
   /** Returns the resources that {@code {name}} matches. A missing concrete name is a 404. */
-  public List<Resource> findResources(RestRequest request, Resource.Kind kind) {
+  private List<Resource> findResources(RestRequest request, Resource.Kind kind) {
     NameExpression names = NameExpression.parse(request.getParameter("name", "*"));
     ClusterState state = metadata.getState();
     for (String name : names.listConcreteNames()) {
@@ -122,7 +137,7 @@ public final class ResourceEndpoints {
     String kindName = kind.name().toLowerCase(Locale.ROOT);
     ObjectNode response = Json.MAPPER.createObjectNode();
     ArrayNode entries = response.putArray(kindName + "s");
-    for (Resource resource : findResources(request, kind)) {
+    for (Resource resource : loadResources(request, kind)) {
       ObjectNode body = Json.MAPPER.readValue(resource.getJson(), ObjectNode.class);
       JsonNode patterns = body.path("index_patterns");
       if (patterns.isString()) {
@@ -143,7 +158,7 @@ public final class ResourceEndpoints {
   private RestResponse getAutoFollowPatterns(RestRequest request) {
     ObjectNode response = Json.MAPPER.createObjectNode();
     ArrayNode entries = response.putArray("patterns");
-    for (Resource resource : findResources(request, Resource.Kind.AUTO_FOLLOW_PATTERN)) {
+    for (Resource resource : loadResources(request, Resource.Kind.AUTO_FOLLOW_PATTERN)) {
       ObjectNode pattern = entries.addObject().put("name", resource.getName()).putObject("pattern");
       pattern.put("active", true).putArray("leader_index_exclusion_patterns");
       pattern.setAll(Json.MAPPER.readValue(resource.getJson(), ObjectNode.class));

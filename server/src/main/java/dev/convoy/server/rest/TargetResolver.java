@@ -43,7 +43,13 @@ public final class TargetResolver {
 
   /** Resolves the {@code {target}} path parameter, which defaults to all indices. */
   public static List<IndexInfo> resolveIndices(ClusterState state, RestRequest request) {
-    return resolveIndices(state, request, request.getParameter("target", "*"));
+    List<IndexInfo> indices = resolveIndices(state, request, request.getParameter("target", "*"));
+    int shardCount = 0;
+    for (IndexInfo index : indices) {
+      shardCount += index.getShardCount();
+    }
+    request.context().reserveTargets(shardCount);
+    return indices;
   }
 
   /** Returns distinct indices in expression order, with a stream's oldest index first. */

@@ -45,6 +45,9 @@ public final class NodeExecutors implements Closeable {
   /** Administration requests, which may block. A full queue throws a {@link ConvoyException}. */
   public final ExecutorService adminWorkers;
 
+  /** Requests that list parts of the catalog. Few threads bound the heap of their results. */
+  public final ExecutorService listingWorkers;
+
   public NodeExecutors(MonitorRegistry monitor) {
     this.monitor = monitor;
     shardWorkers = createFixedPool("shard-worker", Math.max(2, CORE_COUNT));
@@ -52,6 +55,7 @@ public final class NodeExecutors implements Closeable {
     mergers = createFixedPool("shard-merge", Math.max(2, CORE_COUNT / 8));
     requestWorkers = createFixedPool("request-worker", Math.max(2, CORE_COUNT));
     adminWorkers = createBoundedPool("admin", 2, ADMIN_QUEUE_CAPACITY);
+    listingWorkers = createBoundedPool("listing", 2, ADMIN_QUEUE_CAPACITY);
   }
 
   /** The caller bounds the number of queued tasks. */

@@ -8,6 +8,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.MemoryAccount;
 import dev.convoy.server.Mutations;
 import dev.convoy.server.runtime.HeapBudgets;
+import dev.convoy.server.runtime.TestRuntime;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -111,7 +112,7 @@ class HttpServerTest {
                 ConnectionTimeouts.DEFAULT,
                 MAX_BODY_BYTES,
                 budgets,
-                Thread::startVirtualThread,
+                TestRuntime.createExecutors(),
                 (_, _, _) -> {}));
   }
 
