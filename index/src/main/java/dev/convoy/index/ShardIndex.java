@@ -39,6 +39,12 @@ public interface ShardIndex extends ShardContents, Closeable {
    */
   ShardWriter openWriter(long epoch, long term);
 
+  /**
+   * Reports that the last writer is no longer used. {@link #openWriter} throws a 429 while writers
+   * hold too much heap.
+   */
+  void releaseWriter();
+
   ShardSnapshot acquireSnapshot() throws IOException;
 
   /** Returns the live document with this id. Unlike a snapshot, it does not count as a search. */

@@ -35,6 +35,16 @@ public interface ShardSnapshot extends RecordSnapshot {
   /** Returns the sequence number of the live document with this id, or -1. */
   long findSeqNo(String id) throws IOException;
 
+  /**
+   * Keeps this snapshot's documents beyond its lifetime, or throws a 429 if {@code memory} is full.
+   */
+  PinnedSnapshot pin(RetainedMemory memory);
+
+  /**
+   * Returns the heap of the memory tails that this snapshot holds and its engine no longer counts.
+   */
+  long getRetiredBytes();
+
   /** A mapping as the history recorded it. */
   record LoggedMapping(long version, String json) {}
 

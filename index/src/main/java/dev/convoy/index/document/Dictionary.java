@@ -5,6 +5,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * A shard's append-only compression dictionary, built from the definitions in its log.
@@ -33,6 +34,12 @@ final class Dictionary {
   /** As an edge's text or a template: the operation's literal section holds the bytes. */
   static final byte[] INLINE = new byte[0];
 
+  /** The heap of a column without entries. */
+  static final int COLUMN_BYTES = 320;
+
+  /** A dictionary may reach this size even if the node's budget is exhausted. */
+  private static final int GUARANTEED_BYTES = 16 << 10;
+
   private static final int ENTRY_OVERHEAD_BYTES = 24;
   private static final Interner<Binding> BINDINGS = Interner.newWeakInterner();
 
@@ -41,6 +48,7 @@ final class Dictionary {
   private volatile long timeBaseSeconds = IsoTimestamps.INVALID;
   private long heapBytes;
   private long wordHeapBytes;
+  private BooleanSupplier hasBudget = () -> true;
 
   /** Applies the definitions that operation {@code seqNo} carries. */
   void applyDefinitions(ByteReader input, long seqNo) {
@@ -85,6 +93,15 @@ final class Dictionary {
 
   long getWordHeapBytes() {
     return wordHeapBytes;
+  }
+
+  void limitGrowth(BooleanSupplier hasNodeBudget) {
+    hasBudget = hasNodeBudget;
+  }
+
+  /** Returns whether a writer may add entries that only improve the compression. */
+  boolean mayGrow() {
+    return heapBytes + wordHeapBytes < GUARANTEED_BYTES || hasBudget.getAsBoolean();
   }
 
   private void addWord(Column column, ByteReader input) {

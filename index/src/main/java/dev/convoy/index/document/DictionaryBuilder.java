@@ -95,6 +95,7 @@ final class DictionaryBuilder {
     boolean admitted =
         edges.size() < MAX_EDGES_PER_COLUMN
             && end - start <= MAX_EDGE_BYTES
+            && dictionary.mayGrow()
             && dictionary.getHeapBytes() < MAX_HEAP_BYTES;
     if (!admitted && start < end) {
       return resolveEdge(source, dictionary.getRoot(), Dictionary.INLINE, 0, 0);
@@ -117,7 +118,8 @@ final class DictionaryBuilder {
     if (existing >= 0 && template.bytesEquals(new BytesRef(column.templates().get(existing)))) {
       return existing;
     }
-    if (template.length > 0 && !admitTemplate(column, template, (int) key)) {
+    if (template.length > 0
+        && !(admitTemplate(column, template, (int) key) && dictionary.mayGrow())) {
       return resolveTemplate(column, new BytesRef(Dictionary.INLINE));
     }
     addDefinition(
@@ -139,7 +141,8 @@ final class DictionaryBuilder {
     }
     if (dictionary.getWordHeapBytes() >= MAX_WORD_HEAP_BYTES
         || column.vocabulary().size() == WordSequence.MAX_VOCABULARY_SIZE
-        || !recordCandidate(wordFingerprints, hash)) {
+        || !recordCandidate(wordFingerprints, hash)
+        || !dictionary.mayGrow()) {
       return false;
     }
     addDefinition(

@@ -2,12 +2,17 @@ package dev.convoy.index.document;
 
 import dev.convoy.index.mapping.Mapping;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A source with the position and binding of each value. Only this package reads the details. */
 public final class ParsedDocument {
   static final int UNKNOWN_EDGE = -1;
 
   private static final int INITIAL_CAPACITY = 24;
+  private static final int MAX_UNSHARED_BINDINGS = 64;
 
   /** The start offset, end offset and preceding edge of each value. */
   private static final int STRIDE = 3;
@@ -20,6 +25,7 @@ public final class ParsedDocument {
   private Binding[] bindings = new Binding[INITIAL_CAPACITY];
   private int[] positions = new int[INITIAL_CAPACITY * STRIDE];
   private int valueCount;
+  private @Nullable Map<Binding, Binding> sharedBindings;
 
   ParsedDocument(byte[] buffer, int sourceStart, int sourceEnd, Mapping mapping) {
     this.buffer = buffer;
@@ -46,7 +52,19 @@ public final class ParsedDocument {
     positions[valueCount * STRIDE] = start;
     positions[valueCount * STRIDE + 1] = end;
     positions[valueCount * STRIDE + 2] = edgeIndex;
-    bindings[valueCount++] = binding;
+    // The elements of an array share one binding, which is otherwise most of their heap.
+    bindings[valueCount] =
+        valueCount < MAX_UNSHARED_BINDINGS || edgeIndex != UNKNOWN_EDGE
+            ? binding
+            : shareBinding(binding);
+    valueCount++;
+  }
+
+  private Binding shareBinding(Binding binding) {
+    if (sharedBindings == null) {
+      sharedBindings = new HashMap<>();
+    }
+    return sharedBindings.computeIfAbsent(binding, Function.identity());
   }
 
   int getValueCount() {

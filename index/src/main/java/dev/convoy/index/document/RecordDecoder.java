@@ -7,6 +7,7 @@ import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +23,7 @@ public final class RecordDecoder implements DocumentSource {
 
   private volatile LogLineage lineage = LogLineage.EMPTY;
   private volatile VersionedMapping logged = VersionedMapping.NONE;
+  private BooleanSupplier mayWriterGrow = () -> true;
 
   /** Restores the decoder that returned {@code state} from {@link #saveState}. */
   public static RecordDecoder load(byte[] state) {
@@ -96,8 +98,32 @@ public final class RecordDecoder implements DocumentSource {
     return logged;
   }
 
+  /**
+   * Returns an estimate of this decoder's heap. A writer's copy of the dictionary takes about as
+   * much.
+   */
+  public synchronized long getHeapBytes() {
+    return definitionLog.array().length
+        + dictionary.getHeapBytes()
+        + dictionary.getWordHeapBytes()
+        + (long) Dictionary.COLUMN_BYTES * getColumnCount();
+  }
+
+  /** Returns about the number of fields that the scanned documents use. */
+  public int getColumnCount() {
+    return dictionary.getColumnCount();
+  }
+
+  /**
+   * Later writers store new text with its operation, and do not define it, unless {@code mayGrow}.
+   */
+  public synchronized void limitWriterGrowth(BooleanSupplier mayGrow) {
+    mayWriterGrow = mayGrow;
+  }
+
   synchronized Dictionary copyDictionary() {
     var copy = new Dictionary();
+    copy.limitGrowth(mayWriterGrow);
     replayDefinitions(copy);
     return copy;
   }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadedShard {
   private final DecoderReference decoder;
+  private final DictionaryAccount dictionaries;
   private final EngineResources resources;
   private final List<FrozenTail> frozenTails = new ArrayList<>();
   private List<Segment> segments;
@@ -37,7 +38,11 @@ final class LoadedShard {
   /** A tail that takes no more records, with the shard's state at its end. */
   record FrozenTail(Tail tail, History history, SeqNoSet deletions, DecoderState decoderState) {}
 
-  private LoadedShard(List<Segment> segments, DecoderReference decoder, EngineResources resources) {
+  private LoadedShard(
+      List<Segment> segments,
+      DecoderReference decoder,
+      DictionaryAccount dictionaries,
+      EngineResources resources) {
     this.segments = List.copyOf(segments);
     flushedDeletions = SeqNoSet.EMPTY;
     for (Segment segment : segments) {
@@ -45,6 +50,7 @@ final class LoadedShard {
       flushedDeletions = flushedDeletions.withAll(replaced, 0, replaced.length);
     }
     this.decoder = decoder;
+    this.dictionaries = dictionaries;
     this.resources = resources;
     tail = new Tail(resources, getFlushedEnd(), getFlushedDigest(), flushedDeletions);
   }
@@ -53,6 +59,7 @@ final class LoadedShard {
       ShardDirectory directory,
       ShardId shardId,
       DecoderReference decoder,
+      DictionaryAccount dictionaries,
       EngineResources resources)
       throws IOException {
     var segments = new ArrayList<Segment>();
@@ -67,7 +74,7 @@ final class LoadedShard {
                   + directory.getPath());
         }
       }
-      return new LoadedShard(segments, decoder, resources);
+      return new LoadedShard(segments, decoder, dictionaries, resources);
     } catch (IOException | RuntimeException failure) {
       segments.forEach(Segment::release);
       throw failure;
@@ -83,6 +90,7 @@ final class LoadedShard {
       }
     }
     lineage = pinnedDecoder.getLineage();
+    dictionaries.addTail(pinnedDecoder);
     if (record.end() != batch.end()) {
       throw new CorruptDataException(
           "batch with end " + batch.end() + " has records up to " + record.end());
@@ -109,11 +117,21 @@ final class LoadedShard {
 
   /** Replaces the oldest frozen tail by its segment. */
   void addFlushedSegment(Segment segment) {
+    frozenTails.getFirst().tail.retire(segment);
     flushedDeletions = frozenTails.removeFirst().deletions;
     segments = Stream.concat(segments.stream(), Stream.of(segment)).toList();
     if (isFlushed()) {
       decoder.unpinDecoder();
+      dictionaries.removeTails();
     }
+  }
+
+  /** Releases the segments and discards the tails. */
+  void close() {
+    segments.forEach(Segment::release);
+    frozenTails.forEach(frozen -> frozen.tail.retire(null));
+    tail.retire(null);
+    dictionaries.removeTails();
   }
 
   /** Replaces the segments that {@code merged} covers. */
@@ -164,7 +182,7 @@ final class LoadedShard {
   }
 
   long getUnflushedBytes() {
-    long byteCount = tail.getHeapBytes();
+    long byteCount = tail.getHeapBytes() + dictionaries.getTailBytes();
     for (FrozenTail frozen : frozenTails) {
       byteCount += frozen.tail.getHeapBytes();
     }

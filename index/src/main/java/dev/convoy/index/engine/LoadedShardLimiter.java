@@ -1,45 +1,59 @@
 package dev.convoy.index.engine;
 
+import dev.convoy.index.engine.segment.Segment;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
- * Bounds the number of mapped segments, and with it their heap, by second-chance eviction of whole
- * shards. A shard with unflushed operations stays loaded.
+ * Bounds the number of mapped segments and their heap by second-chance eviction of whole shards. A
+ * shard with unflushed operations stays loaded.
  */
 final class LoadedShardLimiter {
 
   private static final int MAX_FAILED_PROBE_COUNT = 64;
 
-  private final long maxSegmentCount;
-  private final LinkedHashMap<ShardEngine, Integer> segmentCounts = new LinkedHashMap<>();
-  private long totalSegmentCount;
+  /** Half of Linux's default {@code vm.max_map_count}. */
+  private static final int MAX_MAPPING_COUNT = 32_768;
 
-  LoadedShardLimiter(long maxSegmentCount) {
-    this.maxSegmentCount = maxSegmentCount;
+  private final long maxHeapBytes;
+  private final LinkedHashMap<ShardEngine, Usage> usages = new LinkedHashMap<>();
+  private long totalSegmentCount;
+  private long totalHeapBytes;
+
+  private record Usage(int segmentCount, long heapBytes) {}
+
+  LoadedShardLimiter(long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   /** Never unloads {@code engine}. The caller may hold its locks: other engines' are only tried. */
-  synchronized void registerEngine(ShardEngine engine, int segmentCount) {
+  synchronized void registerEngine(ShardEngine engine, List<Segment> segments) {
     removeEngine(engine);
-    totalSegmentCount += segmentCount;
+    var usage =
+        new Usage(segments.size(), segments.stream().mapToLong(Segment::estimateHeapBytes).sum());
+    totalSegmentCount += usage.segmentCount;
+    totalHeapBytes += usage.heapBytes;
     int failedProbeCount = 0;
-    while (totalSegmentCount > maxSegmentCount
+    while ((totalSegmentCount > MAX_MAPPING_COUNT || totalHeapBytes > maxHeapBytes)
         && failedProbeCount < MAX_FAILED_PROBE_COUNT
-        && !segmentCounts.isEmpty()) {
-      Map.Entry<ShardEngine, Integer> oldest = segmentCounts.firstEntry();
+        && !usages.isEmpty()) {
+      Map.Entry<ShardEngine, Usage> oldest = usages.firstEntry();
       if (oldest.getKey().tryUnload()) {
         removeEngine(oldest.getKey());
       } else {
-        segmentCounts.putLast(oldest.getKey(), oldest.getValue());
+        usages.putLast(oldest.getKey(), oldest.getValue());
         failedProbeCount++;
       }
     }
-    segmentCounts.put(engine, segmentCount);
+    usages.put(engine, usage);
   }
 
   synchronized void removeEngine(ShardEngine engine) {
-    totalSegmentCount -= Objects.requireNonNullElse(segmentCounts.remove(engine), 0);
+    Usage usage = usages.remove(engine);
+    if (usage != null) {
+      totalSegmentCount -= usage.segmentCount;
+      totalHeapBytes -= usage.heapBytes;
+    }
   }
 }

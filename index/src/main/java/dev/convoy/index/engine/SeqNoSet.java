@@ -1,6 +1,8 @@
 package dev.convoy.index.engine;
 
+import dev.convoy.index.RetainedMemory;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,16 @@ final class SeqNoSet {
       newCounts[page] += bits.getAndSet(getBit(seqNos[index])) ? 0 : 1;
     }
     return new SeqNoSet(newPages, newCounts);
+  }
+
+  /** Adds the objects of this set, which other versions may share, to {@code parts}. */
+  void listParts(List<RetainedMemory.Part> parts) {
+    parts.add(new RetainedMemory.Part(this, (long) Long.BYTES * pages.length));
+    for (FixedBitSet page : pages) {
+      if (page != null) {
+        parts.add(new RetainedMemory.Part(page, PAGE_BITS / Byte.SIZE));
+      }
+    }
   }
 
   boolean contains(long seqNo) {

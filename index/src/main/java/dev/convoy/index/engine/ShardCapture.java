@@ -9,6 +9,8 @@ import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,31 @@ record ShardCapture(
               view.tail.getIndexer(scope).indexHistory(view.history, getDecoder()),
               0));
     }
-    return new ShardView(shardId, leaves, this);
+    return new ShardView(
+        shardId, leaves, this, leaves.isEmpty() ? 0 : leaves.getLast().history().end());
+  }
+
+  /**
+   * Returns this state with {@code segment} in place of the oldest tail, which it was flushed from.
+   */
+  ShardCapture replaceOldestTail(Segment segment) {
+    long tailEnd = tails.getFirst().history.end();
+    long[] laterSeqNos =
+        IntStream.range(0, segment.getDocumentCount())
+            .mapToLong(document -> segment.getSeqNos().get(document))
+            .filter(seqNo -> seqNo >= tailEnd)
+            .toArray();
+    DecoderReference newDecoder = decoder.copyReference();
+    if (tails.size() == 1) {
+      newDecoder.unpinDecoder();
+    }
+    return new ShardCapture(
+        Stream.concat(segments.stream(), Stream.of(segment)).toList(),
+        List.copyOf(tails.subList(1, tails.size())),
+        deletions.withAll(laterSeqNos, 0, laterSeqNos.length),
+        newDecoder,
+        appliedLineage,
+        mapping);
   }
 
   static LogLineage resolveLineage(@Nullable LogLineage appliedLineage, List<Segment> segments) {

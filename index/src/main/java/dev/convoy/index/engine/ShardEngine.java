@@ -49,6 +49,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private final ShardDirectory directory;
   private final EngineResources resources;
   private final MergeSelector mergeSelector;
+  private final DictionaryAccount dictionaries;
   private final Object mergeLock = new Object();
   private final Object flushLock = new Object();
 
@@ -93,6 +94,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     this.shardId = shardId;
     this.directory = directory;
     this.resources = resources;
+    this.dictionaries = new DictionaryAccount(resources.dictionaries);
     this.mergeSelector = new MergeSelector(resources.segmentWriter.getMaxValueCount());
     this.searchViews = new ViewCache(shardId, TailIndexer.Scope.ALL_FIELDS);
     this.lookupViews = new ViewCache(shardId, TailIndexer.Scope.IDS);
@@ -134,10 +136,21 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   @Override
   public ShardWriter openWriter(long epoch, long term) {
     try {
-      return new PrimaryWriter(shardId, epoch, term, readShard(LoadedShard::getDecoder), this);
+      return new PrimaryWriter(shardId, epoch, term, readShard(this::addWriter), this);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  @Override
+  public void releaseWriter() {
+    dictionaries.removeWriter();
+  }
+
+  private RecordDecoder addWriter(LoadedShard shard) {
+    RecordDecoder current = shard.getDecoder();
+    dictionaries.addWriter(current);
+    return current;
   }
 
   @Override
@@ -265,6 +278,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     stateLock.lock();
     try {
       isClosed = true;
+      releaseWriter();
       idleSummary = null;
       unloadShard();
     } finally {
@@ -306,7 +320,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   private void unloadShard() {
     if (loadedShard != null) {
-      loadedShard.getSegments().forEach(Segment::release);
+      loadedShard.close();
     }
     loadedShard = null;
     unflushedBytes = 0;
@@ -402,9 +416,9 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     checkNoApplyFailure();
     isRecentlyUsed = true;
     if (loadedShard == null) {
-      loadedShard = LoadedShard.load(directory, shardId, decoder, resources);
+      loadedShard = LoadedShard.load(directory, shardId, decoder, dictionaries, resources);
       idleSummary = null;
-      resources.loadedShards.registerEngine(this, loadedShard.getSegments().size());
+      resources.loadedShards.registerEngine(this, loadedShard.getSegments());
     }
     return loadedShard;
   }
@@ -550,7 +564,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
             segment.retain();
             install.accept(shard, segment);
             directory.replaceSegments(shard.getSegments().stream().map(Segment::getName).toList());
-            resources.loadedShards.registerEngine(this, shard.getSegments().size());
+            resources.loadedShards.registerEngine(this, shard.getSegments());
           });
     } finally {
       updateLock.unlock();

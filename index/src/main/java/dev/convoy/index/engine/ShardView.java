@@ -1,6 +1,9 @@
 package dev.convoy.index.engine;
 
+import dev.convoy.index.PinnedSnapshot;
+import dev.convoy.index.RetainedMemory;
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.document.MergeSection;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordFold;
@@ -44,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardView {
   private static final int PREFETCH_BYTES = 40;
 
+  /** The readers and attachments of a searched view, per leaf. */
+  private static final int LEAF_READER_BYTES = 1024;
+
   private final ShardId shardId;
   private final List<Leaf> leaves;
   private final ShardCapture capture;
@@ -68,12 +74,12 @@ final class ShardView {
   }
 
   /** {@code leaves} are in sequence number order. */
-  ShardView(ShardId shardId, List<Leaf> leaves, ShardCapture capture) {
+  ShardView(ShardId shardId, List<Leaf> leaves, ShardCapture capture, long end) {
     this.shardId = shardId;
     this.leaves = leaves;
     this.capture = capture;
     this.deletions = capture.deletions();
-    this.end = leaves.isEmpty() ? 0 : leaves.getLast().history.end();
+    this.end = end;
   }
 
   /** Returns null if the last reference was released. */
@@ -87,6 +93,42 @@ final class ShardView {
     if (referenceCount.decrementAndGet() == 0) {
       capture.segments().forEach(Segment::release);
     }
+  }
+
+  List<Tail> listTails() {
+    return capture.tails().stream().map(ShardCapture.TailView::tail).toList();
+  }
+
+  /**
+   * Returns a view of the same documents without the oldest tail, or null unless that has a
+   * segment.
+   */
+  @Nullable ShardView tryReplaceFlushedTail() {
+    Segment segment = capture.tails().isEmpty() ? null : listTails().getFirst().getFlushedSegment();
+    if (segment == null || !segment.tryRetain()) {
+      return null;
+    }
+    try {
+      List<Leaf> newLeaves = new ArrayList<>(leaves);
+      newLeaves.set(capture.segments().size(), new Leaf(segment.getHistory(), segment, 0));
+      ShardCapture newCapture = capture.replaceOldestTail(segment);
+      newCapture.segments().forEach(Segment::retain);
+      return new ShardView(shardId, newLeaves, newCapture, end);
+    } finally {
+      segment.release();
+    }
+  }
+
+  /** Returns what this view can keep alive. A tail counts at least as its future segment. */
+  List<RetainedMemory.Part> listRetainedParts() {
+    List<RetainedMemory.Part> parts = new ArrayList<>();
+    parts.add(new RetainedMemory.Part(this, LEAF_READER_BYTES * (leaves.size() + 1L)));
+    for (Segment segment : capture.segments()) {
+      parts.add(new RetainedMemory.Part(segment, segment.estimateHeapBytes()));
+    }
+    listTails().forEach(tail -> parts.add(tail.toRetainedPart()));
+    deletions.listParts(parts);
+    return parts;
   }
 
   private IndexReader createReader() {
@@ -257,6 +299,17 @@ final class ShardView {
             });
       }
       return ids;
+    }
+
+    @Override
+    public PinnedSnapshot pin(RetainedMemory memory) {
+      referenceCount.incrementAndGet();
+      return PinnedView.create(ShardView.this, memory);
+    }
+
+    @Override
+    public long getRetiredBytes() {
+      return listTails().stream().mapToLong(Tail::getRetiredBytes).sum();
     }
 
     @Override

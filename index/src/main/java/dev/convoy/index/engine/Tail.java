@@ -1,27 +1,34 @@
 package dev.convoy.index.engine;
 
+import dev.convoy.index.RetainedMemory;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.engine.segment.Segment;
+import dev.convoy.index.engine.tail.ColumnSizeEstimator;
 import dev.convoy.index.engine.tail.TailHistory;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.model.RecordCursor;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.LongsRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Operations that will become one segment. The engine's state lock guards everything but the
- * indexers.
+ * indexers, the pins and the retirement.
  */
-final class Tail implements Consumer<Operation> {
+final class Tail {
   private static final int FLUSH_OPERATION_COUNT = 32_768;
 
   /** A tail that nobody flushes is frozen at these limits, which bound the size of a segment. */
   private static final int FREEZE_OPERATION_COUNT = 4 * FLUSH_OPERATION_COUNT;
 
-  /** The heap that the columns of a small document take, spare array capacity included. */
-  private static final int SMALL_DOCUMENT_COLUMN_BYTES = 260;
+  /** The builder and the reader of a column with one value. */
+  private static final int EMPTY_COLUMN_BYTES = 1024;
+
+  private static final int FUTURE_SEGMENT_BYTES = 20 << 10;
 
   private final EngineResources resources;
   private final TailHistory history;
@@ -32,8 +39,14 @@ final class Tail implements Consumer<Operation> {
   private int publishedReplacedCount;
   private SeqNoSet deletions;
   private int documentCount;
-  private long estimatedColumnBytes;
-  private int recordOffset;
+  private final ColumnSizeEstimator columnSize = new ColumnSizeEstimator();
+  private int columnCount;
+
+  private final Set<PinnedView> pins = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Retirement retirement;
+
+  /** {@code segment} is null if the tail was discarded. */
+  private record Retirement(@Nullable Segment segment, long heapBytes) {}
 
   /** {@code deletions} covers the operations before {@code firstSeqNo}. */
   Tail(EngineResources resources, long firstSeqNo, long digestBefore, SeqNoSet deletions) {
@@ -43,17 +56,17 @@ final class Tail implements Consumer<Operation> {
   }
 
   void appendRecord(RecordCursor record, RecordDecoder decoder) {
-    recordOffset = record.recordOffset();
-    decoder.scanRecord(record, this);
+    decoder.scanRecord(
+        record, operation -> addOperation(operation, record.recordOffset(), decoder));
+    columnCount = decoder.getColumnCount();
     history.appendRecord(record);
   }
 
-  @Override
-  public void accept(Operation operation) {
+  private void addOperation(Operation operation, int recordOffset, RecordDecoder decoder) {
     history.addOperation(operation.offset() - recordOffset);
     if (operation.kind() == Operation.Kind.INDEX) {
       documentCount++;
-      estimatedColumnBytes += SMALL_DOCUMENT_COLUMN_BYTES + 2L * operation.largeSourceLength();
+      columnSize.addDocument(operation, decoder);
     }
     if (operation.replacedSeqNo() >= 0) {
       replacedSeqNos = ArrayUtil.grow(replacedSeqNos, replacedCount + 1);
@@ -99,12 +112,52 @@ final class Tail implements Consumer<Operation> {
   /** Counts columns that are not built yet, because one search may build those of every tail. */
   long getHeapBytes() {
     return history.getHeapBytes()
-        + Math.max(estimatedColumnBytes, indexer.getHeapBytes())
+        + (long) EMPTY_COLUMN_BYTES * columnCount
+        + Math.max(columnSize.getEstimatedBytes(), indexer.getHeapBytes())
         + idIndexer.getHeapBytes();
+  }
+
+  void addPin(PinnedView pin) {
+    pins.add(pin);
+  }
+
+  void removePin(PinnedView pin) {
+    pins.remove(pin);
+  }
+
+  /**
+   * Records that the engine has replaced this tail by {@code segment}, or discarded it if that is
+   * null.
+   */
+  void retire(@Nullable Segment segment) {
+    retirement = new Retirement(segment, getHeapBytes());
+    pins.forEach(PinnedView::onTailRetired);
+    pins.clear();
+  }
+
+  @Nullable Segment getFlushedSegment() {
+    Retirement current = retirement;
+    return current == null ? null : current.segment;
+  }
+
+  /** Returns 0 while the engine counts this tail, and its heap afterwards. */
+  long getRetiredBytes() {
+    Retirement current = retirement;
+    return current == null ? 0 : current.heapBytes;
+  }
+
+  /**
+   * Until its flush, a tail stands for its segment and for the deletions that hide a part of it.
+   */
+  RetainedMemory.Part toRetainedPart() {
+    Retirement current = retirement;
+    return current == null
+        ? new RetainedMemory.Part(this, FUTURE_SEGMENT_BYTES)
+        : new RetainedMemory.Part(current, current.heapBytes);
   }
 
   private boolean hasReachedLimit(int operationCount, long heapBytes) {
     return history.getOperationCount() >= operationCount
-        || history.getByteCount() + estimatedColumnBytes >= heapBytes;
+        || history.getByteCount() + columnSize.getEstimatedBytes() >= heapBytes;
   }
 }

@@ -2,15 +2,22 @@ package dev.convoy.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.index.PinnedSnapshot;
+import dev.convoy.index.RetainedMemory;
+import dev.convoy.index.ShardIndex;
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.search.common.CountCache;
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.Json;
+import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.WriteItem;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -103,6 +110,42 @@ final class LayoutIndependenceTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void pinnedSnapshotMovesToTheSegmentOfItsTailWithoutAChange(long seed, @TempDir Path directory)
+      throws IOException {
+    var random = new Random(seed);
+    var budget = new MemoryBudget("pins", 1 << 20);
+    try (var reference = SearchableShard.open(directory.resolve("reference"));
+        var live = SearchableShard.open(directory.resolve("live"))) {
+      Supplier<List<WriteItem>> batches =
+          () ->
+              Stream.generate(() -> generateItem(random, false, seed % 2 == 1)).limit(300).toList();
+      reference.engine().apply(live.writeItems(batches.get()));
+      live.engine().flush();
+      reference.engine().apply(live.writeItems(batches.get()));
+      try (ShardSnapshot original = live.engine().acquireSnapshot();
+          PinnedSnapshot pin = original.pin(new RetainedMemory(budget))) {
+        live.writeItems(batches.get());
+        live.engine().forceMerge(1);
+
+        assertThat(original.getRetiredBytes()).isGreaterThan(budget.getUsedBytes());
+        try (ShardSnapshot moved = pin.tryAcquire()) {
+          assertThat(moved.getRetiredBytes()).isZero();
+          assertThat(moved.getEnd()).isEqualTo(original.getEnd());
+        }
+        var pinnedIndex =
+            (ShardIndex)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {ShardIndex.class},
+                    (_, _, _) -> pin.tryAcquire());
+        assertEqualResults(reference, List.of(new SearchableShard(live.index(), pinnedIndex)));
+      }
+    }
+    assertThat(budget.getUsedBytes()).isZero();
   }
 
   /**

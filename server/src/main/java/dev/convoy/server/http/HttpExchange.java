@@ -46,6 +46,7 @@ final class HttpExchange implements RequestContext {
   private final HttpRequest head;
   private final long receivedNanos = System.nanoTime();
   private final MemoryAccount targetMemory;
+  private final MemoryAccount treeMemory;
   private Router.@Nullable Match match;
   private @Nullable Admission admission;
   private @Nullable RestResponse response;
@@ -65,6 +66,7 @@ final class HttpExchange implements RequestContext {
   HttpExchange(HttpServer.Options options, HttpRequest head, Runnable headReservation) {
     this.options = options;
     this.head = head;
+    treeMemory = new MemoryAccount(options.budgets().parsedBodies);
     targetMemory = new MemoryAccount(options.budgets().parsedBodies);
     bodyMemory = new MemoryAccount(options.budgets().readBodies);
     responseMemory = new MemoryAccount(options.budgets().responses);
@@ -116,6 +118,11 @@ final class HttpExchange implements RequestContext {
     targetMemory.reserve((long) TARGET_BYTES * shardCount - targetMemory.getHeldBytes());
   }
 
+  @Override
+  public void reserveJsonTree(byte[] json) {
+    treeMemory.reserve(JsonTreeSize.estimateBytes(json));
+  }
+
   /** Buffers a part of the body. Discards it if the request was refused or needs no credential. */
   void appendContent(ByteBuf content) {
     if (admission != null && !hasPrivilege(Privilege.PUBLIC)) {
@@ -142,11 +149,10 @@ final class HttpExchange implements RequestContext {
       return;
     }
     admission = null;
-    var treeMemory = new MemoryAccount(options.budgets().parsedBodies);
+
     var _ =
         CompletableFuture.completedFuture(admitted)
-            .thenComposeAsync(
-                _ -> invokeHandler(admitted, treeMemory, ioThread), selectExecutor(admitted))
+            .thenComposeAsync(_ -> invokeHandler(admitted, ioThread), selectExecutor(admitted))
             .thenApply(this::admitResponse)
             .exceptionally(RestResponse::ofError)
             .thenAcceptAsync(
@@ -231,22 +237,18 @@ final class HttpExchange implements RequestContext {
     return new Admission(match, permittedNames, body);
   }
 
-  private CompletableFuture<RestResponse> invokeHandler(
-      Admission admitted, MemoryAccount treeMemory, Executor ioThread) {
+  private CompletableFuture<RestResponse> invokeHandler(Admission admitted, Executor ioThread) {
     String encoding = getContentEncoding();
     if (!encoding.equals("identity") && admitted.body.getLength() > 0) {
       admitted.body.decompress(encoding);
     }
     Route route = admitted.match.route();
-    byte[] body = admitted.body.toByteArray();
-    if (route.privilege() != Privilege.WRITE) {
-      treeMemory.reserve(JsonTreeSize.estimateBytes(body));
-    }
+
     var request =
         new RestRequest(
             route,
             admitted.match.parameters(),
-            body,
+            admitted.body.toByteArray(),
             admitted.permittedNames,
             receivedNanos,
             ioThread,

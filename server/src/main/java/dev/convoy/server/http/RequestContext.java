@@ -15,6 +15,9 @@ public interface RequestContext {
 
         @Override
         public void reserveTargets(int shardCount) {}
+
+        @Override
+        public void reserveJsonTree(byte[] json) {}
       };
 
   /** Returns whether the client of a read has disconnected. Other requests are never cancelled. */
@@ -29,4 +32,7 @@ public interface RequestContext {
 
   /** Reserves the heap for addressing {@code shardCount} shards at a time, or throws a 429. */
   void reserveTargets(int shardCount);
+
+  /** Reserves the heap for parsing {@code json} into a tree, or throws a 429. */
+  void reserveJsonTree(byte[] json);
 }

@@ -107,6 +107,7 @@ public record RestRequest(
 
   /** Parses the body as one JSON object. An absent body is an empty object. */
   public ObjectNode parseBody() {
+    context.reserveJsonTree(body);
     JsonNode tree = Json.MAPPER.readTree(body);
     if (tree instanceof ObjectNode object) {
       return object;

@@ -14,6 +14,9 @@ final class TransferTimer {
   /** This many bytes per check are always enough. */
   private static final long SUFFICIENT_PROGRESS_BYTES = 2 << 20;
 
+  /** Closing a connection that holds less frees nothing of use. */
+  private static final long MIN_EVICTED_BYTES = 1024;
+
   private final ConnectionTimeouts timeouts;
   private @Nullable Phase sampledPhase = Phase.IDLE;
   private long sampledBytes;
@@ -62,6 +65,7 @@ final class TransferTimer {
     }
     long heldBytes = memory.getHeldBytes();
     if (isContended
+        && heldBytes >= MIN_EVICTED_BYTES
         && progressBytes < Math.min(heldBytes / MIN_PROGRESS_DIVISOR, SUFFICIENT_PROGRESS_BYTES)) {
       return ConvoyException.overloaded(
           "the transfer is too slow for the %d bytes that it holds while other requests are refused"

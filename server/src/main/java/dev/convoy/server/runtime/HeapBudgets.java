@@ -27,6 +27,9 @@ public final class HeapBudgets {
   /** Above this, writes are refused and committed records stay encoded. */
   public final long tailLimitBytes;
 
+  /** The compression dictionaries of shards that take writes. Large ones count as tails too. */
+  public final MemoryBudget dictionaries;
+
   /** Records that wait for an fsync or to be applied. Above this, writes are refused. */
   public final long recordQueueBytes;
 
@@ -80,9 +83,12 @@ public final class HeapBudgets {
     tailFlushBytes = Math.max(10 * percent, (heapBytes - BASE_HEAP_BYTES) / 4);
     tailThrottleBytes = tailFlushBytes * 7 / 6;
     tailLimitBytes = tailFlushBytes * 4 / 3;
+    dictionaries =
+        new MemoryBudget(
+            "dictionaries", Math.max(tailFlushBytes / 2, Math.min(64 << 20, 16 * percent)));
     recordQueueBytes = Math.min(128 << 20, 4 * percent);
     segmentWriterBytes = Math.min(1200 << 20, 10 * percent);
-    loadedSegmentBytes = Math.min(384 << 20, 4 * percent);
+    loadedSegmentBytes = 4 * percent;
     searchCacheBytes = percent;
     storeTransferBytes = Math.min(192 << 20, 6 * percent);
     maxDocumentBytes = heapBytes / 256;
@@ -112,7 +118,7 @@ public final class HeapBudgets {
 
   /** Returns the limits for this node's engines. Each call starts a separate account. */
   public EngineResources createEngineResources() {
-    return new EngineResources(loadedSegmentBytes, segmentWriterBytes);
+    return new EngineResources(loadedSegmentBytes, segmentWriterBytes, dictionaries);
   }
 
   public long getTotalBytes() {
@@ -128,6 +134,7 @@ public final class HeapBudgets {
   public void registerMetrics(MonitorRegistry monitor) {
     for (MemoryBudget budget :
         List.of(
+            dictionaries,
             requests,
             writes,
             writeBodies,

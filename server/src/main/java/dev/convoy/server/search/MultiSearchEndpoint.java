@@ -41,6 +41,7 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
   }
 
   private CompletableFuture<RestResponse> handle(RestRequest request) {
+    request.context().reserveJsonTree(request.body());
     List<Item> items = parseItems(request.body());
     int concurrency =
         Math.clamp(

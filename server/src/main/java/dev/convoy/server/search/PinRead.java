@@ -32,13 +32,16 @@ record PinRead(LocalReader node, Pin pin, long catalogStalenessNanos)
   public PointInTime execute(List<OpenShard> shards, SearchBudget budget) {
     var catalog = new Freshness(catalogStalenessNanos, false, false);
     Map<ShardId, String> nodesByShard = new LinkedHashMap<>();
-    for (OpenShard shard : shards) {
-      node.pins()
-          .addShard(
-              pin,
-              new OpenShard(shard.index(), shard.shared(), shard.freshness().combine(catalog)));
-      nodesByShard.put(shard.getSnapshot().getShardId(), node.nodeName());
-    }
+    node.pins()
+        .addShards(
+            pin,
+            shards.stream()
+                .map(
+                    shard ->
+                        new OpenShard(
+                            shard.index(), shard.shared(), shard.freshness().combine(catalog)))
+                .toList());
+    shards.forEach(shard -> nodesByShard.put(shard.getSnapshot().getShardId(), node.nodeName()));
     return new PointInTime(pin.id(), nodesByShard);
   }
 

@@ -1,11 +1,18 @@
 package dev.convoy.server.search;
 
+import dev.convoy.index.PinnedSnapshot;
+import dev.convoy.index.RetainedMemory;
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.Freshness;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 
@@ -14,9 +21,27 @@ final class PinnedSnapshots implements AutoCloseable {
   private final ExpiringContexts<PinnedShards> contexts =
       new ExpiringContexts<>(PinnedShards::releaseAll);
 
-  void addShard(Pin pin, OpenShard shard) {
+  private final RetainedMemory memory;
+
+  PinnedSnapshots(MemoryBudget budget) {
+    memory = new RetainedMemory(budget);
+  }
+
+  /** Pins {@code shards}, or throws a 429 and pins none of them. */
+  void addShards(Pin pin, List<OpenShard> shards) {
     contexts.addIfAbsent(pin, PinnedShards::new);
-    contexts.renew(pin).addShard(shard);
+    PinnedShards pinned = contexts.renew(pin);
+    Set<ShardId> added = new HashSet<>();
+    try {
+      for (OpenShard shard : shards) {
+        if (pinned.addShard(shard, memory)) {
+          added.add(shard.getSnapshot().getShardId());
+        }
+      }
+    } catch (RuntimeException failure) {
+      release(pin.id(), added::contains);
+      throw failure;
+    }
   }
 
   /** Returns a shard that the caller must release, or throws a 404. */
@@ -45,39 +70,46 @@ final class PinnedSnapshots implements AutoCloseable {
     contexts.removeAll();
   }
 
-  private record PinnedShard(OpenShard shard, long pinnedNanos) {}
+  private record PinnedShard(
+      IndexInfo index, PinnedSnapshot snapshot, Freshness freshness, long pinnedNanos) {}
 
   private static final class PinnedShards {
     private final Map<ShardId, PinnedShard> shards = new HashMap<>();
     private boolean released;
 
-    synchronized void addShard(OpenShard shard) {
+    /** Returns false if the shard was already pinned. */
+    synchronized boolean addShard(OpenShard shard, RetainedMemory memory) {
       if (released) {
         throw Pin.createMissingError();
       }
       // A late hedged request must not replace a snapshot that a search may already have read.
-      if (shards.putIfAbsent(
-              shard.getSnapshot().getShardId(), new PinnedShard(shard, System.nanoTime()))
-          == null) {
-        shard.shared().retain();
+      ShardId shardId = shard.getSnapshot().getShardId();
+      if (shards.containsKey(shardId)) {
+        return false;
       }
+      shards.put(
+          shardId,
+          new PinnedShard(
+              shard.index(),
+              shard.getSnapshot().pin(memory),
+              shard.freshness(),
+              System.nanoTime()));
+      return true;
     }
 
     synchronized OpenShard acquireShard(ShardId shardId) {
       PinnedShard pinned = shards.get(shardId);
-      if (pinned == null) {
+      ShardSnapshot snapshot = pinned == null ? null : pinned.snapshot.tryAcquire();
+      if (pinned == null || snapshot == null) {
         throw Pin.createMissingError();
       }
-      OpenShard shard = pinned.shard;
-      shard.shared().retain();
-      Freshness freshness = shard.freshness().addAge(System.nanoTime() - pinned.pinnedNanos);
-      return new OpenShard(shard.index(), shard.shared(), freshness);
+      Freshness freshness = pinned.freshness.addAge(System.nanoTime() - pinned.pinnedNanos);
+      return new OpenShard(pinned.index, new SharedSnapshot(snapshot), freshness);
     }
 
     synchronized boolean releaseShards(Predicate<ShardId> filter) {
       List<ShardId> selected = shards.keySet().stream().filter(filter).toList();
-      selected.forEach(
-          shardId -> Objects.requireNonNull(shards.remove(shardId)).shard.shared().release());
+      selected.forEach(shardId -> Objects.requireNonNull(shards.remove(shardId)).snapshot.close());
       return !selected.isEmpty();
     }
 

@@ -14,7 +14,7 @@ import java.io.Closeable;
 /** Wires the read path of one node. */
 public final class SearchModule implements Closeable {
   private final ReadExecutor executor;
-  private final PinnedSnapshots pins = new PinnedSnapshots();
+  private final PinnedSnapshots pins;
   private final SlowStart slowStart;
   private final ReadCoordinator coordinator;
   private final SearchService searches;
@@ -33,6 +33,7 @@ public final class SearchModule implements Closeable {
       NodeExecutors executors) {
     executor = new ReadExecutor(budgets, executors);
     slowStart = new SlowStart(executors);
+    pins = new PinnedSnapshots(budgets.searchContexts);
     var localReader = new LocalReader(nodeName, metadata, shards, pins, executor, slowStart);
     var remoteReader =
         new RemoteReader(

@@ -32,11 +32,15 @@ record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
 
   @Override
   public PartialResult execute(List<OpenShard> shards, SearchBudget budget) {
-    var execution = new SearchExecution(request, budget);
-    for (OpenShard shard : request.hits().favorsOldDocuments() ? shards.reversed() : shards) {
-      execution.searchShard(shard.index(), shard.getSnapshot());
+    try (SearchBudget checkedBudget = budget.createChild(new RetiredTailCheck(shards, budget))) {
+      var execution = new SearchExecution(request, checkedBudget);
+      for (OpenShard shard : request.hits().favorsOldDocuments() ? shards.reversed() : shards) {
+        execution.searchShard(shard.index(), shard.getSnapshot());
+      }
+      PartialResult result = execution.finish();
+      budget.adoptMemory(checkedBudget);
+      return result;
     }
-    return execution.finish();
   }
 
   @Override

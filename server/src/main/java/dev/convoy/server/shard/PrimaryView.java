@@ -84,6 +84,7 @@ final class PrimaryView implements WriteAdmission.Documents, RetryDetector.Log {
 
   void discardWriter() {
     writer = null;
+    shardIndex.releaseWriter();
   }
 
   LogLineage getLineage() throws IOException {

@@ -4,6 +4,7 @@ import dev.convoy.index.ShardWriter;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
@@ -123,13 +124,11 @@ final class PrimaryWrites {
       return;
     }
     if (context.memory.isOverloaded() || uncommittedBytes.get() > MAX_UNCOMMITTED_BYTES) {
-      // A 429 tells the client that nothing was stored, which a retry cannot promise.
       responder.accept(
-          write.retryFromSeqNo() == ShardWrite.FIRST_ATTEMPT
-              ? new ShardWriteResponse.Failed(
-                  ConvoyException.overloaded(
-                      "node [" + context.nodeName + "] has too many writes in memory"))
-              : new ShardWriteResponse.Retry(false));
+          createRefusal(
+              write,
+              ConvoyException.overloaded(
+                  "node [" + context.nodeName + "] has too many writes in memory")));
       return;
     }
     try {
@@ -142,7 +141,7 @@ final class PrimaryWrites {
       }
     } catch (ConvoyException refusal) {
       responder.accept(
-          stopped ? new ShardWriteResponse.Retry(true) : new ShardWriteResponse.Failed(refusal));
+          stopped ? new ShardWriteResponse.Retry(true) : createRefusal(write, refusal));
     } catch (IOException | RuntimeException | InternalError failure) {
       copy.reportFailure(failure);
       responder.accept(
@@ -151,6 +150,14 @@ final class PrimaryWrites {
               : new ShardWriteResponse.Failed(
                   ConvoyException.shardUnavailable("the primary failed: " + failure)));
     }
+  }
+
+  /** A 429 tells the client that nothing was stored, which a retry cannot promise. */
+  private static ShardWriteResponse createRefusal(ShardWrite write, ConvoyException refusal) {
+    return refusal.hasCode(ErrorCode.OVERLOADED)
+            && write.retryFromSeqNo() != ShardWrite.FIRST_ATTEMPT
+        ? new ShardWriteResponse.Retry(false)
+        : new ShardWriteResponse.Failed(refusal);
   }
 
   private void admitWrite(Submission submission, ShardWrite write) throws IOException {

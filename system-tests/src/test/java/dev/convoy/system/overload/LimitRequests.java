@@ -213,7 +213,7 @@ final class LimitRequests {
   }
 
   private void addAggregations(Map<String, Supplier<String>> requests) {
-    String buckets = "'size':0,'aggs':{'a':{'terms':{'field':'id','size':%d},'aggs':{'b':%s}}}";
+
     List<String> metrics =
         List.of(
             "{'percentiles':{'field':'weight'}}",
@@ -222,7 +222,11 @@ final class LimitRequests {
             "{'terms':{'field':'depot','size':300}}",
             "{'stats':{'field':'weight'}}");
     requests.put(
-        "many buckets", () -> searchEvents(buckets.formatted(drawSize(65_535), pickOne(metrics))));
+        "many buckets",
+        () ->
+            searchEvents(
+                "'size':0,'aggs':{'a':{'terms':{'field':'id','size':%d},'aggs':{'b':%s}}}"
+                    .formatted(drawSize(65_535), pickOne(metrics))));
     requests.put(
         "many aggregations",
         () -> {

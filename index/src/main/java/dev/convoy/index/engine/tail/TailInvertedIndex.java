@@ -4,7 +4,9 @@ import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RadixSort;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class TailInvertedIndex implements InvertedIndex {
   /** Inverting the whole column costs about as much as this many scans. */
   private static final int MAX_SCAN_COUNT = 16;
+
+  /** Longer postings are built once, so that a query which repeats a term holds one copy. */
+  private static final int MIN_SHARED_POSTINGS = 256;
 
   private final TermOrder order;
   private final Statistics statistics;
@@ -67,6 +72,13 @@ final class TailInvertedIndex implements InvertedIndex {
 
   @Override
   public Postings getPostings(int id) {
+    Inversion inverted = inversion;
+    return inverted == null || inverted.ends[id] - inverted.getStart(id) < MIN_SHARED_POSTINGS
+        ? buildPostings(id)
+        : inverted.sharedPostings.computeIfAbsent(id, this::buildPostings);
+  }
+
+  private Postings buildPostings(int id) {
     IntsRef tokens = findTokens(id);
     int[] termDocuments = new int[tokens.length];
     int[] termPositions = new int[runs == null ? 0 : tokens.length];
@@ -123,7 +135,7 @@ final class TailInvertedIndex implements InvertedIndex {
       inverted = invertColumn();
       inversion = inverted;
     }
-    int start = id == 0 ? 0 : inverted.ends[id - 1];
+    int start = inverted.getStart(id);
     return new IntsRef(inverted.tokens, start, inverted.ends[id] - start);
   }
 
@@ -150,9 +162,13 @@ final class TailInvertedIndex implements InvertedIndex {
     for (int token = 0; token < tokens.length; token++) {
       tokens[offsets[(int) ids.get(token)]++] = token;
     }
-    return new Inversion(tokens, offsets);
+    return new Inversion(tokens, offsets, new ConcurrentHashMap<>());
   }
 
   /** The token indexes grouped by term, and the end of each group. */
-  private record Inversion(int[] tokens, int[] ends) {}
+  private record Inversion(int[] tokens, int[] ends, Map<Integer, Postings> sharedPostings) {
+    int getStart(int id) {
+      return id == 0 ? 0 : ends[id - 1];
+    }
+  }
 }

@@ -1,0 +1,16 @@
+package dev.convoy.index;
+
+import org.jspecify.annotations.Nullable;
+
+/** The documents of a {@link ShardSnapshot}, kept for later searches. Thread-safe. */
+public interface PinnedSnapshot extends AutoCloseable {
+  /**
+   * Returns a snapshot that the caller must close. It supports searches and documents, but not
+   * records. Returns null after {@link #close}, and if the pin was given up because its copy closed
+   * with a memory tail that the budget could not hold.
+   */
+  @Nullable ShardSnapshot tryAcquire();
+
+  @Override
+  void close();
+}
