@@ -79,7 +79,8 @@ bucket policy reports every manifest, and must not cause uploads of whole shards
 The rules for reuse, pins and garbage were tested only with hand-picked interleavings. They are now I/O-free, and the
 simulator runs them with delayed deletions and corrupt objects. The existing rules held. Each of five mutants is caught
 within 750 seeds: ignoring pins, deleting newer generations, reusing unreferenced old objects, keys without a generation,
-and recording a commit whose base was replaced. The simulator does not run the repair by import.
+and recording a commit whose base was replaced. The last one took the most seeds, so a direct test replaces it in the build.
+The simulator does not run the repair by import.
 
 ## Slow responses
 

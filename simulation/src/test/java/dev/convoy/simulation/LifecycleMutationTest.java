@@ -44,11 +44,6 @@ class LifecycleMutationTest extends MutationTestCase {
             "the key of a deleted object is used again",
             "store.UploadPlan",
             "generation = state.version();",
-            "generation = 0;"),
-        new Mutation(
-            "a commit is recorded although its base was replaced",
-            "controller.StoreCommands",
-            "|| !baseIsCurrent",
-            ""));
+            "generation = 0;"));
   }
 }

@@ -71,7 +71,7 @@ public enum Action {
   /** Returns whether this action's handler enforces a limited follow scope, and so accepts one. */
   public boolean enforcesFollowScope() {
     return switch (this) {
-      case CATALOG_FETCH, CLOCK_READ, FAILOVER, STORE_COMMAND, FOLLOW, FORK_FETCH -> true;
+      case CATALOG_FETCH, FAILOVER, STORE_COMMAND, FOLLOW, FORK_FETCH -> true;
       default -> false;
     };
   }

@@ -83,6 +83,11 @@ final class RunningClock {
       // Running times from before this step would overstate ages by its size.
       indices.forEach(index -> transaction.putIndex(IndexAges.clearRunningTimes(index)));
       transaction.updateCluster(updated -> updated.setRunningMillis(initialMillis));
+    } else {
+      // A controller of the first release may have copied these from the leader without conversion.
+      indices.stream()
+          .filter(IndexInfo::hasFollow)
+          .forEach(index -> transaction.putIndex(IndexAges.clearRunningTimes(index)));
     }
   }
 

@@ -360,6 +360,18 @@ class ObjectCommitStoreTest {
   }
 
   @Test
+  void commitIsNotRecordedOverAReplacedBase() throws Exception {
+    uploadCommit(primary, createCommit(1));
+    ClusterState firstState = home.control.getState();
+    StoredCommit expected = uploadCommit(primary, createCommit(2));
+
+    home.outdatedState = firstState;
+    assertThatThrownBy(() -> uploadCommit(primary, createCommit(3)))
+        .hasMessageContaining("but the upload expected");
+    assertThat(home.getPlacement().getCommit()).isEqualTo(expected);
+  }
+
+  @Test
   void corruptSegmentIsNotUploaded() throws Exception {
     TestCommit commit = new TestCommit(1, List.of(createFile(SEGMENT_NAME, 100)));
 

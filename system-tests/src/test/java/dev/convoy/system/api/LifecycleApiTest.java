@@ -10,6 +10,7 @@ import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -76,6 +77,30 @@ class LifecycleApiTest {
     home.put("/_ilm/policy/late", Map.of("policy", Map.of("phases", Map.of())));
     CLUSTER.waitUntilGreen("home");
     assertThat(home.get("/freight/_ilm/explain?only_errors").path("indices")).isEmpty();
+  }
+
+  @Test
+  void retentionPausesAfterARestartWithoutTheFollowerUntilThePolicyIsPutAgain() {
+    String policy = "{\"policy\":{\"phases\":{\"delete\":{\"actions\":{\"delete\":{}}}}}}";
+    List<String> names = List.of("paused", "resumed");
+    names.forEach(name -> home.put("/_ilm/policy/" + name, policy));
+    CLUSTER.getControl().stop("east-0");
+    CLUSTER.getControl().stop("home-0");
+    CLUSTER.getControl().start("home-0");
+    for (String name : names) {
+      waitUntilAsserted(
+          () -> home.put("/" + name, Map.of("settings", Map.of("lifecycle.name", name))));
+    }
+
+    home.put("/_ilm/policy/resumed", policy);
+
+    waitUntilAsserted(() -> assertThat(home.send("GET", "/resumed", null).status()).isEqualTo(404));
+    assertThat(home.send("GET", "/paused", null).status()).isEqualTo(200);
+    assertThat(home.send("GET", "/metrics", null).body())
+        .containsPattern("convoy_retention_paused_policies\\{.*} 1");
+
+    CLUSTER.getControl().start("east-0");
+    waitUntilAsserted(() -> assertThat(home.send("GET", "/paused", null).status()).isEqualTo(404));
   }
 
   @Test
