@@ -39,3 +39,6 @@ target, because their type must not change from page to page.
 
 `GenerationIndependenceTest` compares random streams, spread over three nodes, with one index of the same documents, one hit per page.
 A quarter of the differential test's searches run on a stream whose generations lack fields or narrow them in Convoy only.
+
+Three cheap searches over eight generations of one mapping took 27.3, 17.3 and 14.3 us of CPU in process, against 28.3, 16.7 and
+14.6 us before. These are measured medians of five runs on a busy machine, where runs of one build differed by up to 40%.

@@ -1,5 +1,8 @@
 package dev.convoy.index.document;
 
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import dev.convoy.index.document.Binding.Role;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -30,6 +33,8 @@ final class StructureParser {
   private final FeatureLevel level;
   private final ObjectNode dynamicFields = Json.MAPPER.createObjectNode();
   private int timestampCount;
+
+private record BoundValue(Binding binding, int start, int end) {}
 
   private StructureParser(
       JsonParser parser, ParsedDocument document, IndexInfo index, FeatureLevel level) {
@@ -126,13 +131,13 @@ final class StructureParser {
           && field.multiFields().stream().allMatch(multiField -> multiField.nullValue() == null)) {
         return;
       } else if (field.type() == FieldType.GEO_POINT) {
-        GeoPoint.readObjectOrString(parser, role -> addFieldValue(field, role));
+        parsePoint(field, token == JsonToken.START_OBJECT, GeoPoint::readObjectOrString);
       } else if (token == JsonToken.START_OBJECT && field.ignoreMalformed()) {
         parseUnindexed(field.name().hashCode());
       } else if (token == JsonToken.START_OBJECT) {
         throw ValueConverter.createError(field, "expected a value but found an object");
       } else {
-        addFieldValue(field, Role.VALUE);
+        addFieldValue(field);
       }
     } catch (IllegalArgumentException e) {
       throw ValueConverter.createError(field, e.getMessage());
@@ -141,7 +146,7 @@ final class StructureParser {
 
   private void parseFieldArray(MappedField field) {
     if (parser.nextToken().isNumeric() && field.type() == FieldType.GEO_POINT) {
-      GeoPoint.readCoordinateArray(parser, role -> addFieldValue(field, role));
+      parsePoint(field, true, GeoPoint::readCoordinateArray);
     }
     while (parser.currentToken() != JsonToken.END_ARRAY) {
       parseFieldValue(field);
@@ -149,7 +154,16 @@ final class StructureParser {
     }
   }
 
-  private void parseUnmapped(ObjectField parent, List<String> names) {
+  /** Under {@code ignore_malformed}, a point with an invalid structure adds no values. */
+private void parsePoint(MappedField field, boolean isContainer, BiConsumer<JsonParser, Consumer<Role>> reader) {
+ int outerDepth = parser.streamReadContext().getNestingDepth() - (isContainer ? 1 : 0);
+ List<BoundValue> parts = new ArrayList<>(2);
+ try { reader.accept(parser, role -> parts.add(locateValue(bindField(field, role)))); parts.forEach(this::addValue); } catch (IllegalArgumentException malformed) {
+  if (!field.ignoreMalformed()) { throw malformed; }
+  while (parser.streamReadContext().getNestingDepth() > outerDepth) { parser.nextToken(); }
+ } }
+
+private void parseUnmapped(ObjectField parent, List<String> names) {
     String path = parent.resolvePath(names.getFirst());
     if (Mapping.isMetadataField(path)) {
       throw Mapping.createParsingError(
@@ -202,26 +216,29 @@ final class StructureParser {
         }
       }
       case VALUE_NULL -> {}
-      default -> addValue(Binding.ofUnindexed(pathHash, parser.hasToken(JsonToken.VALUE_STRING)));
+      default -> addValue(locateValue(Binding.ofUnindexed(pathHash, parser.hasToken(JsonToken.VALUE_STRING))));
     }
   }
 
-  private void addFieldValue(MappedField field, Role role) {
+  private void addFieldValue(MappedField field) {
     if (field.type() == FieldType.DATE
         && field.name().equals(Mapping.TIMESTAMP_FIELD)
         && (field.nullValue() != null || !parser.hasToken(JsonToken.VALUE_NULL))) {
       timestampCount++;
     }
-    addValue(Binding.ofField(field, role, parser.hasToken(JsonToken.VALUE_STRING), level));
-  }
+    addValue(locateValue(bindField(field, Role.VALUE))); }
 
-  private void addValue(Binding binding) {
+private Binding bindField(MappedField field, Role role) { return Binding.ofField(field, role, parser.hasToken(JsonToken.VALUE_STRING), level); }
+
+private void addValue(BoundValue value) { document.addValue(value.binding, value.start, value.end, ParsedDocument.UNKNOWN_EDGE); }
+
+private BoundValue locateValue(Binding binding) {
     int start = document.sourceStart + (int) parser.currentTokenLocation().getByteOffset();
     // The end of a malformed string is -1; the parser then fails at the next token.
     int end =
         binding.quoted()
             ? ValueScanner.findStringEnd(document.buffer, ++start, document.sourceEnd)
             : start + parser.getStringLength();
-    document.addValue(binding, start, end, ParsedDocument.UNKNOWN_EDGE);
+    return new BoundValue(binding, start, end);
   }
 }

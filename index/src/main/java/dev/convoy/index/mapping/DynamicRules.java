@@ -1,5 +1,6 @@
 package dev.convoy.index.mapping;
 
+import java.math.BigInteger;
 import static dev.convoy.index.mapping.Mapping.createParsingError;
 import static dev.convoy.index.mapping.MappingNormalizer.requireObject;
 
@@ -22,8 +23,7 @@ public final class DynamicRules {
   private static final DateFormat ISO_DATE = DateFormat.of("strict_date_optional_time");
   private static final DateFormat SLASH_DATE =
       DateFormat.of("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis");
-  private static final Pattern INTEGER = Pattern.compile("-?\\d{1,18}");
-  private static final Pattern DECIMAL = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
+  private static final Pattern INTEGER = Pattern.compile("[-+]?\\d{1,19}"); private static final Pattern DECIMAL = Pattern.compile("[-+]?(\\d++(\\.\\d*+)?|\\.\\d++)([eE][-+]?\\d++)?");
 
   private final JsonNode root;
 
@@ -125,7 +125,7 @@ public final class DynamicRules {
       if (!root.path("numeric_detection").asBoolean(false)) {
         return "string";
       }
-      return INTEGER.matcher(text).matches() ? "long" : "double";
+      return INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE ? "long" : "double";
     }
     boolean detectDates = root.path("date_detection").asBoolean(true);
     return detectDates && (ISO_DATE.canParse(text) || SLASH_DATE.canParse(text))

@@ -37,10 +37,9 @@ record SearchPlan(
       SearchRequest.parse(Json.MAPPER.createObjectNode().put("size", 0), 0, null);
 
   /** Throws a 400 if the mapping cannot run {@code request}. */
-  static SearchPlan compile(SearchRequest request, FieldLookup lookup) {
+  static SearchPlan compile(SearchRequest request, FieldLookup lookup, QuerySize size) {
     checkStoredFields(request, lookup.getMapping());
     request.aggregations().resolveFields(lookup);
-    var size = new QuerySize();
     return create(
         request,
         lookup,
@@ -53,11 +52,11 @@ record SearchPlan(
   static SearchPlan compileForShards(SearchRequest request, Mapping mapping) {
     FieldDefinitions targetFields = request.targetFields();
     if (targetFields == null) {
-      return compile(request, new FieldLookup(mapping, null));
+      return compile(request, new FieldLookup(mapping, null), new QuerySize());
     }
     var lookup = new FieldLookup(mapping, targetFields::listDefinitions);
     try {
-      return compile(request, lookup);
+      return compile(request, lookup, new QuerySize());
     } catch (ConvoyException rejection) {
       var size = new QuerySize();
       return create(

@@ -40,7 +40,7 @@ record FuzzedShard(ShardEngine engine, RecordBatch records) implements AutoClose
        "tag":{"type":"keyword","null_value":"none","ignore_above":9},"ip":{"type":"ip"},
        "text":{"type":"text","fields":{"stem":{"type":"text","analyzer":"english"}}},
        "count":{"type":"integer","ignore_malformed":true},"weight":{"type":"double"},
-       "point":{"type":"geo_point"}}}
+       "point":{"type":"geo_point","ignore_malformed":true}}}
       """)
           .build();
 

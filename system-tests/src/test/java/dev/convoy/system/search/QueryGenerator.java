@@ -192,7 +192,7 @@ record QueryGenerator(RandomJson random, DocumentGenerator documents) {
         "message:Pa*",
         "sensor.id:S\\-1?",
         "_exists_:sensor",
-        "due:*",
+        "due:*", "sensor:*",
         "open:true");
   }
 }

@@ -172,7 +172,9 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
   }
 
   /** {@code pattern} names fields or objects and may contain wildcards. */
-  Query createExists(String pattern) {
+  Query createExists(String pattern) { if (Set.of("_id", "_index", "_version", ShardSnapshot.SEQ_NO_FIELD).contains(pattern)) { return MatchAllDocsQuery.INSTANCE; }
+// No document has a routing value.
+if (Mapping.isMetadataField(pattern) && !pattern.equals("_routing")) { throw createNotIndexedError(pattern); }
     var builder = new BooleanQuery.Builder();
     Mapping mapping = lookup.getMapping();
     boolean isLeaf = mapping.findField(pattern) != null;
@@ -181,9 +183,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
         builder.add(new DeferredQuery(name, _ -> _ -> new FieldExistsQuery(name)), Occur.SHOULD);
       }
     }
-    return Set.of("_id", "_index", "_version", ShardSnapshot.SEQ_NO_FIELD).contains(pattern)
-        ? MatchAllDocsQuery.INSTANCE
-        : new ConstantScoreQuery(builder.build());
+    return new ConstantScoreQuery(builder.build());
   }
 
   Query createWildcard(String name, String pattern, boolean ignoreCase) {

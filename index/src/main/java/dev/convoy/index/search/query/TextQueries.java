@@ -145,7 +145,7 @@ record TextQueries(TermQueries terms) {
   private boolean isSelectable(String name, boolean byWildcard) {
     MappedField field = terms.lookup().getMapping().findField(name);
     return field == null
-        ? Mapping.isMetadataField(name)
+        ? Mapping.isMetadataField(name) || terms.lookup().getMapping().findObject(name) != null
         : !byWildcard || (Fields.isSearchable(field) && field.type() != FieldType.GEO_POINT);
   }
 
