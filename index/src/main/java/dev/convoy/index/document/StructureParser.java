@@ -1,8 +1,5 @@
 package dev.convoy.index.document;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import dev.convoy.index.document.Binding.Role;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
@@ -14,7 +11,10 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -34,7 +34,7 @@ final class StructureParser {
   private final ObjectNode dynamicFields = Json.MAPPER.createObjectNode();
   private int timestampCount;
 
-private record BoundValue(Binding binding, int start, int end) {}
+  private record BoundValue(Binding binding, int start, int end) {}
 
   private StructureParser(
       JsonParser parser, ParsedDocument document, IndexInfo index, FeatureLevel level) {
@@ -155,15 +155,24 @@ private record BoundValue(Binding binding, int start, int end) {}
   }
 
   /** Under {@code ignore_malformed}, a point with an invalid structure adds no values. */
-private void parsePoint(MappedField field, boolean isContainer, BiConsumer<JsonParser, Consumer<Role>> reader) {
- int outerDepth = parser.streamReadContext().getNestingDepth() - (isContainer ? 1 : 0);
- List<BoundValue> parts = new ArrayList<>(2);
- try { reader.accept(parser, role -> parts.add(locateValue(bindField(field, role)))); parts.forEach(this::addValue); } catch (IllegalArgumentException malformed) {
-  if (!field.ignoreMalformed()) { throw malformed; }
-  while (parser.streamReadContext().getNestingDepth() > outerDepth) { parser.nextToken(); }
- } }
+  private void parsePoint(
+      MappedField field, boolean isContainer, BiConsumer<JsonParser, Consumer<Role>> reader) {
+    int outerDepth = parser.streamReadContext().getNestingDepth() - (isContainer ? 1 : 0);
+    List<BoundValue> parts = new ArrayList<>(2);
+    try {
+      reader.accept(parser, role -> parts.add(locateValue(bindField(field, role))));
+      parts.forEach(this::addValue);
+    } catch (IllegalArgumentException malformed) {
+      if (!field.ignoreMalformed()) {
+        throw malformed;
+      }
+      while (parser.streamReadContext().getNestingDepth() > outerDepth) {
+        parser.nextToken();
+      }
+    }
+  }
 
-private void parseUnmapped(ObjectField parent, List<String> names) {
+  private void parseUnmapped(ObjectField parent, List<String> names) {
     String path = parent.resolvePath(names.getFirst());
     if (Mapping.isMetadataField(path)) {
       throw Mapping.createParsingError(
@@ -216,7 +225,9 @@ private void parseUnmapped(ObjectField parent, List<String> names) {
         }
       }
       case VALUE_NULL -> {}
-      default -> addValue(locateValue(Binding.ofUnindexed(pathHash, parser.hasToken(JsonToken.VALUE_STRING))));
+      default ->
+          addValue(
+              locateValue(Binding.ofUnindexed(pathHash, parser.hasToken(JsonToken.VALUE_STRING))));
     }
   }
 
@@ -226,13 +237,18 @@ private void parseUnmapped(ObjectField parent, List<String> names) {
         && (field.nullValue() != null || !parser.hasToken(JsonToken.VALUE_NULL))) {
       timestampCount++;
     }
-    addValue(locateValue(bindField(field, Role.VALUE))); }
+    addValue(locateValue(bindField(field, Role.VALUE)));
+  }
 
-private Binding bindField(MappedField field, Role role) { return Binding.ofField(field, role, parser.hasToken(JsonToken.VALUE_STRING), level); }
+  private Binding bindField(MappedField field, Role role) {
+    return Binding.ofField(field, role, parser.hasToken(JsonToken.VALUE_STRING), level);
+  }
 
-private void addValue(BoundValue value) { document.addValue(value.binding, value.start, value.end, ParsedDocument.UNKNOWN_EDGE); }
+  private void addValue(BoundValue value) {
+    document.addValue(value.binding, value.start, value.end, ParsedDocument.UNKNOWN_EDGE);
+  }
 
-private BoundValue locateValue(Binding binding) {
+  private BoundValue locateValue(Binding binding) {
     int start = document.sourceStart + (int) parser.currentTokenLocation().getByteOffset();
     // The end of a malformed string is -1; the parser then fails at the next token.
     int end =

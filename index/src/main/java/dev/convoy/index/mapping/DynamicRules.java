@@ -1,11 +1,11 @@
 package dev.convoy.index.mapping;
 
-import java.math.BigInteger;
 import static dev.convoy.index.mapping.Mapping.createParsingError;
 import static dev.convoy.index.mapping.MappingNormalizer.requireObject;
 
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -23,7 +23,9 @@ public final class DynamicRules {
   private static final DateFormat ISO_DATE = DateFormat.of("strict_date_optional_time");
   private static final DateFormat SLASH_DATE =
       DateFormat.of("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis");
-  private static final Pattern INTEGER = Pattern.compile("[-+]?\\d{1,19}"); private static final Pattern DECIMAL = Pattern.compile("[-+]?(\\d++(\\.\\d*+)?|\\.\\d++)([eE][-+]?\\d++)?");
+  private static final Pattern INTEGER = Pattern.compile("[-+]?\\d{1,19}");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[-+]?(\\d++(\\.\\d*+)?|\\.\\d++)([eE][-+]?\\d++)?");
 
   private final JsonNode root;
 
@@ -125,7 +127,9 @@ public final class DynamicRules {
       if (!root.path("numeric_detection").asBoolean(false)) {
         return "string";
       }
-      return INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE ? "long" : "double";
+      return INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE
+          ? "long"
+          : "double";
     }
     boolean detectDates = root.path("date_detection").asBoolean(true);
     return detectDates && (ISO_DATE.canParse(text) || SLASH_DATE.canParse(text))

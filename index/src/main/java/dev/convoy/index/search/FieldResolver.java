@@ -1,11 +1,11 @@
 package dev.convoy.index.search;
 
-import dev.convoy.index.search.query.QuerySize;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.FieldLookup;
+import dev.convoy.index.search.query.QuerySize;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
@@ -26,10 +26,12 @@ import java.util.stream.Stream;
  * need the result because each sees only the mappings of its own shards.
  */
 public final class FieldResolver {
-  /** Bounds the coordinator's work. Nodes compile the other mappings, within the search's budget. */
-private static final long MAX_COMPILED_BYTES = 64 << 20;
+  /**
+   * Bounds the coordinator's work. Nodes compile the other mappings, within the search's budget.
+   */
+  private static final long MAX_COMPILED_BYTES = 64 << 20;
 
-private final List<Mapping> newestFirst;
+  private final List<Mapping> newestFirst;
   private final FieldDefinitions definitions = new FieldDefinitions();
   private final Set<String> resolvedNames = new HashSet<>();
 
@@ -78,12 +80,21 @@ private final List<Mapping> newestFirst;
   private void validateRequest(SearchRequest request) {
     Map<String, ConvoyException> commonMismatches = null;
     ConvoyException firstRejection = null;
-    long compiledBytes = 0; for (Mapping mapping : newestFirst) { if (compiledBytes > MAX_COMPILED_BYTES) { return; } var size = new QuerySize(); var lookup = new FieldLookup(mapping, this::listDefinitions);
+    long compiledBytes = 0;
+    for (Mapping mapping : newestFirst) {
+      if (compiledBytes > MAX_COMPILED_BYTES) {
+        return;
+      }
+      var size = new QuerySize();
+      var lookup = new FieldLookup(mapping, this::listDefinitions);
       try {
         var _ = SearchPlan.compile(request, lookup, size);
       } catch (ConvoyException rejection) {
         firstRejection = Objects.requireNonNullElse(firstRejection, rejection);
-        continue; } finally { compiledBytes += size.getByteCount(); }
+        continue;
+      } finally {
+        compiledBytes += size.getByteCount();
+      }
       commonMismatches = Objects.requireNonNullElse(commonMismatches, lookup.getMismatches());
       commonMismatches.keySet().retainAll(lookup.getMismatches().keySet());
       if (commonMismatches.isEmpty()) {

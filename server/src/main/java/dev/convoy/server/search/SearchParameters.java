@@ -68,7 +68,10 @@ final class SearchParameters {
 
   private SearchParameters() {}
 
-  /** Returns the request's body with its query parameters, which take precedence, except that sort keys are appended. */
+  /**
+   * Returns the request's body with its query parameters, which take precedence, except that sort
+   * keys are appended.
+   */
   static ObjectNode buildBody(RestRequest request) {
     ObjectNode body = request.parseBody();
     for (Map.Entry<String, String> parameter : request.parameters().entrySet()) {
@@ -80,7 +83,8 @@ final class SearchParameters {
       } else if (name.equals("q")) {
         addQueryString(request, body.putObject("query").putObject("query_string"));
       } else if (name.equals("sort")) {
-        List<JsonNode> bodyKeys = Options.toList(body.path("sort")); addSortKeys(request, body.putArray("sort").addAll(bodyKeys));
+        List<JsonNode> bodyKeys = Options.toList(body.path("sort"));
+        addSortKeys(request, body.putArray("sort").addAll(bodyKeys));
       }
     }
     return body;

@@ -195,9 +195,11 @@ final class OpenSearchDifferentialTest {
     JsonNode expected = normalize(openSearch.send(method, path, peerBody), body);
     Response actual = convoy.send(method, path, body);
     // OpenSearch 3.5 fails internally on a few valid sorts, which leaves nothing to compare with.
-    if (expected.get("status").asInt() == 500 && actual.isSuccessful()) {
+    boolean peerFailed =
+        expected.get("status").asInt() == 500 || expected.get("body").has("has_shard_failures");
+    if (peerFailed && actual.isSuccessful()) {
       assertThat(++peerFailureCount).isLessThan(SEARCH_COUNT / 100);
-      return expected.get("body");
+      return Json.MAPPER.missingNode();
     }
     JsonDifference.findDifference("", expected, normalize(actual, body))
         .ifPresent(

@@ -192,7 +192,8 @@ record QueryGenerator(RandomJson random, DocumentGenerator documents) {
         "message:Pa*",
         "sensor.id:S\\-1?",
         "_exists_:sensor",
-        "due:*", "sensor:*",
+        "due:*",
+        "sensor:*",
         "open:true");
   }
 }

@@ -36,7 +36,12 @@ final class ReplicatedSearchTest {
     String checkpoint = "?min_checkpoint=" + deletion.get("_checkpoint").asString();
     assertThat(east.get("/events/_count" + checkpoint).get("count").asInt())
         .isEqualTo(totalCount - dockCount);
-    assertThat(east.send("POST", "/events/_delete_by_query?q=*", null).status()).isEqualTo(403);
+    int sealCount = home.get("/events/_count" + checkpoint + "&q=title:seal").get("count").asInt();
+    JsonNode forwarded = east.post("/events/_delete_by_query?q=title:seal", null);
+    assertThat(forwarded.get("deleted").asInt()).isEqualTo(sealCount).isPositive();
+    checkpoint = "?min_checkpoint=" + forwarded.get("_checkpoint").asString();
+    assertThat(home.get("/events/_count" + checkpoint).get("count").asInt())
+        .isEqualTo(totalCount - dockCount - sealCount);
     assertThat(home.send("POST", "/events/_delete_by_query", "{}").status()).isEqualTo(400);
 
     home.post("/events/_forcemerge?max_num_segments=1", null);

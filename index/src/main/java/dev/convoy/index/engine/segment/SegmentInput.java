@@ -129,6 +129,7 @@ final class SegmentInput implements Closeable {
   }
 
   private byte[] copyUnverified(int from, int to) {
+    checkFormat(from >= 0 && from <= to && to <= buffer.limit(), "a range is outside the file");
     byte[] bytes = new byte[to - from];
     buffer.get(from, bytes);
     return bytes;

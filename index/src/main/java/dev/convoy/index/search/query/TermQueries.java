@@ -172,9 +172,14 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
   }
 
   /** {@code pattern} names fields or objects and may contain wildcards. */
-  Query createExists(String pattern) { if (Set.of("_id", "_index", "_version", ShardSnapshot.SEQ_NO_FIELD).contains(pattern)) { return MatchAllDocsQuery.INSTANCE; }
-// No document has a routing value.
-if (Mapping.isMetadataField(pattern) && !pattern.equals("_routing")) { throw createNotIndexedError(pattern); }
+  Query createExists(String pattern) {
+    if (Set.of("_id", "_index", "_version", ShardSnapshot.SEQ_NO_FIELD).contains(pattern)) {
+      return MatchAllDocsQuery.INSTANCE;
+    }
+    // No document has a routing value.
+    if (Mapping.isMetadataField(pattern) && !pattern.equals("_routing")) {
+      throw createNotIndexedError(pattern);
+    }
     var builder = new BooleanQuery.Builder();
     Mapping mapping = lookup.getMapping();
     boolean isLeaf = mapping.findField(pattern) != null;
