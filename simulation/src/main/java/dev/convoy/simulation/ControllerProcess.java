@@ -52,6 +52,7 @@ final class ControllerProcess {
   private @Nullable MetadataDelta uncommittedDelta;
   private ClusterState committedState;
   private boolean deposed;
+  private boolean losesCommands;
 
   ControllerProcess(Region region, boolean isBoot) {
     this.region = region;
@@ -105,6 +106,9 @@ final class ControllerProcess {
 
   /** Calls {@code callback} after the commit, unless the controller refuses the command. */
   void executeCommand(long commandId, Command command, Consumer<CommandResult> callback) {
+    if (losesCommands) {
+      return;
+    }
     submitTask(
         () -> {
           try {
@@ -172,6 +176,8 @@ final class ControllerProcess {
   /** An entry in flight may still commit, without anyone learning its results. */
   void depose() {
     deposed = true;
+    // Its first commit would stop it, and with it the renewal of leases.
+    losesCommands = world.scheduler.sampleBoolean(0.7);
     if (uncommittedDelta != null && world.scheduler.random.nextBoolean()) {
       appendToLog(uncommittedDelta);
     }

@@ -179,6 +179,8 @@ final class FaultInjector {
       case REGION_RESTORE -> regionFaults.restore(region, durationNanos);
       case EMPTY_REGION, WRITES_BEFORE_JOIN ->
           regionFaults.bootEmpty(region, fault == Fault.WRITES_BEFORE_JOIN, durationNanos);
+      case FORGOTTEN_ELECTION -> regionFaults.forgetElection();
+      case DESTROYED_TAIL -> regionFaults.destroyTail();
       case FORCED_PROMOTION -> regionFaults.forcePromotion(region);
       case ACCEPTED_LOSS -> Runbook.acceptLoss(world);
       case UPGRADE -> Runbook.raiseFeatureLevel(world);

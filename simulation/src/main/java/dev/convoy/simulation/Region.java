@@ -71,7 +71,10 @@ final class Region {
 
   void sendToController(Host source, Consumer<ControllerProcess> request) {
     ControllerProcess target =
-        deposedController != null && world.scheduler.random.nextBoolean()
+        deposedController != null
+                && (world.network.isBlocked(source, controller.loop.host)
+                    || (world.scheduler.random.nextBoolean()
+                        && !world.network.isBlocked(source, deposedController.loop.host)))
             ? deposedController
             : controller;
     world.network.send(source, target.loop, () -> request.accept(target));

@@ -3,6 +3,7 @@ package dev.convoy.simulation;
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,7 +32,7 @@ final class RegionFaultInjector {
     this.operator = operator;
     this.repairs = repairs;
     scheduler = world.scheduler;
-    if (world.scenario.faults().contains(Scenario.Fault.REGION_RESTORE)) {
+    if (world.scenario.failsWholeRegions()) {
       world.regions.forEach(this::backUp);
     }
   }
@@ -66,10 +67,7 @@ final class RegionFaultInjector {
   void splitControllers(long durationNanos) {
     Region region = world.findLeader();
     Host deposed = region.getController().loop.host;
-    String third =
-        scheduler.sampleElement(
-                world.regions.stream().filter(other -> !other.equals(region)).toList())
-            .name;
+    String third = sampleOtherRegion(region).name;
     Predicate<Host> isOnNewSide =
         host ->
             host.region.equals(third) || (host.name.equals(deposed.name) && !host.equals(deposed));
@@ -91,26 +89,39 @@ final class RegionFaultInjector {
     scheduleBoot(region, durationNanos, () -> {});
   }
 
-  /**
-   * Half of the restored regions can at first reach only one other, which may be a deposed leader.
-   */
   void restore(Region region, long durationNanos) {
-    if (region.intactDisks != null) {
-      return;
-    }
-    boolean isDeclared = scheduler.sampleBoolean(0.3);
-    replaceDisks(region, Objects.requireNonNull(backups.get(region)), isDeclared);
+    restore(region, scheduler.sampleBoolean(0.3), durationNanos);
+  }
 
-    if (scheduler.random.nextBoolean()) {
-      String unreachable = world.findLeader().name;
-      healRegions.run();
-      healRegions =
-          dropMessages(
-              (source, destination) ->
-                  source.region.equals(unreachable) != destination.region.equals(unreachable));
-      repairs.scheduleRepair(40 * SECOND, healRegions);
+  /**
+   * Restores the voter of an election, and lets it reach first the deposed leader and then the new
+   * one.
+   */
+  void forgetElection() {
+    Region deposed = world.findLeader();
+    world.regions.forEach(this::backUp);
+    isolate(deposed);
+    scheduler.runFor(scheduler.sampleNanos(18 * SECOND, 24 * SECOND));
+    Region successor = world.findLeader();
+    isolate(successor);
+    restore(sampleOtherRegion(deposed, successor), SECOND);
+    scheduler.runFor(scheduler.sampleNanos(15 * SECOND, 22 * SECOND));
+    isolate(deposed);
+  }
+
+  /** Replaces the disks of a leader that holds writes which reached no follower. */
+  void destroyTail() {
+    Region leader = world.findLeader();
+    backUp(leader);
+    isolate(leader);
+    scheduler.runFor(3 * SECOND);
+    if (scheduler.sampleBoolean(0.3)) {
+      bootEmpty(leader, false, SECOND);
+    } else {
+      restore(leader, scheduler.sampleBoolean(0.7), SECOND);
     }
-    scheduleBoot(region, durationNanos / 4, () -> {});
+    healRegions.run();
+    scheduler.runFor(scheduler.sampleNanos(10 * SECOND, 30 * SECOND));
   }
 
   /** Boots without disks. The region may then be set up again, and its intact disks may return. */
@@ -152,6 +163,29 @@ final class RegionFaultInjector {
     if (world.hasJoined(region)) {
       region.getController().failover.requestPromotion(true);
     }
+  }
+
+  private void restore(Region region, boolean isDeclared, long durationNanos) {
+    if (region.intactDisks == null) {
+      replaceDisks(region, Objects.requireNonNull(backups.get(region)), isDeclared);
+      scheduleBoot(region, durationNanos / 4, () -> {});
+    }
+  }
+
+  private void isolate(Region region) {
+    healRegions.run();
+    healRegions =
+        dropMessages(
+            (source, destination) ->
+                source.region.equals(region.name) != destination.region.equals(region.name));
+    repairs.scheduleRepair(40 * SECOND, healRegions);
+  }
+
+  private Region sampleOtherRegion(Region... excluded) {
+    return scheduler.sampleElement(
+        world.regions.stream()
+            .filter(region -> !Arrays.asList(excluded).contains(region))
+            .toList());
   }
 
   private void replaceDisks(Region region, Region.Disks disks, boolean isEvident) {

@@ -66,6 +66,8 @@ record Scenario(
     REGION_RESTART,
     REGION_BACKUP,
     REGION_RESTORE,
+    FORGOTTEN_ELECTION,
+    DESTROYED_TAIL,
     EMPTY_REGION,
     WRITES_BEFORE_JOIN,
     FORCED_PROMOTION,
@@ -186,10 +188,14 @@ record Scenario(
     if (hasFailoverGroup && scheduler.sampleBoolean(0.15)) {
       faults.add(Fault.UPGRADE);
     } else {
-      if (scheduler.sampleBoolean(0.5)) {
+      if (hasFailoverGroup && scheduler.sampleBoolean(0.5)) {
+        faults.add(
+            scheduler.sampleElement(List.of(Fault.FORGOTTEN_ELECTION, Fault.DESTROYED_TAIL)));
+      }
+      if (scheduler.sampleBoolean(0.4)) {
         faults.addAll(List.of(Fault.REGION_BACKUP, Fault.REGION_RESTORE));
       }
-      if (scheduler.sampleBoolean(0.3)) {
+      if (scheduler.sampleBoolean(0.2)) {
         faults.add(Fault.EMPTY_REGION);
       }
       if (scheduler.sampleBoolean(0.15)) {

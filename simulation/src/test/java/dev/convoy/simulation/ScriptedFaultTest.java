@@ -82,7 +82,7 @@ class ScriptedFaultTest {
           endDelay.run();
           heal.run();
         });
-    assertThat(world.counters).containsKey("reapplied records");
+    assertThat(world.counters).containsKey("joined records");
   }
 
   @Test

@@ -29,8 +29,11 @@ class SimulationTest {
             "cross-region imports",
             "history reads",
             "fast-forwarded records",
-            "reapplied records",
-            "rollbacks");
+            "joined records",
+            "rollbacks",
+            "region boots",
+            "replaced regions",
+            "accepted losses");
   }
 
   @Test

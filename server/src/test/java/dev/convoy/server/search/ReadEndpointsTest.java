@@ -41,12 +41,11 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
     Function<String, ReadCluster.Response> search =
         path -> cluster.sendRequest("a", "GET /" + path + "max_staleness=1m", "");
 
-    for (String path : List.of("unknown-*/_search?", "events/_search?")) {
+    for (String path : List.of("unknown-*/_search?", "events/_search?", "index-2/_search?")) {
       assertThat(search.apply(path).formatError()).isEqualTo("503 stale_follower_exception");
       var response = search.apply(path + "allow_incomplete&");
       assertThat(response.body().at("/_freshness/incomplete").asBoolean()).isTrue();
     }
-    assertThat(search.apply("index-2/_search?").status()).isEqualTo(200);
 
     cluster.updateIndex(3, index -> index.setIncomplete(false));
     assertThat(search.apply("unknown-*/_search?").status()).isEqualTo(200);
