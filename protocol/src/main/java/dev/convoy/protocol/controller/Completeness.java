@@ -165,6 +165,7 @@ public final class Completeness {
       return;
     }
     EpochProofs.recordCurrent(transaction, before.getUuid());
+    Members.addUnseenMembers(transaction);
     MemberReports.restartAll(transaction);
     if (handover == Leadership.Handover.COMPLETE) {
       MemberReports.inheritFrom(transaction, before.getLeader());

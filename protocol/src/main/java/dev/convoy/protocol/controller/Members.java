@@ -79,6 +79,22 @@ public final class Members {
         member -> member.setBoot(Boots.createRestoreEvidence(member.getBoot().getClusterUuid())));
   }
 
+  /**
+   * Call it at a promotion. Every former leader is a member, and so may be any remote cluster if no
+   * leader's catalog has listed the members here.
+   */
+  static void addUnseenMembers(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    for (String name : ClusterSettings.getRemoteSeeds(cluster).keySet()) {
+      if ((cluster.getCatalog().getJoinedEpoch() != 0
+              && cluster.getCatalog().getAppliedVersion() == 0)
+          || EpochProofs.listUnproven(cluster).stream()
+              .anyMatch(epoch -> epoch.getLeader().equals(name))) {
+        updateMember(transaction, name, member -> member);
+      }
+    }
+  }
+
   /** Forgets the members outside the failover group whose seeds an operator has removed. */
   public static void removeUnreachable(Transaction transaction) {
     ClusterInfo cluster = transaction.getCluster();
