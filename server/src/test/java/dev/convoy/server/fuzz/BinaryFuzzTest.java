@@ -57,6 +57,7 @@ final class BinaryFuzzTest {
                   || error instanceof UnsupportedFormatException
                   || error instanceof ConvoyException
                   || error instanceof JacksonException
+                  || error instanceof InvalidProtocolBufferException
                   || error.getCause() instanceof InvalidProtocolBufferException,
           Fuzzer::mutateBinary);
 
