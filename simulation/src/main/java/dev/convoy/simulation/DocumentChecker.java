@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -93,10 +93,8 @@ final class DocumentChecker {
           Map<String, List<Write>> writesByTarget = new TreeMap<>();
           for (Write write : logged) {
             IndexInfo index = findVisibleIndex(state, write.shardId);
-            // ACKNOWLEDGED_WRITES_SURVIVE requires the marks to cover every acknowledged write.
-            if (index != null
-                && world.histories.isCommitted(write.shardId, write.log)
-                && contents.apply(write.shardId).containsWrites(write.log)) {
+
+            if (index != null && world.histories.isCommitted(write.shardId, write.log)) {
               writesByTarget
                   .computeIfAbsent(
                       index.getStream().isEmpty() ? index.getName() : index.getStream(),
@@ -114,7 +112,7 @@ final class DocumentChecker {
       ClusterState state, Function<ShardId, History> contents, String id, List<Write> writes) {
     // The sort is stable, so the writes of one branch stay in real-time order.
     writes.sort(Comparator.comparing(write -> write.log.branch));
-    List<JsonNode> actual =
+    List<ObjectNode> actual =
         writes.stream()
             .map(
                 write ->
@@ -124,27 +122,51 @@ final class DocumentChecker {
             .distinct()
             .map(shardId -> contents.apply(shardId).findRecord(id))
             .filter(DocumentRecord::isLive)
-            .map(record -> Json.MAPPER.readTree(record.source().toByteArray()))
+            .map(record -> (ObjectNode) Json.MAPPER.readTree(record.source().toByteArray()))
             .toList();
-    List<JsonNode> expected = Stream.<JsonNode>ofNullable(applyWrites(writes)).toList();
+    // ACKNOWLEDGED_WRITES_SURVIVE requires the marks to cover each write that some disk still
+    // holds.
+    Predicate<Write> isCovered = write -> contents.apply(write.shardId).containsWrites(write.log);
+    Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
-        actual.equals(expected),
-        () -> "id %s has %s, expected %s after %s".formatted(id, actual, expected, writes));
-    checkConflicts(id, writes);
+        expected.contains(actual),
+        () -> "id %s has %s, expected one of %s after %s".formatted(id, actual, expected, writes));
+    if (writes.stream().allMatch(isCovered)) {
+      checkConflicts(id, writes);
+    }
   }
 
-  private static @Nullable ObjectNode applyWrites(List<Write> writes) {
-    ObjectNode document = null;
+  /**
+   * Returns the documents that an id may have. A write that was lost with its disks may still have
+   * had an effect, through an interrupted merge or by removing an earlier copy of its event.
+   */
+  private static Set<List<ObjectNode>> listOutcomes(
+      List<Write> writes, Predicate<Write> isCovered) {
+    Set<List<ObjectNode>> outcomes = Set.of(List.of());
     for (Write write : writes) {
-      if (write.isDelete()) {
-        document = null;
-      } else if (write.operation.type == WriteItem.Type.UPDATE && document != null) {
-        document.setAll((ObjectNode) write.operation.content);
-      } else {
-        document = (ObjectNode) write.operation.content.deepCopy();
+      Set<List<ObjectNode>> next = new HashSet<>();
+      outcomes.forEach(documents -> next.add(applyWrite(documents, write)));
+      if (!isCovered.test(write)) {
+        next.addAll(outcomes);
+        if (write.operation.content.has(SimulatedRecord.TIMESTAMP_FIELD)
+            && write.log.committedRegions.size() > 1) {
+          next.add(List.of());
+        }
       }
+      outcomes = next;
     }
-    return document;
+    return outcomes;
+  }
+
+  private static List<ObjectNode> applyWrite(List<ObjectNode> documents, Write write) {
+    if (write.isDelete()) {
+      return List.of();
+    }
+    ObjectNode result = Json.MAPPER.createObjectNode();
+    if (write.operation.type == WriteItem.Type.UPDATE) {
+      documents.forEach(result::setAll);
+    }
+    return List.of(result.setAll((ObjectNode) write.operation.content));
   }
 
   /** A value that a writer overwrote unseen has an entry, unless a delete follows it. */

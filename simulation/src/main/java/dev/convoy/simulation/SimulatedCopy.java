@@ -34,6 +34,9 @@ final class SimulatedCopy implements CopyHost {
     world = node.world;
     applied = node.machine.disk.readCopy(copyId);
     delivered = applied;
+    applied
+        .listRecordsFrom(0)
+        .forEach(prefix -> prefix.committedRegions.add(node.machine.region.name));
     store = new StoreClient(this);
   }
 

@@ -3,6 +3,11 @@ package dev.convoy.simulation;
 import java.util.List;
 
 class MergeMutationTest extends MutationTestCase {
+  @Override
+  int getSeedStep() {
+    return Scenario.REGION_SEED_INTERVAL;
+  }
+
   static List<Mutation> listMutations() {
     return List.of(
         new Mutation(
