@@ -54,8 +54,7 @@ public final class Retention {
     long nowMillis = transaction.getRunningMillis();
     var currentPolicies = new LifecyclePolicies(transaction.getState());
     for (long uuid : deadlines.listDueKeys(nowMillis, MAX_DELETIONS_PER_TICK)) {
-      // The queue does not reflect the changes of the current batch, so each index is checked
-      // again.
+      // The queue lacks the changes of the current batch, so each index is checked again.
       IndexInfo index = transaction.getState().indices().get(uuid);
       if (index == null) {
         continue;

@@ -413,6 +413,7 @@ class ObjectCommitStoreTest {
         .hasMessageContaining("access to it is denied");
     waitUntil(() -> home.getPlacement().getDamagedObjectsCount() == 1);
 
+    home.store.beforeGet = () -> {};
     home.store.writtenKeys.clear();
     uploadCommit(
         primary,
