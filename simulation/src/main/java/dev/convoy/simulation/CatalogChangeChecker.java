@@ -112,7 +112,8 @@ final class CatalogChangeChecker {
    * true time for which a controller vouches for {@code state}.
    */
   void checkFreshState(ClusterState state, long freshAtNanos) {
-    if (!isChecked(state.cluster())) {
+    // Without a group, a follower's local index may hold a name of the leader.
+    if (!isChecked(state.cluster()) || state.cluster().getCatalog().getPartial()) {
       return;
     }
     long incarnation = state.cluster().getCatalog().getLatestBranch().getIncarnation();

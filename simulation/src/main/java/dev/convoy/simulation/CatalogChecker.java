@@ -44,8 +44,18 @@ final class CatalogChecker {
     }
     for (StreamInfo stream : state.streams().values()) {
       List<Long> order = List.copyOf(stream.getIndexUuidsList());
+      boolean isLocal =
+          !Leadership.isLeader(cluster)
+              && indicesOfJoiners.contains(order.getFirst())
+              && !state
+                  .indices()
+                  .getOrDefault(order.getFirst(), IndexInfo.getDefaultInstance())
+                  .hasFollow();
+      if (isLocal) {
+        indicesOfJoiners.addAll(order);
+      }
       // One commit can hold both a rollover and the loss of leadership.
-      if (Leadership.isLeader(cluster) || Leadership.isLeader(previous.cluster())) {
+      if (Leadership.isLeader(cluster) || Leadership.isLeader(previous.cluster()) || isLocal) {
         leaderOrders.add(order);
       }
       Invariant.STREAM_ORDER.check(

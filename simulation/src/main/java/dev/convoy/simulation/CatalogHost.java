@@ -133,6 +133,13 @@ final class CatalogHost implements CatalogPoller.Effects {
             && catalogs.getVersionTag(region.metadata.getState(knownVersion))
                 == request.getKnownVersionTag()
             && !region.world.scheduler.sampleBoolean(0.01);
+    // A whole catalog takes several messages, so its transfer fails more often than others.
+    if (!isRetained
+        && !request.getChangesOnly()
+        && region.world.faultsStarted
+        && region.world.scheduler.sampleBoolean(0.6)) {
+      return Optional.empty();
+    }
     long baseVersion = isRetained ? knownVersion : 0;
     long freshAtNanos = process.getCatalogFreshAtNanos();
     return Optional.of(

@@ -198,6 +198,9 @@ record Scenario(
       if (scheduler.sampleBoolean(0.2)) {
         faults.add(Fault.EMPTY_REGION);
       }
+      if (hasFailoverGroup && scheduler.sampleBoolean(0.15)) {
+        faults.add(Fault.WRITES_BEFORE_JOIN);
+      }
       if (scheduler.sampleBoolean(0.15)) {
         faults.add(Fault.FORCED_PROMOTION);
       }

@@ -175,7 +175,9 @@ public final class CatalogPoller {
       // A new source discards the overlapping polls, which would repeat this change.
       sources.remove(source.name);
     }
-    if (!isLeader && response.hasFreshOffsetNanos()) {
+    if (!isLeader
+        && response.hasFreshOffsetNanos()
+        && !Following.mustOfferIndices(controller.getState().cluster())) {
       long nanos = sentAtNanos + WriteLease.discountClockDrift(response.getFreshOffsetNanos());
       effects.runAfterCommit(() -> freshAtNanos = OptionalLong.of(nanos));
     }

@@ -84,7 +84,7 @@ public final class Following {
         !Leadership.isLeader(current)
             && current.getFailover().getGroupConfirmed()
             && !RoleChanges.isPending(current)
-            && current.getCatalog().getLatestBranch().getIncarnation() != 0;
+            && canLeaderAdopt(current.getCatalog());
     if (isFollowingMember == current.getCatalog().getLocalIndicesOffered()) {
       return;
     }
@@ -97,6 +97,20 @@ public final class Following {
               .filter(index -> !index.hasFollow())
               .toList());
     }
+  }
+
+  /** Returns whether a group member's local indices still keep it from following some name. */
+  public static boolean mustOfferIndices(ClusterInfo cluster) {
+    CatalogInfo catalog = cluster.getCatalog();
+    return Leadership.hasGroup(cluster)
+        && catalog.getPartial()
+        && !catalog.getLocalIndicesOffered()
+        && canLeaderAdopt(catalog);
+  }
+
+  /** A leader below the feature level {@code BRANCHES} has no incarnation and takes no offer. */
+  private static boolean canLeaderAdopt(CatalogInfo catalog) {
+    return catalog.getLatestBranch().getIncarnation() != 0;
   }
 
   private static void offerIndices(Transaction transaction, List<IndexInfo> indices) {
