@@ -12,11 +12,10 @@ import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** The administration endpoints and the transport handlers behind them. */
 public final class AdminModule {
-  private final Executor blockingExecutor;
+  private final NodeExecutors executors;
   private final NodeConfig config;
   private final MetadataService metadata;
   private final CopyClient copies;
@@ -31,7 +30,7 @@ public final class AdminModule {
       ShardService shards,
       NodeStatisticsService.Sources sources,
       NodeExecutors executors) {
-    blockingExecutor = executors.adminWorkers;
+    this.executors = executors;
     this.config = config;
     this.metadata = metadata;
     var nodes = new NodeClient(transport, metadata);
@@ -39,7 +38,7 @@ public final class AdminModule {
     nodeStatistics = new NodeStatisticsService(metadata, nodes, sources);
     metrics = new NodeMetrics(config, monitor, metadata, shards, sources);
     transport.registerRequestHandler(
-        Action.SHARD_ADMIN, new CopyService(metadata, shards, blockingExecutor));
+        Action.SHARD_ADMIN, new CopyService(metadata, shards, executors.adminWorkers));
     transport.registerRequestHandler(
         Action.NODE_STATISTICS,
         (_, _) ->
@@ -55,7 +54,7 @@ public final class AdminModule {
   }
 
   public void registerRoutes(Router router) {
-    var health = new HealthMonitor(metadata, copies, nodeStatistics);
+    var health = new HealthMonitor(metadata, copies, nodeStatistics, executors);
     new HealthEndpoint(health).registerRoutes(router);
     new IndexEndpoints(metadata, health).registerRoutes(router);
     new StreamEndpoints(metadata, copies, health).registerRoutes(router);
@@ -76,6 +75,6 @@ public final class AdminModule {
         "/metrics",
         Privilege.READ,
         Set.of(),
-        _ -> CompletableFuture.supplyAsync(metrics::scrape, blockingExecutor));
+        _ -> CompletableFuture.supplyAsync(metrics::scrape, executors.adminWorkers));
   }
 }

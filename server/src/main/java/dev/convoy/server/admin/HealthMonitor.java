@@ -10,12 +10,12 @@ import dev.convoy.server.admin.Health.Status;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
+import dev.convoy.server.runtime.NodeExecutors;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,9 +30,15 @@ final class HealthMonitor {
 
   private final MetadataService metadata;
   private final CopyClient copies;
+  private final NodeExecutors executors;
   private final NodeStatisticsService nodes;
 
-  HealthMonitor(MetadataService metadata, CopyClient copies, NodeStatisticsService nodes) {
+  HealthMonitor(
+      MetadataService metadata,
+      CopyClient copies,
+      NodeStatisticsService nodes,
+      NodeExecutors executors) {
+    this.executors = executors;
     this.nodes = nodes;
     this.metadata = metadata;
     this.copies = copies;
@@ -115,7 +121,8 @@ final class HealthMonitor {
                     return result.complete(assessment);
                   }
                   long nextDelayMillis = Math.min(MAX_POLL_DELAY_MILLIS, 2 * delayMillis);
-                  CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS)
+                  executors
+                      .getDelayedExecutor(Duration.ofMillis(delayMillis))
                       .execute(() -> pollHealth(source, isFinal, nextDelayMillis, result));
                   return false;
                 })

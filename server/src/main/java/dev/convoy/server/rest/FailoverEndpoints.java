@@ -23,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class FailoverEndpoints {
   private static final Duration LEASE_WAIT_TIMEOUT = Duration.ofSeconds(10);
   private static final Executor POLL_DELAY =
-      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, Runnable::run);
 
   private final MetadataNode metadata;
   private final FailoverStatus status;

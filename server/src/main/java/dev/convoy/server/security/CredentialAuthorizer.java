@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.Resource;
@@ -47,12 +48,14 @@ final class CredentialAuthorizer implements Authorizer {
     ApiKey key =
         authorizationHeader == null ? null : ApiKey.parseAuthorizationHeader(authorizationHeader);
     if (key == null) {
-      throw createError(401, "the request needs an ApiKey or Basic Authorization header");
+      throw new ConvoyException(
+          ErrorCode.UNAUTHENTICATED, "the request needs an ApiKey or Basic Authorization header");
     }
     Credential credential = findCredential(key.name());
     if (credential == null || !credential.acceptsKey(key, System.currentTimeMillis())) {
       // The name is not repeated, because a misconfigured client may have sent its secret there.
-      throw createError(401, "the credential is unknown, incorrect or expired");
+      throw new ConvoyException(
+          ErrorCode.UNAUTHENTICATED, "the credential is unknown, incorrect or expired");
     }
     boolean anyCredential = route.privilege() == Privilege.AUTHENTICATED;
     Privilege privilege = anyCredential ? Privilege.READ : route.privilege();
@@ -62,8 +65,8 @@ final class CredentialAuthorizer implements Authorizer {
     Privilege leastPrivilege = privilege == Privilege.WRITE ? Privilege.CREATE_DOC : privilege;
     if (affectsWholeCluster(route)
         || !(anyCredential || credential.hasPrivilege(leastPrivilege, _ -> true))) {
-      throw createError(
-          403,
+      throw new ConvoyException(
+          ErrorCode.ACCESS_DENIED,
           "credential [%s] lacks the [%s] privilege%s"
               .formatted(
                   key.name(),
@@ -81,7 +84,7 @@ final class CredentialAuthorizer implements Authorizer {
     if (state.version() == 0) {
       // Shippers retry a 503, but may discard events on a 401.
       throw new ConvoyException(
-          503, "master_not_discovered_exception", "this node has not joined its cluster yet");
+          ErrorCode.CREDENTIALS_NOT_LOADED, "this node has not joined its cluster yet");
     }
     Resource resource = state.findResource(Resource.Kind.CREDENTIAL, name);
     return resource == null ? null : parsedCredentials.get(resource);
@@ -91,10 +94,6 @@ final class CredentialAuthorizer implements Authorizer {
   private static boolean affectsWholeCluster(Route route) {
     return (route.privilege() == Privilege.ADMIN || route.privilege() == Privilege.FOLLOW)
         && !route.pattern().contains("{target}");
-  }
-
-  private static ConvoyException createError(int status, String reason) {
-    return new ConvoyException(status, "security_exception", reason);
   }
 
   private record CredentialGrants(Credential credential, Privilege routePrivilege)

@@ -19,6 +19,7 @@ import dev.convoy.server.ScriptedMetadata;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.copy.ShardService.State;
+import dev.convoy.server.http.RequestContext;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
@@ -60,6 +61,7 @@ final class ReadCluster implements AutoCloseable {
 
   final ScriptedMetadata metadata = new ScriptedMetadata();
   Predicate<String> permittedNames = _ -> true;
+  RequestContext requestContext = RequestContext.DETACHED;
   volatile Runnable stateProcessing = () -> {};
   private final Path directory;
   private final Map<String, Router> routers = new HashMap<>();
@@ -204,7 +206,14 @@ final class ReadCluster implements AutoCloseable {
     String[] parts = requestLine.split(" ", 2);
     Router.Match match = routers.get(node).findRoute(parts[0], parts[1]);
     var request =
-        new RestRequest(match.route(), match.parameters(), body, permittedNames, System.nanoTime());
+        new RestRequest(
+            match.route(),
+            match.parameters(),
+            body,
+            permittedNames,
+            System.nanoTime(),
+            Runnable::run,
+            requestContext);
     return CompletableFuture.completedFuture(request)
         .thenCompose(match.route().handler()::handle)
         .exceptionally(RestResponse::ofError)

@@ -4,12 +4,16 @@ import static dev.convoy.server.search.ReadCluster.DATA_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.index.ShardIndex;
+import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.server.Mutations;
+import dev.convoy.server.http.RequestContext;
 import dev.convoy.server.search.ReadCluster.Response;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +24,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,10 +48,13 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
     Function<String, ReadCluster.Response> search =
         path -> cluster.sendRequest("a", "GET /" + path + "max_staleness=1m", "");
 
-    for (String path : List.of("unknown-*/_search?", "events/_search?", "index-2/_search?")) {
+    for (String path :
+        List.of("unknown-*/_search?", "events/_search?", "index-2/_search?expand_wildcards=all&")) {
       assertThat(search.apply(path).formatError()).isEqualTo("503 stale_follower_exception");
       var response = search.apply(path + "allow_incomplete&");
-      assertThat(response.body().at("/_freshness/incomplete").asBoolean()).isTrue();
+      assertThat(response.body().at("/_freshness/incomplete").asBoolean())
+          .as("%s", response)
+          .isTrue();
     }
 
     cluster.updateIndex(3, index -> index.setIncomplete(false));
@@ -95,6 +105,41 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
     assertThat(cluster.sendRequest("b", "DELETE " + next, "").body().get("num_freed").asInt())
         .isOne();
     assertThat(cluster.sendRequest("b", "GET " + next, "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void disconnectStopsTheSearchOnAnotherNode() throws IOException {
+    cluster.metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .setCluster(
+                cluster.metadata.getState().cluster().toBuilder()
+                    .setFeatureLevel(FeatureLevel.LATEST.getNumber())));
+    int generationCount = 300;
+    var openedCount = new AtomicInteger();
+    for (long uuid = 2; uuid <= generationCount; uuid++) {
+      cluster.rollOver(uuid);
+      ShardIndex engine = cluster.getCopy("b", uuid).index;
+      cluster.getCopy("b", uuid).index =
+          ReadCluster.createStub(
+              ShardIndex.class,
+              (method, _) -> {
+                if (!method.equals("acquireSnapshot")) {
+                  return false;
+                }
+                openedCount.incrementAndGet();
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(200));
+                return ShardReadException.attributeFailure(
+                    new ShardId(0, 0), engine::acquireSnapshot);
+              });
+    }
+    cluster.requestContext =
+        ReadCluster.createStub(RequestContext.class, (_, _) -> openedCount.get() > 0);
+
+    Response response =
+        cluster.sendRequest("a", "GET /events/_search?preference=_only_nodes:b&timeout=10m", "");
+
+    assertThat(response.formatError()).isEqualTo("503 task_cancelled_exception");
+    assertThat(openedCount).hasValueLessThan(generationCount / 2);
   }
 
   @Test

@@ -64,8 +64,7 @@ public final class QueryCompiler {
 
   static ConvoyException createClauseLimitError() {
     return new ConvoyException(
-        400,
-        "too_many_clauses",
+        ErrorCode.TOO_MANY_CLAUSES,
         "the query has more than [" + SearchLimits.MAX_CLAUSE_COUNT + "] clauses");
   }
 
