@@ -28,6 +28,9 @@ final class Disk {
   /** Whether replay fails after the frames that are left. */
   boolean isLogCorrupt;
 
+  /** The intact frames after the one that is corrupt. */
+  List<byte[]> framesAfterDamage = List.of();
+
   /** That of the boot record. */
   long sessionId;
 
@@ -46,6 +49,7 @@ final class Disk {
         (segment, frames) -> snapshot.logSegments.put(segment, new ArrayList<>(frames)));
     snapshot.corruptCopyIds.addAll(corruptCopyIds);
     snapshot.isLogCorrupt = isLogCorrupt;
+    snapshot.framesAfterDamage = framesAfterDamage;
     snapshot.flushedCopies.putAll(flushedCopies);
     snapshot.setAsideCopies.addAll(setAsideCopies);
     snapshot.lostLogs.putAll(lostLogs);
@@ -92,6 +96,17 @@ final class Disk {
   }
 
   List<RecoveredCopy> recoverCopies() {
+    return replayCopies().listCopies();
+  }
+
+  private List<RecoveredCopy> scanDamagedLog() {
+    LogReplay replay = replayCopies();
+    replay.recordGap();
+    framesAfterDamage.forEach(replay::replay);
+    return replay.listCopiesAfterGaps();
+  }
+
+  private LogReplay replayCopies() {
     var replay = new LogReplay();
     flushedCopies.forEach(
         (copyId, copy) ->
@@ -99,7 +114,7 @@ final class Disk {
                 new RecoveredCopy(
                     copy.shardId, copyId, copy.history.getEnd(), copy.history.digest)));
     replayLog(replay);
-    return replay.listCopies();
+    return replay;
   }
 
   DiskContents readContents() {
@@ -109,8 +124,8 @@ final class Disk {
         corruptCopyIds.stream()
             .collect(Collectors.toMap(copyId -> copyId, _ -> "checksum mismatch")),
         setAsideCopies.stream().map(SetAsideCopy::copyId).collect(Collectors.toSet()),
-        isLogCorrupt);
-  }
+        isLogCorrupt,
+        isLogCorrupt ? scanDamagedLog() : List.of(), Set.copyOf(lostLogs.keySet())); }
 
   Map<ShardId, LostLog> getLostLogs() {
     return lostLogs;

@@ -7,6 +7,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.CopyFailure;
 import dev.convoy.protocol.replication.CopyHealth;
 import dev.convoy.simulation.Scenario.Fault;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class DiskFaultInjector {
   private final Scheduler scheduler;
   private final BiConsumer<Long, Runnable> repairScheduler;
   private final Set<Region> regionsWithPendingRemoval = new HashSet<>();
+  private final Map<Region, Machine> lastVictims = new HashMap<>();
   private final Set<Region> watchedRegions = new HashSet<>();
 
   /** {@code repairScheduler} runs a task after a delay, or at the end of the fault phase. */
@@ -102,6 +104,7 @@ final class DiskFaultInjector {
   private void destroyData(Fault fault, Machine machine, long durationNanos) {
     Region region = machine.region;
     world.countEvent("data losses");
+    lastVictims.put(region, machine);
     scheduler.trace(machine, () -> "loses data");
     NodeProcess process = machine.getProcess();
     if (fault == Fault.CORRUPT_COPY && process != null && !process.copies.isEmpty()) {
@@ -133,11 +136,12 @@ final class DiskFaultInjector {
 
   private void corruptLog(Disk disk) {
     disk.isLogCorrupt = true;
-    if (!disk.logSegments.isEmpty()) {
-      long segment = scheduler.sampleElement(List.copyOf(disk.logSegments.keySet()));
-      disk.logSegments.tailMap(segment, false).clear();
-      List<byte[]> frames = disk.logSegments.lastEntry().getValue();
-      frames.subList(scheduler.random.nextInt(frames.size() + 1), frames.size()).clear();
+    List<byte[]> frames = disk.logSegments.values().stream().flatMap(List::stream).toList();
+    if (!frames.isEmpty()) {
+      int index = scheduler.random.nextInt(frames.size());
+      disk.logSegments.clear();
+      disk.logSegments.put(1L, frames.subList(0, index));
+      disk.framesAfterDamage = frames.subList(index + 1, frames.size());
     }
   }
 
@@ -149,7 +153,11 @@ final class DiskFaultInjector {
   /** Losing a second disk before the first is replaced could destroy every copy of a write. */
   private boolean hasOnlyReliableVoters(Region region, int minVoterCount) {
     Map<ShardId, ShardPlacement> shards = region.getState().shards();
-    return !regionsWithPendingRemoval.contains(region)
+    // A node that is down can become a voter of a new shard.
+    Machine victim = lastVictims.get(region);
+    NodeProcess process = victim == null ? null : victim.getProcess();
+    return (victim == null || (process != null && process.isReplicating()))
+        && !regionsWithPendingRemoval.contains(region)
         && !shards.isEmpty()
         && shards.entrySet().stream()
             .allMatch(

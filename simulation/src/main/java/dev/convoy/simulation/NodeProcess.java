@@ -147,6 +147,10 @@ final class NodeProcess implements ReplicationHost {
     log.close(clean);
   }
 
+  boolean isReplicating() {
+    return replication != null;
+  }
+
   List<DamagedCopy> listDamagedCopies() {
     return replication == null ? List.of() : replication.listDamagedCopies();
   }

@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ShardPlacement;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -27,6 +30,7 @@ public final class BootValidator {
   private final ClusterState state;
   private final BootRecord bootRecord;
   private final boolean diskIsCurrent;
+  private final Map<ShardId, RecoveredCopy> scannedCopies = new TreeMap<>();
 
   /**
    * Fails with an {@link IllegalStateException} if the disk belongs to another node or cluster.
@@ -45,6 +49,7 @@ public final class BootValidator {
     this.bootRecord =
         new BootRecord(Boots.getOriginalUuid(state.cluster()), nodeName, sessionId, Map.of());
     this.diskIsCurrent = diskIsCurrent;
+    disk.scannedCopies().forEach(copy -> scannedCopies.put(copy.getShardId(), copy));
     disk.bootRecord().checkSuccessor(bootRecord);
     bootRecord.checkRegistered(state);
   }
@@ -96,10 +101,8 @@ public final class BootValidator {
       Map<ShardId, LostLog> lostLogs,
       Function<RecoveredCopy, CopyHost> openCopy) {
     lostLogs.forEach(node::restoreDamage);
-    for (RecoveredCopy copy : listCurrentCopies()) {
-      if (disk.isLogDamaged()) {
-        copy.detachFromDamagedLog();
-      }
+    for (RecoveredCopy prefix : listCurrentCopies()) {
+      RecoveredCopy copy = disk.isLogDamaged() ? recoverFromDamagedLog(node, prefix) : prefix;
       String cause = disk.unreadableCopies().get(copy.getCopyId());
       if (cause == null && copy.hasLostOperations()) {
         cause = "the files end at " + copy.getFlushedEnd() + ", before the write-ahead log starts";
@@ -112,6 +115,26 @@ public final class BootValidator {
             copy.getFlushedEnd());
       }
     }
+  }
+
+  /** The frames after the damage narrow the unknown loss, for this boot only. */
+  private RecoveredCopy recoverFromDamagedLog(ReplicationNode node, RecoveredCopy prefix) {
+    prefix.detachFromDamagedLog();
+    ShardId shardId = prefix.getShardId();
+    RecoveredCopy scanned = scannedCopies.get(shardId);
+    if (scanned == null || scanned.getCopyId() != prefix.getCopyId() || disk.damagedShards().contains(shardId)) {
+      return prefix;
+    }
+    // A sole voter never truncates, so its records are valid if their numbers are consecutive.
+    boolean isValid =
+        !scanned.hasLostOperations()
+            && Quorum.isUnanimous(
+                requireNonNull(state.shards().get(shardId)), bootRecord.nodeName()::equals);
+    LogSummary log = scanned.summarizeLog();
+    node.restoreDamage(
+        shardId, isValid && scanned.hasEntryAfterGap ? LostLog.of(log) : LostLog.estimateFrom(log));
+    scanned.isLogged = false;
+    return isValid ? scanned : prefix;
   }
 
   /** Only the clean shutdown of the node's latest boot proves that a log is whole. */

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.ShardId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,10 +12,13 @@ import java.util.Set;
  * @param unreadableCopies by copy id, why the files could not be opened
  * @param excludedCopyIds copies that are listed although they have been set aside or deleted
  * @param isLogDamaged whether the write-ahead log is missing or could not be replayed to its end
+ * @param scannedCopies for a damaged log, the result of {@link LogReplay#listCopiesAfterGaps}
+ * @param damagedShards the shards for which an earlier boot has recorded a lost log
  */
 public record DiskContents(
     BootRecord bootRecord,
     List<RecoveredCopy> copies,
     Map<Long, String> unreadableCopies,
     Set<Long> excludedCopyIds,
-    boolean isLogDamaged) {}
+    boolean isLogDamaged,
+    List<RecoveredCopy> scannedCopies, Set<ShardId> damagedShards) {}

@@ -4,32 +4,51 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.util.Comparator;
 
-/** An upper bound on the log of a copy that can no longer be read. */
-public record LostLog(long lastTerm, long end, long committedEnd) {
+/**
+ * An upper bound on the log of a copy that can no longer be read.
+ *
+ * @param isEstimate whether it comes from the intact frames of a damaged log, so that it omits a
+ *     last record that was in a damaged frame
+ */
+public record LostLog(long lastTerm, long end, long committedEnd, boolean isEstimate) {
   /** The bound when the write-ahead log itself was lost. No log covers it. */
   public static final LostLog UNKNOWN = new LostLog(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
 
   public static final Comparator<LostLog> BY_RECENCY =
       Comparator.comparingLong(LostLog::lastTerm).thenComparingLong(LostLog::end);
 
+  LostLog(long lastTerm, long end, long committedEnd) {
+    this(lastTerm, end, committedEnd, false);
+  }
+
+  static LostLog estimateFrom(LogSummary log) {
+    return new LostLog(log.getLastTerm(), log.end(), log.committedEnd(), true);
+  }
+
   static LostLog of(LogSummary log) {
     return new LostLog(log.getLastTerm(), log.end(), log.committedEnd());
   }
 
   static LostLog read(ByteReader input) {
-    return new LostLog(input.readVarLong(), input.readVarLong(), input.readVarLong());
+    return new LostLog(
+        input.readVarLong(), input.readVarLong(), input.readVarLong(), input.readBoolean());
   }
 
   void write(ByteWriter output) {
     output.writeVarLong(lastTerm);
     output.writeVarLong(end);
     output.writeVarLong(committedEnd);
+    output.writeBoolean(isEstimate);
   }
 
   /** Returns a bound on both logs. */
   public LostLog combineWith(LostLog other) {
     LostLog newest = BY_RECENCY.compare(this, other) >= 0 ? this : other;
-    return new LostLog(newest.lastTerm, newest.end, Math.max(committedEnd, other.committedEnd));
+    return new LostLog(
+        newest.lastTerm,
+        newest.end,
+        Math.max(committedEnd, other.committedEnd),
+        isEstimate || other.isEstimate);
   }
 
   /** Returns whether {@code log} certainly lacks committed operations of the lost log. */
@@ -44,6 +63,8 @@ public record LostLog(long lastTerm, long end, long committedEnd) {
 
   @Override
   public String toString() {
-    return equals(UNKNOWN) ? "an unknown end" : "end " + end + " in term " + lastTerm;
+    return equals(UNKNOWN)
+        ? "an unknown end"
+        : (isEstimate ? "estimated end " : "end ") + end + " in term " + lastTerm;
   }
 }

@@ -19,12 +19,20 @@ public final class RecoveredCopy {
   /** False if the window must be written to the write-ahead log before it counts as durable. */
   boolean isLogged = true;
 
+  /** Whether an entry of this copy follows the last {@link LogReplay#recordGap}. */
+  boolean hasEntryAfterGap;
+
   public RecoveredCopy(ShardId shardId, long copyId, long flushedEnd, long flushedDigest) {
     this.shardId = shardId;
     this.copyId = copyId;
     this.flushedEnd = flushedEnd;
     this.flushedDigest = flushedDigest;
     this.window = new LogWindow(flushedEnd, flushedDigest);
+  }
+
+  /** Returns the same copy before any replay. */
+  public RecoveredCopy copyFlushedPrefix() {
+    return new RecoveredCopy(shardId, copyId, flushedEnd, flushedDigest);
   }
 
   public ShardId getShardId() {
@@ -60,9 +68,11 @@ public final class RecoveredCopy {
 
   void replayAppend(RecordBatch batch, long loggedCommittedEnd) {
     committedEnd = Math.max(committedEnd, loggedCommittedEnd);
-    // A batch after a gap either follows lost files or is truncated by a later entry.
-    if (batch.firstSeqNo() > window.getEnd()) {
-      restartWindow(batch.firstSeqNo());
+    hasEntryAfterGap = true;
+    // Such a batch follows lost files or frames, or else a later entry truncates it.
+    if (batch.firstSeqNo() > window.getEnd()
+        || (batch.firstSeqNo() < window.getEnd() && window.getEnd() > flushedEnd)) {
+      restartWindow(Math.max(batch.firstSeqNo(), flushedEnd));
     }
     long end = window.getEnd();
     if (batch.end() > end && batch.findOffset(end) >= 0) {
@@ -77,6 +87,7 @@ public final class RecoveredCopy {
       window.truncate(end);
     }
     history = loggedHistory;
+    hasEntryAfterGap = true;
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.convoy.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -50,10 +51,13 @@ final class DiskRecovery implements Closeable {
     BootRecord bootRecord = readBootRecord(directory);
     lostLogs = damage.readLostLogs();
     var replay = new LogReplay();
+    var scan = new LogReplay();
     Map<Long, String> unreadableCopies = new HashMap<>();
     for (DataDirectory.CopyLocation location :
         DataDirectory.listCopies(directory.getShardsDirectory())) {
-      replay.addFlushedCopy(openCopy(location, unreadableCopies));
+      RecoveredCopy copy = openCopy(location, unreadableCopies);
+      replay.addFlushedCopy(copy);
+      scan.addFlushedCopy(copy.copyFlushedPrefix());
     }
     // A boot starts its log before it writes its record.
     boolean isLogDamaged =
@@ -66,10 +70,17 @@ final class DiskRecovery implements Closeable {
     } catch (CorruptDataException corruption) {
       LOGGER.error("the write-ahead log is corrupt; copies recover from their peers", corruption);
       isLogDamaged = true;
+      FileWriteAheadLog.scanDamagedLog(
+          directory.getLogDirectory(), (_, frame) -> scan.replay(frame), scan::recordGap);
     }
+    
     contents =
         new DiskContents(
-            bootRecord, replay.listCopies(), unreadableCopies, damage.listCopyIds(), isLogDamaged);
+            bootRecord,
+            replay.listCopies(),
+            unreadableCopies,
+            damage.listCopyIds(),
+            isLogDamaged, scan.listCopiesAfterGaps(), lostLogs.keySet());
   }
 
   /** Describes the flushed prefix in {@code index}, which reads the trailers of all its files. */

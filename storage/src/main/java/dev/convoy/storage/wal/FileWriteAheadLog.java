@@ -119,6 +119,22 @@ public final class FileWriteAheadLog implements WriteAheadLog {
     };
   }
 
+  /**
+   * Replays what is intact of a corrupt log, and runs {@code gapListener} where frames may be
+   * missing.
+   */
+  public static void scanDamagedLog(Path directory, Replayer replayer, Runnable gapListener)
+      throws IOException {
+    long[] segments = listSegments(directory);
+    for (int index = 0; index < segments.length; index++) {
+      boolean isSealed = SegmentReader.scan(directory, segments[index], replayer, gapListener);
+      boolean isLast = index == segments.length - 1;
+      if (isLast ? isSealed : !isSealed || segments[index + 1] != segments[index] + 1) {
+        gapListener.run();
+      }
+    }
+  }
+
   /** Replays the log and starts writing. */
   public static FileWriteAheadLog open(Path directory, Replayer replayer, Listener listener)
       throws IOException {

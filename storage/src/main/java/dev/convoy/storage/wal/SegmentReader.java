@@ -41,18 +41,38 @@ final class SegmentReader {
   private final long fileSize;
   private final long salt;
 
-  private SegmentReader(Path path, FileChannel channel, long segment) throws IOException {
+  private SegmentReader(Path path, FileChannel channel, long segment, boolean toleratesDamage)
+      throws IOException {
     this.path = path;
     this.channel = channel;
     this.segment = segment;
     this.fileSize = channel.size();
     ByteBuffer header = readBytes(0, SEGMENT_HEADER_BYTES);
-    this.salt = header.getLong(2 * Long.BYTES);
+    long headerSalt = header.getLong(2 * Long.BYTES);
     int version = Byte.toUnsignedInt(header.get(Long.BYTES - 1)) - '0';
-    if (!header.equals(SegmentFormat.encodeSegmentHeader(version, segment, salt))) {
+    if (header.equals(SegmentFormat.encodeSegmentHeader(version, segment, headerSalt))) {
+      SegmentFormat.READABLE_VERSIONS.checkVersion(version);
+      salt = headerSalt;
+    } else if (toleratesDamage) {
+      salt = readBytes(SEGMENT_HEADER_BYTES, Long.BYTES).getLong() ^ SEGMENT_HEADER_BYTES;
+    } else {
       throw new CorruptDataException(path + " has a corrupt header");
     }
-    SegmentFormat.READABLE_VERSIONS.checkVersion(version);
+  }
+
+  /**
+   * Replays every intact batch, and runs {@code gapListener} wherever synced data may be missing.
+   * Returns whether the segment is sealed.
+   */
+  static boolean scan(Path directory, long segment, Replayer replayer, Runnable gapListener)
+      throws IOException {
+    Path path = SegmentFormat.resolvePath(directory, segment);
+    try (FileChannel channel = FileChannel.open(path)) {
+      return new SegmentReader(path, channel, segment, true).scanBatches(replayer, gapListener);
+    } catch (CorruptDataException _) {
+      gapListener.run();
+      return false;
+    }
   }
 
   /** Returns null if the segment is sealed. */
@@ -60,7 +80,7 @@ final class SegmentReader {
       throws IOException {
     Path path = SegmentFormat.resolvePath(directory, segment);
     try (FileChannel channel = FileChannel.open(path)) {
-      return new SegmentReader(path, channel, segment).replayBatches(replayer);
+      return new SegmentReader(path, channel, segment, false).replayBatches(replayer);
     }
   }
 
@@ -81,7 +101,9 @@ final class SegmentReader {
       lastBatchOffset = offset;
       offset = SegmentFormat.alignOffset(offset + batch.limit());
     }
-    checkNoBatchFollows(offset);
+    if (findTagAfter(offset) >= 0) {
+      throw new CorruptDataException(path + " has a corrupt synced batch at offset " + offset);
+    }
     return new UnsealedSegment(path, salt, lastBatchOffset, splitFrames(lastBatch));
   }
 
@@ -101,16 +123,33 @@ final class SegmentReader {
     return valid ? batch : null;
   }
 
-  private void checkNoBatchFollows(long invalidOffset) throws IOException {
+  private boolean scanBatches(Replayer replayer, Runnable gapListener) throws IOException {
+    for (long offset = SEGMENT_HEADER_BYTES; offset >= 0; ) {
+      ByteBuffer batch = readBatch(offset);
+      if (batch == null) {
+        gapListener.run();
+        offset = findTagAfter(offset);
+      } else if (batch.getInt(BATCH_LENGTH_OFFSET) <= 0) {
+        return batch.getInt(BATCH_LENGTH_OFFSET) == SegmentFormat.SEAL_MARKER;
+      } else {
+        splitFrames(batch).forEach(frame -> replayer.replay(segment, frame));
+        offset = SegmentFormat.alignOffset(offset + batch.limit());
+      }
+    }
+    return false;
+  }
+
+  /** Returns the offset of the next batch tag, or -1 if there is none. */
+  private long findTagAfter(long invalidOffset) throws IOException {
     for (long start = invalidOffset + Long.BYTES; start < fileSize; start += SCAN_BYTES) {
       ByteBuffer bytes = readBytes(start, (int) Math.min(SCAN_BYTES, fileSize - start));
       for (int index = 0; index + Long.BYTES <= bytes.limit(); index += Long.BYTES) {
         if (bytes.getLong(index) == (salt ^ (start + index))) {
-          throw new CorruptDataException(
-              path + " has a corrupt synced batch at offset " + invalidOffset);
+          return start + index;
         }
       }
     }
+    return -1;
   }
 
   private ByteBuffer readBytes(long offset, int length) throws IOException {

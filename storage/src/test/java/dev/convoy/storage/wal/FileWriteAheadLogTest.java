@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -191,6 +193,30 @@ class FileWriteAheadLogTest implements WriteAheadLog.Listener {
       log.replaySealedSegments((_, frame) -> replayed.add(new String(frame, UTF_8))).join();
     }
     assertThat(replayed).containsExactly("sealed");
+  }
+
+  @Test
+  void scanReportsAGapWhereverAFlippedBitHidesFrames() throws Exception {
+    List<String> frames = List.of("a", "b", "c", "d");
+    try (WriteAheadLog log = openLog(directory)) {
+      for (String frame : frames) {
+        appendDurably(log, frame);
+      }
+    }
+    byte[] original = Files.readAllBytes(SegmentFormat.resolvePath(directory, 1));
+    Set<String> results = new HashSet<>();
+    for (int offset = 0; offset < 160; offset++) {
+      byte[] damaged = Arrays.copyOf(original, 4096);
+      damaged[offset] ^= 1;
+      var result = new StringBuilder();
+      FileWriteAheadLog.scanDamagedLog(
+          createLogDirectory(damaged),
+          (_, frame) -> result.append(new String(frame, UTF_8)),
+          () -> result.append(".*"));
+      assertThat(String.join("", frames)).as("offset %d", offset).matches(result);
+      results.add(result.toString());
+    }
+    assertThat(results).contains("abcd", ".*bcd", "a.*cd", "ab.*d", "abc.*");
   }
 
   private WriteAheadLog openLog(Path logDirectory) throws IOException {

@@ -7,11 +7,14 @@ import dev.convoy.cli.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Damage that no peer repairs by itself, and the runbook for it. */
@@ -98,6 +101,41 @@ class DamageRepairTest extends FaultScenario {
     waitForCountOnEveryCopy(2000);
     writeDocuments(1);
     waitForCountOnEveryCopy(2001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SEGMENTS, "wal/*.wal"})
+  void oneIntactBackupRepairsBothOtherCopies(String glob) throws IOException {
+    createIndex(2);
+    writeDocuments(100);
+    getHome().post("/parcels/_flush", null);
+    for (int bulk = 0; bulk < 10; bulk++) {
+      writeDocuments(100);
+    }
+    List<String> damagedNodes = List.of(findHolder(0), findHolder(1));
+    control.kill("home");
+    DiskFaults.corruptFiles(cluster.getStoreDirectory("home"), "**");
+    for (String node : damagedNodes) {
+      DiskFaults.corruptFiles(cluster.getDataDirectory(node), glob);
+    }
+    control.start("home");
+
+    waitForCountOnEveryCopy(1100);
+  }
+
+  @Test
+  void onlyCopyKeepsItsRecordsAfterDamageToAnotherShardsFrame() throws IOException {
+    String node = writeOnlyCopy();
+    byte[] filler = new byte[200_000];
+    random.nextBytes(filler);
+    getHome().put("/other", Map.of("mappings", Map.of("dynamic", false)));
+    getHome().post("/other/_doc?refresh=true", Map.of("value", HexFormat.of().formatHex(filler)));
+    writeDocuments(10);
+    control.kill(node);
+    DiskFaults.corruptFiles(cluster.getDataDirectory(node), "wal/*.wal");
+    control.start(node);
+
+    waitForCountOnEveryCopy(2510);
   }
 
   @Test
