@@ -51,3 +51,19 @@ operator to remove it. Plain Raft would continue, and would lose data if the ret
   have the longer, refused history and would win it. It keeps its term.
 - Nominating the best of all votes would return a handed-over primary role to the old primary, whose
   uncommitted tail is the longest. A candidate wins if any majority is no better than it.
+- After a follower's primary has rolled back and recorded its commit, an election can pick a backup that
+  still has the old log. The others rebuilt from the commit and were refused again, without end, in about
+  one simulated run in 300. Making the winner adopt the commit could discard committed records that it has
+  not applied yet. A winner that cannot activate therefore discards a commit that is no prefix of its log.
+
+## Roles and one entry point
+
+A copy's role used to be the combination of six fields, and idle copies were correct only if 14 call
+sites activated them first. Roles are now sealed types with one transition table, and `handleEvent` is the
+only way to activate a copy. Rebuilding was considered as a role, but a follower's primary stays the active
+primary during one, so it would have doubled the table.
+
+The rename that installs a rebuilt copy used to run on the replication thread, so that it could not race
+with a cancellation. It now runs on a worker, in a phase that cannot be cancelled. The old copy neither votes
+nor takes records in that phase, which makes it equivalent to an installation just before any event that
+arrives meanwhile.

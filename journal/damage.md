@@ -1,0 +1,64 @@
+# One owner for damaged copies
+
+## Problem
+
+Seven classes each decided a part of what happens to a damaged copy, and the simulator ran none of them. Inverting single bytes on
+real processes showed the gaps between them:
+
+| Damage | Result in the first release |
+|---|---|
+| A page of the primary's segment, before its upload | The store served the corrupt file: 449 downloads in 21 s |
+| A trailer in the store | Each node that downloaded it halted, two of three in the end |
+| The trailer of an only copy | The shard was hidden from the protocol, so log trimming deleted 500 acknowledged writes |
+| The pages of an only copy | Its apply stopped, and the node's log grew to 152 MB without a bound |
+| The log header on all three nodes | Every log was deleted. Health was green with 1,000 of 1,500 documents |
+
+The last one is the most instructive. An empty replacement looked like a copy that had merely crashed, and once all voters have
+answered, an election trusts those.
+
+## Options
+
+These were compared by reasoning. Only the chosen ones were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where a failed copy stays | In place, as a witness that votes but cannot win, until a primary accepts it | Rejected. The files would be deleted before the replacement holds anything, and the empty copy would then vote as if nothing were lost |
+| | Hidden from the protocol | The first release. Every rule that iterates over copies forgets it |
+| | **Set aside, with an empty replacement that carries a bound on the lost log** | Chosen. Damage at boot and at run time, of one copy or all, takes one path |
+| Who knows of the damage | The placement | Rejected. A vote could overtake the report unless every report raised the term |
+| | **The vote** | Chosen. It costs a few bytes, and only while a copy is damaged |
+| Where the unflushed records come from | The memory tail and the log window | Rejected. An index that failed to apply refuses reads, and at boot there is none |
+| | **One pass over the log for all waiting copies** | Chosen. Trimming pauses until the pass is done |
+| The commit point | A mark, then the move | Rejected. A restart would have to finish the move |
+| | **Write the saved log into the copy's directory, then one rename** | Chosen. Until the rename the replacement writes nothing, so a crash only repeats the work |
+
+An election with a reliable majority ignores damage. Otherwise it is refused if the voters that are removed, or whose lost log the
+best log does not cover, form a majority. Two damaged copies of three therefore heal unaided if the third had kept up.
+
+## Wrong first versions
+
+- *Checking both voter sets during a change.* In a change from {a, b} to {a}, damage to a would block although b holds everything.
+  Every commit needs a majority of the original set, so only that set counts.
+- *Counting voters only.* With an old disk on a, damage on b and a lagging c, one voter is known to be damaged, and c would win.
+  The committed end of b's lost log proves the loss, so it now blocks the election too.
+- *Treating a corrupt log as an unknown loss.* It is safe, but two corrupt logs then needed an operator even if the third voter had
+  everything, and one byte cost a single node every later record of every shard. The batch tags let a scan continue after the
+  damage. Its ends are estimates, since a shard's last record may be in the damaged batch. They count only if later records exist and
+  an undamaged voter has reached the same end. A write is missed only if it is unreadable on every disk that held it.
+- *Beginning an incarnation only on an operator's command.* A snapshot of the same boot is indistinguishable from a crash. An only
+  voter that was restored from one used its sequence numbers again on the same branch, so ids could repeat, and a follower's marks
+  could not show that it held more. Every election without a reliable majority now begins an incarnation first. Candidates name the
+  incarnation in which their term began, so all shards of a restart share one new incarnation.
+- *Relying on the invariants that existed.* The simulator missed the mutant that deletes unflushed log segments in the three
+  minutes that it ran. The boot now detects the gap and quarantines the shard, which loses availability and shows no wrong answer. A
+  check after each deletion, that the disk still holds what each copy has applied, finds it in the first seed.
+
+## Unreadable sectors
+
+A bad sector under a mapping raises SIGBUS. The JVM converts it to an `InternalError`, except in the CRC32C intrinsic, where it
+crashes. Checksums now run over 4 KiB copies on the heap. A page is verified once per mapping, so warm searches are unaffected.
+
+## Not built
+
+Idle files are not scrubbed. Salvage keeps a prefix: it does not combine the intact pages of several damaged copies, nor keep
+operations after a gap, because records depend on the dictionaries before them.
