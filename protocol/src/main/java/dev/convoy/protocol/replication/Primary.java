@@ -88,7 +88,8 @@ final class Primary implements CopyRole {
                 () -> {
                   termDurable = true;
                   copy.stopAbstaining();
-                  updateCommittedEnd();
+// The copy may have entered a later term meanwhile.
+copy.updateCommittedEnd();
                 }));
   }
 
