@@ -125,7 +125,9 @@ final class Disk {
             .collect(Collectors.toMap(copyId -> copyId, _ -> "checksum mismatch")),
         setAsideCopies.stream().map(SetAsideCopy::copyId).collect(Collectors.toSet()),
         isLogCorrupt,
-        isLogCorrupt ? scanDamagedLog() : List.of(), Set.copyOf(lostLogs.keySet())); }
+        isLogCorrupt ? scanDamagedLog() : List.of(),
+        Set.copyOf(lostLogs.keySet()));
+  }
 
   Map<ShardId, LostLog> getLostLogs() {
     return lostLogs;

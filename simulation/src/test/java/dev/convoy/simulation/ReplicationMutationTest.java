@@ -83,7 +83,7 @@ class ReplicationMutationTest extends MutationTestCase {
         new Mutation(
             "damaged files are deleted before their replacement has caught up",
             "replication.CopyFailurePolicy",
-            "return copy.hasCaughtUp()",
+            "return copy.intake.hasCaughtUp()",
             "return true"),
         new Mutation(
             "a restart forgets that a copy was damaged",

@@ -122,7 +122,9 @@ public final class BootValidator {
     prefix.detachFromDamagedLog();
     ShardId shardId = prefix.getShardId();
     RecoveredCopy scanned = scannedCopies.get(shardId);
-    if (scanned == null || scanned.getCopyId() != prefix.getCopyId() || disk.damagedShards().contains(shardId)) {
+    if (scanned == null
+        || scanned.getCopyId() != prefix.getCopyId()
+        || disk.damagedShards().contains(shardId)) {
       return prefix;
     }
     // A sole voter never truncates, so its records are valid if their numbers are consecutive.

@@ -54,7 +54,7 @@ final class Candidate implements CopyRole {
       nominate(votes.isEmpty() ? null : votes.firstKey());
       return false;
     }
-    if (copy.isRebuilding()) {
+    if (copy.intake.isRebuilding()) {
       return false;
     }
     votes.put(node.nodeName, copy.summarizeLog());
@@ -131,7 +131,7 @@ final class Candidate implements CopyRole {
       discardsCommit = true;
     } else {
       restoreAttempted = true;
-      copy.startRebuild(
+      copy.intake.startRebuild(
           new RebuildRequest(placement.getTerm(), false, "", null, placement.getCommit()));
     }
   }

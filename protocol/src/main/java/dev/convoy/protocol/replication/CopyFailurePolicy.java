@@ -62,7 +62,7 @@ public final class CopyFailurePolicy {
    * account, but a follower's has relied on its upstream for that.
    */
   static boolean isRepaired(ShardCopy copy, LostLog lostLog) {
-    return copy.hasCaughtUp()
+    return copy.intake.hasCaughtUp()
         || (copy.findActivePrimary() != null
             && (!hasUpstream(copy.getPlacement(), copy.getIndex())
                 || lostLog.isCoveredBy(copy.summarizeLog())));

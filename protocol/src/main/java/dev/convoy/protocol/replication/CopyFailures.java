@@ -24,7 +24,7 @@ final class CopyFailures {
     ShardCopy copy = node.copies.get(shardId);
     if (copy == null
         || copy.host.getCopyId() != failure.copyId()
-        || copy.isBeingReplaced()
+        || copy.intake.isBeingReplaced()
         || node.damagedShards.isSettingAside(shardId)) {
       return;
     }

@@ -21,4 +21,5 @@ public record DiskContents(
     Map<Long, String> unreadableCopies,
     Set<Long> excludedCopyIds,
     boolean isLogDamaged,
-    List<RecoveredCopy> scannedCopies, Set<ShardId> damagedShards) {}
+    List<RecoveredCopy> scannedCopies,
+    Set<ShardId> damagedShards) {}

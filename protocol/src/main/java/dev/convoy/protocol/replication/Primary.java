@@ -87,9 +87,9 @@ final class Primary implements CopyRole {
             copy.handleEvent(
                 () -> {
                   termDurable = true;
-                  copy.stopAbstaining();
-// The copy may have entered a later term meanwhile.
-copy.updateCommittedEnd();
+                  copy.intake.stopAbstaining();
+                  // The copy may have entered a later term meanwhile.
+                  copy.updateCommittedEnd();
                 }));
   }
 

@@ -157,7 +157,7 @@ final class Rebuild {
       install(salvaged);
     } else {
       end();
-      copy.finishRebuild(false);
+      copy.intake.finishRebuild(false);
     }
   }
 
@@ -167,7 +167,7 @@ final class Rebuild {
         continueWith(
             replacementHost -> {
               end();
-              copy.finishRebuild(false);
+              copy.intake.finishRebuild(false);
               if (copy.isClosed()) {
                 replacementHost.delete();
               } else {
@@ -185,7 +185,7 @@ final class Rebuild {
   private void fail(String cause) {
     end();
     copy.emitEvent(ReplicationEvent.Type.REBUILD_FAILURE, cause);
-    copy.finishRebuild(true);
+    copy.intake.finishRebuild(true);
   }
 
   private <T> RebuildHost.Callback<T> continueWith(Consumer<T> nextStep) {

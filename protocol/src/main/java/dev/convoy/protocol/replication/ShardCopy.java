@@ -5,24 +5,21 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One copy of a shard on this node: reconciles its {@link CopyRole}, source and feeds with its
- * placement. Every event but a tick enters through {@link #handleEvent}.
+ * One copy of a shard on this node: reconciles its {@link CopyRole}, {@link CopyIntake} and feeds
+ * with its placement. Every event but a tick enters through {@link #handleEvent}.
  */
 final class ShardCopy {
-  private static final long UNKNOWN_END = Long.MAX_VALUE;
-  private static final long MIN_REBUILD_BACKOFF_NANOS = Duration.ofMillis(250).toNanos();
-  private static final long MAX_REBUILD_BACKOFF_NANOS = Duration.ofSeconds(8).toNanos();
 
   final ShardId shardId;
   final CopyHost host;
   final CopyStatus status;
   final ShardLog log;
   final List<Feed> feeds;
+  final CopyIntake intake;
 
   private final NodeContext node;
   private final Runnable durableListener = this::onDurable;
@@ -33,18 +30,9 @@ final class ShardCopy {
   /** The kind of {@link #role} at the last {@link #setRole}. */
   private CopyRole.Kind roleKind = role.getKind();
 
-  private @Nullable Subscription subscription;
-  private @Nullable Rebuild rebuild;
-  private long rebuildBackoffNanos;
-
-  /** Whether the copy may have lost what it acknowledged. A search replica always abstains. */
-  private boolean abstaining;
-
-  /** The end of the source's log when it accepted the subscription. */
-  private long catchUpEnd = UNKNOWN_END;
-
   private boolean writable;
-  private boolean preferOwnZone = true;
+  private boolean wasRebuilt;
+
   private @Nullable IdleGroup idleGroup;
   private boolean hadRecentEvent = true;
   private int eventDepth;
@@ -60,7 +48,7 @@ final class ShardCopy {
     this.status = host.getStatus();
     this.log = new ShardLog(recovered, host, node.logWriter);
     this.feeds = node.getFeeds(shardId);
-    this.abstaining = abstaining;
+    this.intake = new CopyIntake(node, this, abstaining);
     status.setKnownCommittedEnd(log.getCommittedEnd());
     node.copies.put(shardId, this);
     node.activity.activeCopies.add(this);
@@ -94,6 +82,10 @@ final class ShardCopy {
     return index;
   }
 
+  CopyRole getRole() {
+    return role;
+  }
+
   boolean isElected() {
     return role instanceof Primary;
   }
@@ -118,6 +110,7 @@ final class ShardCopy {
     for (Feed feed : feeds) {
       feed.session.moveFeed(feed, idleGroup, group);
     }
+    Subscription subscription = intake.findSubscription();
     if (subscription != null) {
       subscription.setIdle(group != null);
     }
@@ -133,25 +126,8 @@ final class ShardCopy {
     return writable;
   }
 
-  boolean isRebuilding() {
-    return rebuild != null;
-  }
-
-  boolean isBeingReplaced() {
-    return rebuild != null && rebuild.isInstalling();
-  }
-
-  /** Returns whether the log is durable up to where its source's was when it subscribed. */
-  boolean hasCaughtUp() {
-    return log.getDurableEnd() >= catchUpEnd;
-  }
-
   LogSummary summarizeLog() {
-    return log.summarize(abstaining, node.damagedShards.findLostLog(shardId));
-  }
-
-  void stopAbstaining() {
-    abstaining = false;
+    return log.summarize(intake.isAbstaining(), node.damagedShards.findLostLog(shardId));
   }
 
   ShardReport.Builder createReport() {
@@ -189,10 +165,10 @@ final class ShardCopy {
       enterTerm();
     } else if (role instanceof CopyRole.Passive passive && passive != getPassiveRole()) {
       setRole(getPassiveRole(), false);
-      catchUpEnd = UNKNOWN_END;
-    } else if (isElected() && rebuild != null && rebuild.isFromFormerUpstream()) {
+      intake.onRoleAssigned(false);
+    } else if (isElected() && intake.isRebuildingFromFormerUpstream()) {
       // The import may still record a stored commit. A new term fences that report.
-      cancelRebuild();
+      intake.cancelRebuild();
       resign("the upstream changed during a rebuild");
     }
     reconcileRole();
@@ -212,12 +188,7 @@ final class ShardCopy {
 
   /** Takes every step that the current placement, votes and checkpoints allow. Idempotent. */
   void reconcileRole() {
-    if (rebuild == null
-        && !isElected()
-        && node.damagedShards.isSalvageDue(shardId, placement, node.nodeName)) {
-      closeSubscription();
-      scheduleRebuild(null);
-    }
+    intake.startSalvageIfDue();
     if (role instanceof Candidate candidate && candidate.countVotes()) {
       becomePrimary(log.getHistory());
     }
@@ -225,8 +196,8 @@ final class ShardCopy {
     if (leads) {
       status.setStale(false);
     }
-    finishRepairIfDue();
-    updateSubscription();
+    intake.finishRepairIfDue();
+    intake.updateSubscription();
     setWritable(leads && !isHandoverPending());
     // Backwards, because a refused feed removes itself.
     for (int position = feeds.size() - 1; position >= 0; position--) {
@@ -239,55 +210,6 @@ final class ShardCopy {
       primary.requestReport();
     }
     reconcileRole();
-  }
-
-  void updateSubscription() {
-    SourceTarget target = findTarget();
-    if (subscription != null && !subscription.getTarget().equals(target)) {
-      closeSubscription();
-    }
-    if (subscription == null && target != null && rebuild == null) {
-      subscription = new Subscription(node, this, target);
-    }
-  }
-
-  /** Unless the caller reopens it, the subscription is retried in the next maintenance tick. */
-  void closeSubscription() {
-    checkActive();
-    if (subscription != null) {
-      subscription.close();
-      subscription = null;
-    }
-  }
-
-  void onSourceBehind() {
-    // Only the primary can tell a lagging source from a diverged search replica.
-    preferOwnZone = false;
-    closeSubscription();
-  }
-
-  /** A follower's primary keeps its own terms, and its log is already known to be a prefix. */
-  void adoptUpstreamLog(FeedStart start) {
-    catchUpEnd = start.catchUpEnd();
-    status.recordUpstreamMatch(placement.getTerm());
-  }
-
-  void adoptSourceLog(FeedStart start) {
-    if (start.fromSeqNo() < log.getEnd()) {
-      emitEvent(
-          ReplicationEvent.Type.TRUNCATION,
-          "from end " + log.getEnd() + " to " + start.fromSeqNo());
-      // Where the source knows no terms, truncation cannot tell committed records from others.
-      if (start.history().findTerm(start.fromSeqNo()) == 0 && !abstaining) {
-        abstaining = true;
-        emitEvent(
-            ReplicationEvent.Type.ABSTENTION, "the truncated records may have been committed");
-      }
-    }
-    abstaining |= role == CopyRole.Passive.SEARCH_REPLICA;
-    catchUpEnd = start.catchUpEnd();
-    status.allowReadsFrom(start.catchUpEnd());
-    log.reset(start.fromSeqNo(), start.history(), durableListener);
   }
 
   void append(RecordBatch batch) {
@@ -330,26 +252,6 @@ final class ShardCopy {
     }
   }
 
-  void startRebuild(RebuildRequest request) {
-    status.setStale(true);
-    // A follower's extra operations were acknowledged by a former leader, so they stay readable.
-    if (request.diverged() && !index.hasFollow()) {
-      status.refuseReads();
-    }
-    scheduleRebuild(request);
-  }
-
-  /** Unless it is replaced, the copy subscribes again within a second. */
-  void finishRebuild(boolean failed) {
-    rebuild = null;
-    rebuildBackoffNanos =
-        failed
-            ? Math.clamp(
-                2 * rebuildBackoffNanos, MIN_REBUILD_BACKOFF_NANOS, MAX_REBUILD_BACKOFF_NANOS)
-            : 0;
-    closeSubscription();
-  }
-
   boolean isHandoverPending() {
     Primary primary = findActivePrimary();
     return primary != null && primary.isHandingOver();
@@ -358,18 +260,14 @@ final class ShardCopy {
   /** Visits an active copy. This is no event, so it does not keep the copy active. */
   void tick(long nowNanos, boolean hasWriteLease, boolean maintenance, List<ShardReport> reports) {
     log.evictAppliedRecords(feeds, node.settings.retainedBytes());
-    if (rebuild != null) {
-      rebuild.startIfDue();
-    }
+
     if (role instanceof Primary primary) {
       primary.advanceHandover(maintenance);
     }
     if (maintenance || (role instanceof Candidate candidate && candidate.isRecountDue())) {
       reconcileRole();
     }
-    if (maintenance && subscription != null) {
-      subscription.reportProgress();
-    }
+    intake.tick(maintenance);
     Primary primary = findLeaderPrimary();
     if (primary != null && hasWriteLease) {
       status.recordFreshness(
@@ -390,14 +288,14 @@ final class ShardCopy {
   /** Withdraws this copy from the protocol. */
   void close() {
     setRole(CopyRole.Passive.CLOSED, false);
-    cancelRebuild();
-    closeSubscription();
+    intake.cancelRebuild();
+    intake.closeSubscription();
     detachFeeds();
     log.close();
     node.removeCopy(this);
   }
 
-  private void checkActive() {
+  void checkActive() {
     if (idleGroup != null) {
       throw new CopyInvariantException(shardId, "an idle copy changed outside handleEvent");
     }
@@ -408,21 +306,16 @@ final class ShardCopy {
       return;
     }
     log.checkInvariants();
+    boolean hasSource = intake.findSubscription() != null || intake.isRebuilding();
     boolean isConsistent =
         role.getKind() == roleKind
             && (role instanceof CopyRole.Passive) != placement.getPrimary().equals(node.nodeName)
-            && (!writable
-                || (findLeaderPrimary() != null && subscription == null && rebuild == null));
+            && (!writable || (findLeaderPrimary() != null && !hasSource));
     if (!isConsistent) {
       throw new CopyInvariantException(
           shardId,
-          "role %s contradicts primary [%s], writable %b, subscribed %b, rebuilding %b"
-              .formatted(
-                  role.getKind(),
-                  placement.getPrimary(),
-                  writable,
-                  subscription != null,
-                  rebuild != null));
+          "role %s contradicts primary [%s], writable %b, with a source %b"
+              .formatted(role.getKind(), placement.getPrimary(), writable, hasSource));
     }
   }
 
@@ -436,7 +329,7 @@ final class ShardCopy {
     boolean wasPassive = role instanceof CopyRole.Passive;
     boolean isPrimary = placement.getPrimary().equals(node.nodeName);
     if (role == CopyRole.Passive.UNASSIGNED
-        && abstaining
+        && intake.isAbstaining()
         && Quorum.isVoter(placement, node.nodeName)) {
       emitEvent(
           ReplicationEvent.Type.ABSTENTION,
@@ -444,12 +337,7 @@ final class ShardCopy {
     }
     detachFeeds();
     setRole(isPrimary ? new Candidate(node, this) : getPassiveRole(), true);
-    catchUpEnd = UNKNOWN_END;
-    preferOwnZone = true;
-    rebuildBackoffNanos = 0;
-    if (isPrimary || !wasPassive || (rebuild != null && !rebuild.isUsefulInNextTerm())) {
-      cancelRebuild();
-    }
+    intake.onRoleAssigned(isPrimary || !wasPassive);
   }
 
   private void inheritStateFrom(ShardCopy previous, CopyRole previousRole, boolean rebuilt) {
@@ -457,6 +345,11 @@ final class ShardCopy {
     index = previous.index;
     updateCompleteEpoch();
     enterTerm();
+    wasRebuilt = rebuilt;
+    // The damage may have come with the download, and would then come again.
+    if (!rebuilt && previous.wasRebuilt) {
+      intake.maximizeRebuildBackoff();
+    }
     if (rebuilt
         && previous.status.isReadable(previous.log.getCommittedEnd())
         && (index.hasFollow() || log.getEnd() >= previous.log.getCommittedEnd())) {
@@ -497,7 +390,7 @@ final class ShardCopy {
   }
 
   private void tryDeactivate() {
-    if (rebuild != null
+    if (intake.isRebuilding()
         || log.getWindow().getByteCount() > 0
         || !feeds.stream().allMatch(Feed::isIdle)
         || !(role instanceof CopyRole.Passive
@@ -505,46 +398,13 @@ final class ShardCopy {
         || !host.isIdle()) {
       return;
     }
+    Subscription subscription = intake.findSubscription();
     Primary leaderPrimary = findLeaderPrimary();
     if (leaderPrimary != null) {
       node.activity.tryDeactivate(
           this, new IdleGroup.VoterSessions(leaderPrimary.listVoterSessions()));
     } else if (subscription != null && subscription.isIdle()) {
       node.activity.tryDeactivate(this, new IdleGroup.Source(subscription.getSession()));
-    }
-  }
-
-  private @Nullable SourceTarget findTarget() {
-    if (isClosed() || node.damagedShards.isSettingAside(shardId)) {
-      return null;
-    }
-    if (role instanceof CopyRole.Passive) {
-      return SourceTarget.findInCluster(node.state, placement, node.nodeName, preferOwnZone);
-    }
-    boolean hasCapacity = log.getWindow().getByteCount() <= node.settings.maxBufferedBytes();
-    return findActivePrimary() != null && !isHandoverPending() && hasCapacity
-        ? SourceTarget.findUpstream(index, placement)
-        : null;
-  }
-
-  private void scheduleRebuild(@Nullable RebuildRequest request) {
-    rebuild = new Rebuild(node, this, request, node.host.getNanoTime() + rebuildBackoffNanos);
-    rebuild.startIfDue();
-  }
-
-  private void cancelRebuild() {
-    if (rebuild != null && rebuild.tryCancel()) {
-      finishRebuild(false);
-    }
-  }
-
-  private void finishRepairIfDue() {
-    LostLog lostLog = node.damagedShards.findLostLog(shardId);
-    if (lostLog != null && CopyFailurePolicy.isRepaired(this, lostLog)) {
-      node.damagedShards.deleteDamage(shardId);
-      emitEvent(
-          ReplicationEvent.Type.REPAIR,
-          "a log with end " + log.getEnd() + " replaces one with " + lostLog);
     }
   }
 
@@ -560,15 +420,12 @@ final class ShardCopy {
     }
   }
 
-  private void onDurable() {
+  void onDurable() {
     handleEvent(this::processDurableEnd);
   }
 
   private void processDurableEnd() {
-    if (abstaining && role == CopyRole.Passive.BACKUP && hasCaughtUp()) {
-      abstaining = false;
-      finishRepairIfDue();
-    }
+    intake.onDurable();
     updateCommittedEnd();
   }
 

@@ -77,8 +77,8 @@ final class Subscription {
   void restart() {
     copy.handleEvent(
         () -> {
-          copy.closeSubscription();
-          copy.updateSubscription();
+          copy.intake.closeSubscription();
+          copy.intake.updateSubscription();
         });
   }
 
@@ -91,9 +91,9 @@ final class Subscription {
     started = true;
     copy.status.setStale(false);
     if (isFollower()) {
-      copy.adoptUpstreamLog(start);
+      copy.intake.adoptUpstreamLog(start);
     } else {
-      copy.adoptSourceLog(start);
+      copy.intake.adoptSourceLog(start);
     }
   }
 
@@ -104,7 +104,7 @@ final class Subscription {
     copy.append(new RecordBatch(copy.log.getEnd(), operationCount, records));
     onCommit(committedOffset);
     if (isFollower() && copy.log.getWindow().getByteCount() > node.settings.maxBufferedBytes()) {
-      copy.closeSubscription();
+      copy.intake.closeSubscription();
     }
   }
 
@@ -133,14 +133,14 @@ final class Subscription {
     String remoteCluster = isFollower() ? copy.getPlacement().getUpstream().getCluster() : null;
     switch (refusal) {
       case RESUBSCRIBE -> restart();
-      case SOURCE_BEHIND -> copy.onSourceBehind();
+      case SOURCE_BEHIND -> copy.intake.onSourceBehind();
       // The subscription stays open, which renews the retention lease during the download.
       case HISTORY_GONE ->
-          copy.startRebuild(
+          copy.intake.startRebuild(
               new RebuildRequest(target.term(), false, target.address(), remoteCluster, commit));
       case DIVERGED -> {
-        copy.closeSubscription();
-        copy.startRebuild(
+        copy.intake.closeSubscription();
+        copy.intake.startRebuild(
             new RebuildRequest(target.term(), true, target.address(), remoteCluster, commit));
       }
     }

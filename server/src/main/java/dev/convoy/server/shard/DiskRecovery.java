@@ -15,7 +15,6 @@ import dev.convoy.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -73,14 +72,16 @@ final class DiskRecovery implements Closeable {
       FileWriteAheadLog.scanDamagedLog(
           directory.getLogDirectory(), (_, frame) -> scan.replay(frame), scan::recordGap);
     }
-    
+
     contents =
         new DiskContents(
             bootRecord,
             replay.listCopies(),
             unreadableCopies,
             damage.listCopyIds(),
-            isLogDamaged, scan.listCopiesAfterGaps(), lostLogs.keySet());
+            isLogDamaged,
+            scan.listCopiesAfterGaps(),
+            lostLogs.keySet());
   }
 
   /** Describes the flushed prefix in {@code index}, which reads the trailers of all its files. */

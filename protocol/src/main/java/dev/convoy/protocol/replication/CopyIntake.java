@@ -1,0 +1,208 @@
+package dev.convoy.protocol.replication;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one copy obtains what it lacks, from a {@link Subscription} or by a {@link Rebuild}, and
+ * whether it has caught up.
+ */
+final class CopyIntake {
+  private static final long UNKNOWN_END = Long.MAX_VALUE;
+  private static final long MIN_REBUILD_BACKOFF_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MAX_REBUILD_BACKOFF_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private final NodeContext node;
+  private final ShardCopy copy;
+  private @Nullable Subscription subscription;
+  private @Nullable Rebuild rebuild;
+  private long rebuildBackoffNanos;
+  private boolean preferOwnZone = true;
+
+  /** Whether the copy may have lost what it acknowledged. A search replica always abstains. */
+  private boolean abstaining;
+
+  /** The end of the source's log when it accepted the subscription. */
+  private long catchUpEnd = UNKNOWN_END;
+
+  CopyIntake(NodeContext node, ShardCopy copy, boolean abstaining) {
+    this.node = node;
+    this.copy = copy;
+    this.abstaining = abstaining;
+  }
+
+  @Nullable Subscription findSubscription() {
+    return subscription;
+  }
+
+  boolean isAbstaining() {
+    return abstaining;
+  }
+
+  boolean isRebuildingFromFormerUpstream() {
+    return rebuild != null && rebuild.isFromFormerUpstream();
+  }
+
+  /**
+   * Forgets the previous source. {@code involvesPrimary} tells whether the copy was or is the
+   * primary.
+   */
+  void onRoleAssigned(boolean involvesPrimary) {
+    catchUpEnd = UNKNOWN_END;
+    preferOwnZone = true;
+    rebuildBackoffNanos = 0;
+    if (involvesPrimary || (rebuild != null && !rebuild.isUsefulInNextTerm())) {
+      cancelRebuild();
+    }
+  }
+
+  void maximizeRebuildBackoff() {
+    rebuildBackoffNanos = MAX_REBUILD_BACKOFF_NANOS;
+  }
+
+  void onDurable() {
+    if (abstaining && copy.getRole() == CopyRole.Passive.BACKUP && hasCaughtUp()) {
+      abstaining = false;
+      finishRepairIfDue();
+    }
+  }
+
+  void tick(boolean maintenance) {
+    if (rebuild != null) {
+      rebuild.startIfDue();
+    }
+    if (maintenance && subscription != null) {
+      subscription.reportProgress();
+    }
+  }
+
+  void startSalvageIfDue() {
+    if (rebuild == null
+        && !copy.isElected()
+        && node.damagedShards.isSalvageDue(copy.shardId, copy.getPlacement(), node.nodeName)) {
+      closeSubscription();
+      scheduleRebuild(null);
+    }
+  }
+
+  boolean isRebuilding() {
+    return rebuild != null;
+  }
+
+  boolean isBeingReplaced() {
+    return rebuild != null && rebuild.isInstalling();
+  }
+
+  /** Returns whether the log is durable up to where its source's was when it subscribed. */
+  boolean hasCaughtUp() {
+    return copy.log.getDurableEnd() >= catchUpEnd;
+  }
+
+  void stopAbstaining() {
+    abstaining = false;
+  }
+
+  void updateSubscription() {
+    SourceTarget target = findTarget();
+    if (subscription != null && !subscription.getTarget().equals(target)) {
+      closeSubscription();
+    }
+    if (subscription == null && target != null && rebuild == null) {
+      subscription = new Subscription(node, copy, target);
+    }
+  }
+
+  /** Unless the caller reopens it, the subscription is retried in the next maintenance tick. */
+  void closeSubscription() {
+    copy.checkActive();
+    if (subscription != null) {
+      subscription.close();
+      subscription = null;
+    }
+  }
+
+  void onSourceBehind() {
+    // Only the primary can tell a lagging source from a diverged search replica.
+    preferOwnZone = false;
+    closeSubscription();
+  }
+
+  /** A follower's primary keeps its own terms, and its log is already known to be a prefix. */
+  void adoptUpstreamLog(FeedStart start) {
+    catchUpEnd = start.catchUpEnd();
+    copy.status.recordUpstreamMatch(copy.getPlacement().getTerm());
+  }
+
+  void adoptSourceLog(FeedStart start) {
+    if (start.fromSeqNo() < copy.log.getEnd()) {
+      copy.emitEvent(
+          ReplicationEvent.Type.TRUNCATION,
+          "from end " + copy.log.getEnd() + " to " + start.fromSeqNo());
+      // Where the source knows no terms, truncation cannot tell committed records from others.
+      if (start.history().findTerm(start.fromSeqNo()) == 0 && !abstaining) {
+        abstaining = true;
+        copy.emitEvent(
+            ReplicationEvent.Type.ABSTENTION, "the truncated records may have been committed");
+      }
+    }
+    abstaining |= copy.getRole() == CopyRole.Passive.SEARCH_REPLICA;
+    catchUpEnd = start.catchUpEnd();
+    copy.status.allowReadsFrom(start.catchUpEnd());
+    copy.log.reset(start.fromSeqNo(), start.history(), copy::onDurable);
+  }
+
+  void startRebuild(RebuildRequest request) {
+    copy.status.setStale(true);
+    // A follower's extra operations were acknowledged by a former leader, so they stay readable.
+    if (request.diverged() && !copy.getIndex().hasFollow()) {
+      copy.status.refuseReads();
+    }
+    scheduleRebuild(request);
+  }
+
+  /** Unless it is replaced, the copy subscribes again within a second. */
+  void finishRebuild(boolean failed) {
+    rebuild = null;
+    rebuildBackoffNanos =
+        failed
+            ? Math.clamp(
+                2 * rebuildBackoffNanos, MIN_REBUILD_BACKOFF_NANOS, MAX_REBUILD_BACKOFF_NANOS)
+            : 0;
+    closeSubscription();
+  }
+
+  private @Nullable SourceTarget findTarget() {
+    if (copy.isClosed() || node.damagedShards.isSettingAside(copy.shardId)) {
+      return null;
+    }
+    if (copy.getRole() instanceof CopyRole.Passive) {
+      return SourceTarget.findInCluster(
+          node.state, copy.getPlacement(), node.nodeName, preferOwnZone);
+    }
+    boolean hasCapacity = copy.log.getWindow().getByteCount() <= node.settings.maxBufferedBytes();
+    return copy.findActivePrimary() != null && !copy.isHandoverPending() && hasCapacity
+        ? SourceTarget.findUpstream(copy.getIndex(), copy.getPlacement())
+        : null;
+  }
+
+  private void scheduleRebuild(@Nullable RebuildRequest request) {
+    rebuild = new Rebuild(node, copy, request, node.host.getNanoTime() + rebuildBackoffNanos);
+    rebuild.startIfDue();
+  }
+
+  void cancelRebuild() {
+    if (rebuild != null && rebuild.tryCancel()) {
+      finishRebuild(false);
+    }
+  }
+
+  void finishRepairIfDue() {
+    LostLog lostLog = node.damagedShards.findLostLog(copy.shardId);
+    if (lostLog != null && CopyFailurePolicy.isRepaired(copy, lostLog)) {
+      node.damagedShards.deleteDamage(copy.shardId);
+      copy.emitEvent(
+          ReplicationEvent.Type.REPAIR,
+          "a log with end " + copy.log.getEnd() + " replaces one with " + lostLog);
+    }
+  }
+}
