@@ -15,8 +15,11 @@ public final class DocumentRouting {
       return new ShardId(index.getUuid(), 0);
     }
     GeneratedId generated = GeneratedId.parse(id, index.getUuid());
+    for (int i = 0; generated == null && i < index.getMergedUuidsCount(); i++) {
+      generated = GeneratedId.parse(id, index.getMergedUuids(i));
+    }
     if (generated != null && generated.shardId().shard() < shardCount) {
-      return generated.shardId();
+      return new ShardId(index.getUuid(), generated.shardId().shard());
     }
     // The Java specification fixes String.hashCode; the multiplication spreads similar ids.
     long hash = (id.hashCode() * GOLDEN_RATIO_MULTIPLIER) >>> Integer.SIZE;

@@ -29,6 +29,13 @@ public final class RetryWindow {
     return index.getFinishedShardsCount() == index.getShardCount();
   }
 
+  /** A rolled-over generation takes no create with an id, so an id that it lacks stays absent. */
+  public static boolean isClosedTo(IndexInfo index, WriteItem item) {
+    return item.type() == WriteItem.Type.CREATE
+        && item.id() != null
+        && RunningTime.isRolledOver(index);
+  }
+
   /** Returns false only if {@code index} is known to hold no document with this timestamp. */
   public static boolean mayHoldTimestamp(IndexInfo index, long millis) {
     return !isFinished(index) || TimeRanges.contains(index.getTimeRanges(), millis);

@@ -31,6 +31,8 @@ enum Invariant {
   ACKNOWLEDGED_CATALOG_CHANGES_STAY,
   /** In the end, each id has the one document that its operations give in origin order. */
   DOCUMENTS_ARE_SEQUENTIAL,
+  /** A leader commits a retried or replayed event at most once, and a refused one never. */
+  EVENTS_ARE_STORED_ONCE,
   /** A merge appends no document that violates the leader's mapping. */
   DOCUMENTS_MATCH_MAPPING,
   /** The conflict stream has every value that was overwritten unseen, and none that was deleted. */

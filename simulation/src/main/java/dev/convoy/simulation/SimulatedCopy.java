@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.CopyStatus;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedCopy implements CopyHost {
   final NodeProcess node;
   final ShardId shardId;
+  final SequencedSet<RequestId> retriedRequests = new LinkedHashSet<>();
   private final World world;
   private final long copyId;
   private final CopyStatus status = new CopyStatus();
@@ -80,6 +84,7 @@ final class SimulatedCopy implements CopyHost {
     store.uploadIfDue();
     if (writer != null) {
       writer.runMerges();
+      writer.primary.reportTimeRangesIfDue();
       if (world.scheduler.sampleBoolean(0.2)) {
         checkRealtimeRead();
       }
@@ -154,12 +159,13 @@ final class SimulatedCopy implements CopyHost {
 
   @Override
   public void stopWrites() {
+    requireNonNull(writer).primary.acknowledgements.stop();
     writer = null;
   }
 
   @Override
   public void acknowledgeWrites(long committedEnd) {
-    requireNonNull(writer).acknowledgeWrites(committedEnd);
+    requireNonNull(writer).primary.acknowledgeUpTo(committedEnd);
   }
 
   @Override

@@ -7,16 +7,15 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.merge.TailRecovery;
 import dev.convoy.protocol.merge.TailTask;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** One writable period of a primary: logs client writes, and the tails of former leaders. */
 final class SimulatedWriter {
   final long term;
+  final SimulatedPrimary primary;
 
   private final SimulatedCopy copy;
   private final NodeProcess node;
@@ -24,7 +23,7 @@ final class SimulatedWriter {
   private final long epoch;
 
   private final long inheritedEnd;
-  private final Queue<History> unacknowledged = new ArrayDeque<>();
+
   private final SimulatedMergeHost mergeHost;
   private final Map<TailTask, TailRecovery> recoveries = new HashMap<>();
   private @Nullable History logged;
@@ -37,6 +36,7 @@ final class SimulatedWriter {
     world = node.world;
     mergeHost = new SimulatedMergeHost(node);
     epoch = node.getState().cluster().getEpoch();
+    primary = new SimulatedPrimary(copy, this);
   }
 
   /** Handles a client's write. The client does not retry, so a refusal has no effect. */
@@ -45,8 +45,7 @@ final class SimulatedWriter {
     if (plan != null) {
       world.workload.sampleItems(copy, requireNonNull(logged)).forEach(plan::addItem);
       for (History extended : plan.createRecords(RequestId.INTERNAL)) {
-        unacknowledged.add(extended);
-        appendRecord(extended);
+        primary.enqueueAnswer(extended, plan.results, _ -> {});
       }
     }
   }
@@ -64,17 +63,12 @@ final class SimulatedWriter {
     return logged == null ? inheritedEnd : logged.getEnd();
   }
 
-  void acknowledgeWrites(long committedEnd) {
-    while (!unacknowledged.isEmpty() && unacknowledged.element().getEnd() <= committedEnd) {
-      History history = unacknowledged.remove();
-      if (node.hasWriteLease()) {
-        world.countEvent("acknowledged writes");
-        world.scheduler.trace(copy, () -> "acknowledges " + history);
-        world.histories.recordAcknowledged(copy, history);
-        if (!world.faultsStarted) {
-          checkMajorityDurable(history);
-        }
-      }
+  void recordAcknowledged(History history) {
+    world.countEvent("acknowledged writes");
+    world.scheduler.trace(copy, () -> "acknowledges " + history);
+    world.histories.recordAcknowledged(copy, history);
+    if (!world.faultsStarted) {
+      checkMajorityDurable(history);
     }
   }
 

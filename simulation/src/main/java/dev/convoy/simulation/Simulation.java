@@ -102,6 +102,7 @@ public final class Simulation {
           boolean inBurst = scheduler.getNowNanos() % BURST_INTERVAL_NANOS < BURST_NANOS;
           if (writing && (inBurst || !world.scenario.pausesWrites())) {
             operator.sendWrite();
+            world.shipper.sendEvents();
           }
           scheduleWrite();
         });

@@ -19,6 +19,7 @@ final class World {
   final Scheduler scheduler;
   final Scenario scenario;
   final Network network;
+  final EventShipper shipper;
   final HistoryChecker histories;
   final DocumentChecker documents = new DocumentChecker();
   final DocumentWorkload workload;
@@ -42,6 +43,7 @@ final class World {
     this.scheduler = scheduler;
     this.scenario = scenario;
     this.network = new Network(scheduler);
+    this.shipper = new EventShipper(this);
     this.histories = new HistoryChecker(scheduler);
     this.workload = new DocumentWorkload(this);
     for (String name : REGION_NAMES) {

@@ -16,6 +16,7 @@ import dev.convoy.model.GeneratedId;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
+import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
@@ -198,7 +199,7 @@ public final class PrimaryWriter implements ShardWriter {
       checkNotReserved(id);
       current = plan.findDocument(id);
       checkPreconditions(item, id, current);
-      if (item.type() == WriteItem.Type.CREATE && index.getRolledOverMillis() != 0) {
+      if (RetryWindow.isClosedTo(index, item)) {
         return ROLLED_OVER;
       }
     }

@@ -5,7 +5,9 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
@@ -40,6 +42,11 @@ final class PrimaryWrites {
   private static final Duration WRITER_CHECK_INTERVAL = Duration.ofSeconds(15);
   private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
   private static final int MAX_CATALOG_UPDATES = 100;
+  private static final int MIN_ACCOUNTED_SOURCE_BYTES = 256 << 10;
+  private static final int ESTIMATED_UPDATED_SOURCE_BYTES = 1 << 10;
+
+  /** A source of one-digit numbers reaches this. */
+  private static final int MAX_PARSED_BYTES_PER_BYTE = 12;
 
   private final ShardContext context;
   private final HostedCopy copy;
@@ -131,6 +138,13 @@ final class PrimaryWrites {
                   "node [" + context.nodeName + "] has too many writes in memory")));
       return;
     }
+    MemoryBudget budget = context.budgets.preparedWrites;
+    long reservedBytes = Math.min(estimateValidationBytes(write), budget.getLimitBytes());
+    if (reservedBytes > 0 && !tryReserve(budget, reservedBytes)) {
+      // Reservations last for one validation, so the coordinator's backoff is enough.
+      responder.accept(new ShardWriteResponse.Retry(false));
+      return;
+    }
     try {
       ShardWrite scanned = retryDetector.skipAppliedRecords(write);
       copy.writerLock.lock();
@@ -149,6 +163,10 @@ final class PrimaryWrites {
               ? new ShardWriteResponse.Retry(true)
               : new ShardWriteResponse.Failed(
                   ConvoyException.shardUnavailable("the primary failed: " + failure)));
+    } finally {
+      if (reservedBytes > 0) {
+        budget.release(reservedBytes);
+      }
     }
   }
 
@@ -158,6 +176,28 @@ final class PrimaryWrites {
             && write.retryFromSeqNo() != ShardWrite.FIRST_ATTEMPT
         ? new ShardWriteResponse.Retry(false)
         : new ShardWriteResponse.Failed(refusal);
+  }
+
+  /** One validation may always run, because waiting requests can hold all of the parent budget. */
+  private static boolean tryReserve(MemoryBudget budget, long bytes) {
+    synchronized (budget) {
+      if (budget.getUsedBytes() > 0) {
+        return budget.tryReserve(bytes);
+      }
+      budget.forceReserve(bytes);
+      return true;
+    }
+  }
+
+  /** Returns the heap that parsing may take, or 0 if that is too little to account for. */
+  private static long estimateValidationBytes(ShardWrite write) {
+    long sourceBytes = 0;
+    for (WriteItem item : write.items()) {
+      sourceBytes +=
+          item.sourceLength()
+              + (item.type() == WriteItem.Type.UPDATE ? ESTIMATED_UPDATED_SOURCE_BYTES : 0);
+    }
+    return sourceBytes < MIN_ACCOUNTED_SOURCE_BYTES ? 0 : sourceBytes * MAX_PARSED_BYTES_PER_BYTE;
   }
 
   private void admitWrite(Submission submission, ShardWrite write) throws IOException {

@@ -20,6 +20,9 @@ final class BulkAction {
           "update", WriteItem.Type.UPDATE,
           "delete", WriteItem.Type.DELETE);
 
+  /** Far above any valid line. The tree of a line takes tens of times its size. */
+  private static final int MAX_LINE_BYTES = 16 << 10;
+
   /** Null if the line does not even start like an action. */
   WriteItem.@Nullable Type type;
 
@@ -34,8 +37,14 @@ final class BulkAction {
   /** Parses any action line. {@link PlainActionScanner} is faster on the usual ones. */
   static BulkAction parse(byte[] body, int start, int end) {
     var action = new BulkAction();
+    if (end - start > MAX_LINE_BYTES) {
+      action.problem = "it is longer than " + MAX_LINE_BYTES + " bytes";
+    }
     try {
       action.type = readType(body, start, end);
+      if (action.problem != null) {
+        return action;
+      }
       JsonNode line = Json.MAPPER.readTree(body, start, end - start);
       if (action.type == null || line.size() != 1 || !line.iterator().next().isObject()) {
         action.problem = "expected one of [create, delete, index, update] with an object as value";

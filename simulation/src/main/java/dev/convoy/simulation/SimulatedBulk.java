@@ -1,0 +1,153 @@
+package dev.convoy.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.write.BulkItem;
+import dev.convoy.protocol.write.BulkWrite;
+import dev.convoy.protocol.write.CoordinatorState;
+import dev.convoy.protocol.write.ShardWrite;
+import dev.convoy.protocol.write.ShardWriteResponse;
+import dev.convoy.protocol.write.WriteAccess;
+import dev.convoy.protocol.write.WriteHost;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Hosts one {@link BulkWrite} on a node. If the node dies, the client gets no answer. */
+final class SimulatedBulk implements WriteHost {
+  /** A few events, so that some requests take several steps. */
+  private static final int MAX_STEP_BYTES = 300;
+
+  private final NodeProcess node;
+  private final World world;
+  private final BulkWrite bulk;
+  private boolean finished;
+
+  SimulatedBulk(
+      NodeProcess node, CoordinatorState coordinator, List<BulkItem> items, Runnable completion) {
+    this.node = node;
+    world = node.world;
+    var timeout =
+        Duration.ofNanos(
+            world.scheduler.sampleNanos(100 * Scheduler.MILLISECOND, 5 * Scheduler.SECOND));
+    var request = new BulkWrite.Request(items, WriteAccess.UNRESTRICTED, timeout, MAX_STEP_BYTES);
+    bulk =
+        new BulkWrite(
+            this,
+            coordinator,
+            request,
+            _ -> {
+              finished = true;
+              completion.run();
+            });
+  }
+
+  void start() {
+    bulk.start();
+    scheduleProgressCheck();
+  }
+
+  @Override
+  public ClusterState getState() {
+    return node.getState();
+  }
+
+  @Override
+  public long getNowNanos() {
+    return node.loop.getNanoTime();
+  }
+
+  @Override
+  public boolean isWriteLeaseLost() {
+    return node.metadata.isWriteLeaseLost();
+  }
+
+  @Override
+  public int drawRandomInt() {
+    return world.scheduler.random.nextInt();
+  }
+
+  @Override
+  public Function<WriteItem, OptionalLong> getTimestampParser(IndexInfo index) {
+    return item -> {
+      world.countEvent("creates compared with time ranges");
+      return EventShipper.findMillis(item.buffer());
+    };
+  }
+
+  @Override
+  public void sendWrites(
+      NodeInfo primary,
+      List<ShardWrite> writes,
+      Duration timeout,
+      Consumer<List<ShardWriteResponse>> callback) {
+    Machine machine = world.getMachine(primary.getTransportAddress());
+    Consumer<List<ShardWriteResponse>> responder =
+        responses ->
+            world.network.send(machine.host, node.loop, runOnce(() -> callback.accept(responses)));
+    world.network.send(
+        node.machine.host,
+        machine.host,
+        runOnce(() -> machine.execute(remote -> submitWrites(remote, writes, responder))));
+  }
+
+  @Override
+  public void scheduleTask(Duration delay, Runnable task) {
+    node.loop.schedule(delay.toNanos(), task);
+  }
+
+  private void scheduleProgressCheck() {
+    node.loop.schedule(
+        100 * Scheduler.MILLISECOND,
+        () -> {
+          if (!finished) {
+            bulk.checkProgress();
+            scheduleProgressCheck();
+          }
+        });
+  }
+
+  private static void submitWrites(
+      NodeProcess node, List<ShardWrite> writes, Consumer<List<ShardWriteResponse>> responder) {
+    Map<ShardId, ShardWriteResponse> responses = new HashMap<>();
+    for (ShardWrite write : writes) {
+      Consumer<ShardWriteResponse> collector =
+          response -> {
+            responses.put(write.shardId(), response);
+            if (responses.size() == writes.size()) {
+              responder.accept(
+                  writes.stream()
+                      .map(sent -> requireNonNull(responses.get(sent.shardId())))
+                      .toList());
+            }
+          };
+      SimulatedCopy copy = node.copies.get(write.shardId());
+      SimulatedWriter writer = copy == null ? null : copy.getWriter();
+      if (writer == null) {
+        collector.accept(new ShardWriteResponse.Retry(false));
+      } else {
+        writer.primary.submitWrite(write, collector);
+      }
+    }
+  }
+
+  /** The transport delivers a request or a response at most once, unlike the simulated network. */
+  private static Runnable runOnce(Runnable delivery) {
+    var wasDelivered = new AtomicBoolean();
+    return () -> {
+      if (!wasDelivered.getAndSet(true)) {
+        delivery.run();
+      }
+    };
+  }
+}
