@@ -69,16 +69,17 @@ public final class CoordinatorState {
   long getCommittedEnd(ClusterState state, IndexInfo index, ShardId shardId) {
     ClusterInfo cluster = state.cluster();
     CommittedEnd known = committedEnds.get(shardId);
-    if (known != null
-        && known.epoch == cluster.getEpoch()
-        && known.incarnation == cluster.getIncarnation()) {
-      return known.end;
-    }
+    long knownEnd =
+        known != null
+                && known.epoch == cluster.getEpoch()
+                && known.incarnation == cluster.getIncarnation()
+            ? known.end
+            : 0;
     // The stored commit of a former follower can be ahead of its log.
     ShardPlacement placement = state.shards().get(shardId);
     return placement != null && index.getOrigin().getEpoch() == cluster.getEpoch()
-        ? placement.getCommit().getEnd()
-        : 0;
+        ? Math.max(knownEnd, placement.getCommit().getEnd())
+        : knownEnd;
   }
 
   Set<String> getFullNodes(ClusterState state) {
