@@ -75,3 +75,11 @@ One message per node has a cost that was missed at first: the node answers only 
 without a majority therefore turned the commits of the other shards into 503s, and a client's retry would have
 duplicated them. Streaming partial responses would tax every request. Instead, at half the timeout the coordinator
 resends each unanswered shard alone, under the same request id, and the healthy primaries answer from their logs.
+
+## Small updates of large documents
+
+Requests were cut into steps by their own bytes. 10,000 updates of 60 B each to documents of 100 KB were therefore one
+record of 1 GB, which killed two of three nodes. Only the primary knows the merged size. Splitting the request into several
+records there would break retries, which expect one record per request id. The primary instead stops at 4 MiB of merged
+sources and marks the remaining items, and the coordinator sends those as a new request. It then sends only twice as many
+items as last finished, since sending all of them each time would take quadratic time.

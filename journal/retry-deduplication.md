@@ -22,3 +22,24 @@ scans record headers from there, which under steady traffic is a few millisecond
 The scan is limited to 20 million operations. Past that, the client gets a 503 that says the outcome is
 unknown. A primary also remembers the retries that it has seen, so that a delayed first attempt cannot
 be logged after its own retry.
+
+## A coordinator that knows no position
+
+After its restart a coordinator has seen no committed end, so its retry scanned from 0, under the writer lock, and stopped
+the shard's other writes. It now starts at the end of the shard's stored commit. Using that end always would be wrong: a
+follower records an imported commit before it installs it, so after a promotion the commit can be ahead of the log, and the
+scan would miss the original. It counts only for an index of the current epoch. The applied log is immutable, so the scan
+also moved out of the lock, and only the records since then are searched under it.
+
+## Which attempt's answer counts
+
+Any attempt's committed answer used to be final. An attempt that logged nothing, such as one with only conflicts, does not
+keep a later attempt from logging, so the client could get 409 for a write that was then stored. A superseded answer now
+counts only if it logged something.
+
+## In the simulator
+
+The simulator used to have its own lease check and no retries. It now runs `protocol.write` with a client that retries and
+replays, and `WriteMutationTest` plants a bug in each rule.
+
+MUTANTS

@@ -51,6 +51,17 @@ The filtered catalog is marked partial: otherwise a follower that later got a fu
 present the indices it never saw as deleted. The bucket is outside Convoy's control; presigned URLs would close that, at
 the price of a round trip to the leader per chunk, and were not built.
 
+## Gaps that a later review found
+
+| Gap | Fix | Rejected |
+|---|---|---|
+| A `write` key learned values from the `total` of `_delete_by_query` with range queries | The route needs `read` and `write` on the same name | Hiding `total`: `deleted` tells the same |
+| A shipper's key could empty its stream | `create_doc`, checked per item | A check per route, which cannot see into a bulk |
+| A partner's node received the admin secret that is also valid on the leader | A secret per `--follow` cluster | A secret per cluster, which would break a failover for admin scripts |
+| `c*` granted `convoy-conflicts`, and so sources of every index | Only the exact name or `*` grants it | Renaming it, which breaks existing queries |
+| Under a company's authority, any certificate with an OU was a cluster with full access | Such clusters must be named in the node's configuration | A marker in the certificate, which would invalidate every existing one |
+| Data files were readable by all users | The data directory is closed to them | A `UMask` in the unit, which protects only those who copy it |
+
 ## The manual, followed literally
 
 From the release archive and `docs/deployment.md`, with loopback addresses, MinIO, and plain processes instead of systemd:

@@ -1,0 +1,65 @@
+# Storing a replayed event once
+
+## Problem
+
+A create checked its id in the generations that had rolled over in the last ten minutes, by the coordinator's wall clock.
+Three experiments on real processes showed duplicates.
+
+| Experiment | Result | Cause |
+|---|---|---|
+| A Kafka consumer replayed 19 minutes | 48,169 duplicates among 99,999 events | The window was the only check |
+| Two backups were down for ten minutes while a client retried | 200 documents for 100 ids | The generation left the window while its writes could still commit |
+| One node's clock was 11 minutes ahead | 100 of 100 retries stored again | That clock was compared with the controller's |
+
+## Options
+
+Only the chosen one was built. The other figures are computed for 400 streams of 168 generations and 181 billion events.
+
+| Option | Cost |
+|---|---|
+| A longer window | One lookup per generation for every live event: 168 instead of one |
+| A Bloom filter of ids per generation | 10 bits per event is 226 GB, too much for coordinators. At 1% false positives a live event would still make 1.7 useless lookups |
+| Route an event to the generation of its timestamp | Old generations never close, so late events keep 70,000 writers busy and nothing can be sealed |
+| One minimum and maximum timestamp per generation | One event from 2099 makes every later create check that generation |
+| **A few time ranges per generation** | About 130 B of catalog per generation, and a timestamp parse on the coordinator |
+
+A replayed event has its original timestamp, so the timestamp tells which generations can hold it. The price is that beyond
+the window an equal id conflicts only with an equal timestamp. That also lets an id be reused for a new event.
+
+## Choosing the ranges
+
+The first idea was to keep the widest gaps. It fails once there are more outliers than ranges: with 100 timestamps spread
+over a century, the gap right after the regular events is no wider than the others, so it is often closed, and that is the
+one gap through which live events pass. Gaps are therefore compared on a logarithmic scale around the median, and those in
+the future weigh eight times as much. `TimeRangesTest` keeps the following week free with 1,000 outliers on each side.
+Many events that are hours or days ahead do cause checks, because the generation then really may hold a live timestamp.
+
+## Recording the window
+
+The removal of duplicates after a failover must know which generations were checked against each other by id. If it
+assumes too much, it deletes an event whose id was legitimately reused. Two simpler rules were rejected:
+
+- **Derive it from rollover times.** The window closes ten minutes into an hourly generation, so most of that generation's
+  creates never checked its predecessor.
+- **Keep the window for the generation's life.** That is exact, but every create then pays for the check, not one in six.
+
+The catalog lists the window in the write index, and the controller removes an entry when it expires. What remains at the
+next rollover is exactly what every create checked. An entry stays until its generation is finished and has no tail source.
+
+## Races
+
+- A report of ranges races with later writes to the generation. The primary first passes a barrier through its write path.
+  From then on, and in every later term, a write outside the catalog's ranges waits for a command that widens them. Ranges only
+  grow, so reports and widenings commute and need no term check.
+- Widening for every write that arrives after the rollover would put a controller round trip into the bulks that were in
+  flight, in 400 streams at once. The barrier comes a second or two later instead.
+- The first release visited the window one generation at a time. An absent id stays absent in a rolled-over generation, so
+  the checks can run in parallel: two round trips for any number of generations.
+- Because checks precede writes, "delete from the backing index, then create" in one bulk would get 409. Items with such an
+  id move to a later step of the request.
+- A check used to open the shard's writer, with megabytes of dictionaries. Late events reach hundreds of old shards, so
+  checks now read the index directly.
+
+## Measurements
+
+MEASUREMENTS
