@@ -37,7 +37,11 @@ public final class BulkWrite {
   private int firstPendingPosition;
 
   private int maxStepItems = MAX_STEP_ITEMS;
-  private long deadlineNanos;
+  
+/** Such a request can overload a primary by itself, and a client's retry would do so again. */
+private boolean hasFilledRecords;
+
+private long deadlineNanos;
   private @Nullable WriteOperation operation;
 
   /**
@@ -146,7 +150,7 @@ public final class BulkWrite {
               operation = null;
               continuation.run();
             });
-    operation.start();
+    operation.start(hasFilledRecords);
   }
 
   /** A conflict in one generation overrides the failure of another. A deleted one holds nothing. */
@@ -185,7 +189,8 @@ public final class BulkWrite {
         recordProgress(batch);
       }
     }
-    // Sending all remaining updates for each full record would take quadratic time.
+    hasFilledRecords |= wasRecordFull;
+// Sending all remaining updates for each full record would take quadratic time.
     maxStepItems =
         Math.clamp(2L * (wasRecordFull ? finishedCount : maxStepItems), 1, MAX_STEP_ITEMS);
     if (isStateOutdated) {

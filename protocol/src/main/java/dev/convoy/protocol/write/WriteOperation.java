@@ -46,7 +46,8 @@ final class WriteOperation {
   private int round;
   private long backoffMillis = INITIAL_BACKOFF_MILLIS;
   private boolean retryScheduled;
-  private boolean isolated;
+  private boolean waitsOnOverload;
+private boolean isolated;
   private boolean completed;
 
   /** {@code state} is the one under which {@code batches} were routed. */
@@ -71,8 +72,12 @@ final class WriteOperation {
     }
   }
 
-  /** Never completes inside this call, so that the steps of a request do not recurse. */
-  void start() {
+  /**
+* Never completes inside this call, so that the steps of a request do not recurse.
+*
+* @param waitsOnOverload whether to retry on an overloaded primary instead of failing with 429
+*/
+void start(boolean waitsOnOverload) { this.waitsOnOverload = waitsOnOverload;
     sendBatches(false);
     if (unfinishedCount == 0) {
       host.scheduleTask(Duration.ZERO, this::completeIfFinished);
@@ -248,7 +253,8 @@ final class WriteOperation {
           batch.possiblyLogged |= retry.possiblyLogged();
           retryLater(batch);
         }
-        case ShardWriteResponse.Failed failed -> {
+        case ShardWriteResponse.Failed failed when waitsOnOverload && failed.error().hasCode(ErrorCode.OVERLOADED) -> retryLater(batch);
+case ShardWriteResponse.Failed failed -> {
           batch.phase = Phase.WAITING;
           abandonBatch(batch, failed.error());
         }
