@@ -37,11 +37,11 @@ public final class BulkWrite {
   private int firstPendingPosition;
 
   private int maxStepItems = MAX_STEP_ITEMS;
-  
-/** Such a request can overload a primary by itself, and a client's retry would do so again. */
-private boolean hasFilledRecords;
 
-private long deadlineNanos;
+  /** Such a request can overload a primary by itself, and a client's retry would do so again. */
+  private boolean hasFilledRecords;
+
+  private long deadlineNanos;
   private @Nullable WriteOperation operation;
 
   /**
@@ -190,7 +190,7 @@ private long deadlineNanos;
       }
     }
     hasFilledRecords |= wasRecordFull;
-// Sending all remaining updates for each full record would take quadratic time.
+    // Sending all remaining updates for each full record would take quadratic time.
     maxStepItems =
         Math.clamp(2L * (wasRecordFull ? finishedCount : maxStepItems), 1, MAX_STEP_ITEMS);
     if (isStateOutdated) {

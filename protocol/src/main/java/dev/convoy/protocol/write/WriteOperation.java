@@ -47,7 +47,7 @@ final class WriteOperation {
   private long backoffMillis = INITIAL_BACKOFF_MILLIS;
   private boolean retryScheduled;
   private boolean waitsOnOverload;
-private boolean isolated;
+  private boolean isolated;
   private boolean completed;
 
   /** {@code state} is the one under which {@code batches} were routed. */
@@ -73,11 +73,12 @@ private boolean isolated;
   }
 
   /**
-* Never completes inside this call, so that the steps of a request do not recurse.
-*
-* @param waitsOnOverload whether to retry on an overloaded primary instead of failing with 429
-*/
-void start(boolean waitsOnOverload) { this.waitsOnOverload = waitsOnOverload;
+   * Never completes inside this call, so that the steps of a request do not recurse.
+   *
+   * @param waitsOnOverload whether to retry on an overloaded primary instead of failing with 429
+   */
+  void start(boolean waitsOnOverload) {
+    this.waitsOnOverload = waitsOnOverload;
     sendBatches(false);
     if (unfinishedCount == 0) {
       host.scheduleTask(Duration.ZERO, this::completeIfFinished);
@@ -253,8 +254,10 @@ void start(boolean waitsOnOverload) { this.waitsOnOverload = waitsOnOverload;
           batch.possiblyLogged |= retry.possiblyLogged();
           retryLater(batch);
         }
-        case ShardWriteResponse.Failed failed when waitsOnOverload && failed.error().hasCode(ErrorCode.OVERLOADED) -> retryLater(batch);
-case ShardWriteResponse.Failed failed -> {
+        case ShardWriteResponse.Failed failed
+            when waitsOnOverload && failed.error().hasCode(ErrorCode.OVERLOADED) ->
+            retryLater(batch);
+        case ShardWriteResponse.Failed failed -> {
           batch.phase = Phase.WAITING;
           abandonBatch(batch, failed.error());
         }

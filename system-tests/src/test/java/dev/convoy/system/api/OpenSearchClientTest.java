@@ -85,6 +85,8 @@ class OpenSearchClientTest {
                 .getIndexTemplate(request -> request.name("freight"))
                 .indexTemplates())
         .hasSize(1);
+    east.put(
+        "/_cluster/settings", Map.of("persistent", Map.of("cluster.follower_writes", "reject")));
     ApiAssertions.assertError(
         east.send("POST", "/freight/_bulk", ApiAssertions.BULK_ITEM), 403, "[home]");
     ApiAssertions.assertError(

@@ -66,6 +66,8 @@ class RunbookTest {
     assertThat(listBackingIndices(home, "events-a"))
         .map(name -> name.replaceFirst("-e2-\\w+$", "-e2"))
         .containsExactly(".ds-events-a-000001", ".ds-events-a-000002", ".ds-events-a-000002-e2");
+    home.put(
+        "/_cluster/settings", Map.of("persistent", Map.of("cluster.follower_writes", "reject")));
     RestClient.Response refusal = home.send("POST", "/events-a/_doc", "{\"@timestamp\":1}");
     assertThat(refusal.status()).isEqualTo(403);
     assertThat(refusal.body()).contains("east");
