@@ -72,9 +72,7 @@ public final class VoteGuard {
     if (status.getMember().getStopConfirmed()) {
       confirmingPeers.add(name);
     }
-    if (lastEntry.compareTo(minLastEntry) > 0) {
-      minLastEntry = lastEntry;
-    }
+    requireEntry(lastEntry);
     if (lastEntry.compareTo(membersEntry) > 0 && status.getMember().getMembersCount() > 0) {
       members = Set.copyOf(status.getMember().getMembersList());
       membersEntry = lastEntry;
@@ -84,7 +82,7 @@ public final class VoteGuard {
 
   /** Call after discarding a corrupt log, so that controllers cannot found a new, empty cluster. */
   public synchronized void requireExistingLog() {
-    minLastEntry = new LogEntryId(1, 0);
+    requireEntry(new LogEntryId(1, 0));
   }
 
   /** Ends the poll on an operator's word. What the answers so far have shown still applies. */
@@ -130,6 +128,12 @@ public final class VoteGuard {
     silentPeers.removeAll(polledPeers);
     return "the controller abstains until %d of the controllers %s have answered"
         .formatted(countMissingAnswers(), silentPeers);
+  }
+
+  private void requireEntry(LogEntryId entry) {
+    if (entry.compareTo(minLastEntry) > 0) {
+      minLastEntry = entry;
+    }
   }
 
   private long countMissingAnswers() {

@@ -64,6 +64,17 @@ class VoteGuardTest {
     assertThat(guard.isPollComplete()).isTrue();
   }
 
+  @Test
+  void discardingALogKeepsWhatThePollHasShown() {
+    var guard = new VoteGuard("a");
+    guard.recordPeer(
+        "b", ControllerStatus.newBuilder().setLastLogTerm(1).setLastLogIndex(9).build());
+    guard.requireExistingLog();
+    guard.trustDisk();
+    assertThat(guard.maySupport(new LogEntryId(1, 8), 2, false)).isFalse();
+    assertThat(guard.maySupport(new LogEntryId(1, 9), 2, false)).isTrue();
+  }
+
   private record Disk(long term, LogEntryId lastEntry, long stopId, List<String> witnesses) {}
 
   private static final class Member {

@@ -106,6 +106,19 @@ class MetadataNodeTest {
   void majorityWithCorruptLogsWaitsForTheOperator() throws Exception {
     try (var cluster = new InProcessCluster("home", directory, 3)) {
       cluster.execute(createIndex("orders"));
+      // A commit needs only the two logs that are about to be corrupted.
+      waitUntilAsserted(
+          () ->
+              assertThat(
+                      cluster
+                          .getNode(0)
+                          .getControllerAdministration()
+                          .collectReports()
+                          .join()
+                          .stream()
+                          .map(report -> report.status().getLastLogIndex())
+                          .distinct())
+                  .hasSize(1));
       cluster.stopAll();
       corruptFiles(cluster.getDataDirectory(0));
       corruptFiles(cluster.getDataDirectory(1));
