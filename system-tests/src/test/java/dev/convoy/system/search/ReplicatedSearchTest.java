@@ -40,8 +40,10 @@ final class ReplicatedSearchTest {
     JsonNode forwarded = east.post("/events/_delete_by_query?q=title:seal", null);
     assertThat(forwarded.get("deleted").asInt()).isEqualTo(sealCount).isPositive();
     checkpoint = "?min_checkpoint=" + forwarded.get("_checkpoint").asString();
-    assertThat(home.get("/events/_count" + checkpoint).get("count").asInt())
-        .isEqualTo(totalCount - dockCount - sealCount);
+    for (RestClient client : List.of(home, east)) {
+      assertThat(client.get("/events/_count" + checkpoint).get("count").asInt())
+          .isEqualTo(totalCount - dockCount - sealCount);
+    }
     assertThat(home.send("POST", "/events/_delete_by_query", "{}").status()).isEqualTo(400);
 
     home.post("/events/_forcemerge?max_num_segments=1", null);
@@ -50,8 +52,8 @@ final class ReplicatedSearchTest {
       ObjectNode body = searches.generateSearch(true);
       // Without the unique last sort key, ties must break alike on both copies.
       ((ArrayNode) body.get("sort")).remove(body.get("sort").size() - 1);
-      JsonNode expected = home.post("/events/_search" + checkpoint, body);
-      JsonNode actual = east.post("/events/_search" + checkpoint, body);
+      JsonNode expected = home.post("/events/_search", body);
+      JsonNode actual = east.post("/events/_search", body);
       for (String section : List.of("hits", "aggregations")) {
         assertThat(actual.path(section))
             .as("%s", body)
