@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class IndexAdoption {
   private final Transaction transaction;
   private final ClusterState source;
   private final String member;
+  private final Predicate<String> isSelected;
 
   /** By UUID, as the member exported them apart from their pending deletions. */
   private final Map<Long, IndexInfo> missingIndices = new LinkedHashMap<>();
@@ -40,6 +42,7 @@ final class IndexAdoption {
   IndexAdoption(Transaction transaction, ClusterState source) {
     this.transaction = transaction;
     this.source = source;
+    isSelected = AutoFollowPattern.createMatcher(transaction.getState());
     member = source.cluster().getName();
     for (IndexInfo remote : source.indices().values()) {
       if (!transaction.getState().indices().containsKey(remote.getUuid())) {
@@ -117,8 +120,14 @@ final class IndexAdoption {
   /** Returns whether this cluster has had {@code remote}, or has chosen not to follow it. */
   private boolean isKnown(IndexInfo remote) {
     ClusterInfo cluster = transaction.getCluster();
-    return CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), remote.getOrigin())
-        && !(cluster.getCatalog().getPartial() && Leadership.hasGroup(cluster));
+    // As a follower it may have skipped the index only because a local one had the name.
+    boolean mayBeSkipped =
+        cluster.getCatalog().getPartial()
+            && (Leadership.hasGroup(cluster)
+                || Names.isUsed(transaction.getState(), ClusterState.getAccessName(remote))
+                || isSelected.test(ClusterState.getAccessName(remote)));
+    return !mayBeSkipped
+        && CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), remote.getOrigin());
   }
 
   /** Returns whether the member created {@code remote} before it joined, and no leader lists it. */

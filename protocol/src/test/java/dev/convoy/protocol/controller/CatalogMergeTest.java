@@ -337,6 +337,22 @@ class CatalogMergeTest {
   }
 
   @Test
+  void promotedFollowerAdoptsTheStreamThatItHadSkipped() {
+    long skippedUuid = home.getIndex(".ds-events-0-000001").getUuid();
+    west.putStreamTemplate("{}");
+    west.create("events-0");
+    west.follow(home, "*");
+    west.promote(2);
+
+    exchangeCatalogs(west, home);
+
+    assertThat(west.getState().streams().get("events-0").getIndexUuidsList())
+        .hasSize(3)
+        .startsWith(skippedUuid);
+    assertThat(home.getState().streams()).isEqualTo(west.getState().streams());
+  }
+
+  @Test
   void partialFollowerNeitherBlocksNorHidesAnAdoption() {
     home.create("invoices");
     west.follow(home, "events-*");
