@@ -169,11 +169,19 @@ final class FaultInjector {
         Region candidate = scheduler.sampleElement(world.regions);
         if ((world.scenario.hasFailoverGroup() || world.scenario.failsWholeRegions())
             && world.hasJoined(candidate)) {
+          if (random.nextBoolean()) {
+            // The candidate's shards lag while its controller can start a switchover.
+            blockLinks(
+                host -> candidate.machines.stream().anyMatch(each -> each.host.equals(host)),
+                host -> !host.region.equals(candidate.name),
+                SECOND + durationNanos);
+            scheduler.runFor(SECOND);
+          }
           candidate.getController().failover.requestPromotion(false);
         }
       }
       case REGION_PARTITION -> regionFaults.partitionRegions();
-      case SPLIT_CONTROLLERS -> regionFaults.splitControllers(durationNanos);
+      case SPLIT_CONTROLLERS -> regionFaults.splitControllers();
       case REGION_RESTART -> regionFaults.restart(region, durationNanos);
       case REGION_BACKUP -> regionFaults.backUp(region);
       case REGION_RESTORE -> regionFaults.restore(region, durationNanos);
@@ -181,6 +189,7 @@ final class FaultInjector {
           regionFaults.bootEmpty(region, fault == Fault.WRITES_BEFORE_JOIN, durationNanos);
       case FORGOTTEN_ELECTION -> regionFaults.forgetElection();
       case DESTROYED_TAIL -> regionFaults.destroyTail();
+      case PAUSE_DURING_RECOVERY -> regionFaults.recoverBesidePausedFollower();
       case FORCED_PROMOTION -> regionFaults.forcePromotion(region);
       case ACCEPTED_LOSS -> Runbook.acceptLoss(world);
       case UPGRADE -> Runbook.raiseFeatureLevel(world);

@@ -3,6 +3,7 @@ package dev.convoy.simulation;
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
+import dev.convoy.protocol.failover.WriteLease;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,21 +62,27 @@ final class RegionFaultInjector {
   }
 
   /**
-   * Elects a second Raft leader while the first one keeps the nodes and one other region. Only the
-   * third region hears the second.
+   * Elects a second Raft leader while the first one keeps the nodes and one other region. The third
+   * region reaches only the second, once its grant has expired.
    */
-  void splitControllers(long durationNanos) {
+  void splitControllers() {
+    healRegions.run();
+    scheduler.runFor(SECOND);
     Region region = world.findLeader();
     Host deposed = region.getController().loop.host;
     String third = sampleOtherRegion(region).name;
     Predicate<Host> isOnNewSide =
         host ->
             host.region.equals(third) || (host.name.equals(deposed.name) && !host.equals(deposed));
-    region.replaceController(10 * MILLISECOND, durationNanos);
-    repairs.scheduleRepair(
-        durationNanos + 20 * SECOND,
+    region.replaceController(10 * MILLISECOND, 20 * SECOND);
+    Runnable heal =
         dropMessages(
-            (source, destination) -> isOnNewSide.test(source) != isOnNewSide.test(destination)));
+            (source, destination) -> isOnNewSide.test(source) != isOnNewSide.test(destination));
+    isolate(world.getRegion(third));
+    scheduler.runFor(WriteLease.DURATION_NANOS);
+    healRegions.run();
+    scheduler.runFor(10 * SECOND);
+    heal.run();
   }
 
   void backUp(Region region) {
@@ -107,6 +114,18 @@ final class RegionFaultInjector {
     restore(sampleOtherRegion(deposed, successor), SECOND);
     scheduler.runFor(scheduler.sampleNanos(15 * SECOND, 22 * SECOND));
     isolate(deposed);
+  }
+
+  /** Lets a former leader's tail arrive while a follower of the new leader is paused. */
+  void recoverBesidePausedFollower() {
+    Region deposed = world.findLeader();
+    isolate(deposed);
+    scheduler.runFor(22 * SECOND);
+    Region follower = sampleOtherRegion(deposed, world.findLeader());
+    operator.setFollowPaused(follower, true);
+    healRegions.run();
+    scheduler.runFor(5 * SECOND);
+    operator.setFollowPaused(follower, false);
   }
 
   /** Replaces the disks of a leader that holds writes which reached no follower. */

@@ -66,6 +66,7 @@ record Scenario(
     REGION_RESTART,
     REGION_BACKUP,
     REGION_RESTORE,
+    PAUSE_DURING_RECOVERY,
     FORGOTTEN_ELECTION,
     DESTROYED_TAIL,
     EMPTY_REGION,
@@ -185,8 +186,9 @@ record Scenario(
       faults.add(Fault.PROMOTION);
     }
     // The first feature level promises nothing across restores, or without a group.
-    if (hasFailoverGroup && scheduler.sampleBoolean(0.15)) {
-      faults.add(Fault.UPGRADE);
+    if (hasFailoverGroup && scheduler.sampleBoolean(0.2)) {
+      faults.addAll(
+          List.of(Fault.UPGRADE, Fault.PAUSE_DURING_RECOVERY, Fault.PAUSE_DURING_RECOVERY));
     } else {
       if (hasFailoverGroup && scheduler.sampleBoolean(0.5)) {
         faults.add(

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.ShardSurvey;
+import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.MemberReports;
 import dev.convoy.protocol.controller.Transaction;
@@ -122,6 +125,106 @@ class FailoverAgentTest {
   }
 
   @Test
+  void switchoverKeepsReadsComplete() {
+    startGroup(3, 0);
+    regions.get("west").promote(false);
+
+    for (int i = 0; i < 200; i++) {
+      runStep();
+      assertThat(regions.values()).noneMatch(Region::isIncomplete);
+    }
+    assertAllFollow("west", 2);
+  }
+
+  @Test
+  void bootedLeaderWaitsOneLeaseAndKeepsItsEpoch() {
+    startGroup(3, 0);
+    Region home = regions.get("home");
+
+    home.restartController(true);
+    runSeconds(14);
+    assertThat(home.getCluster())
+        .matches(Leadership::isFenced)
+        .matches(Completeness::mayLackWrites);
+    runSeconds(3);
+
+    assertThat(home.isIncomplete()).isFalse();
+    assertAllFollow("home", 1);
+  }
+
+  @Test
+  void exclusionOutlastsBootsAndPromotionsUntilTheMemberReturns() {
+    startGroup(3, 0);
+    Region east = regions.get("east");
+    Region west = regions.get("west");
+    isolate("home");
+    runSeconds(20);
+    assertThat(east.isIncomplete()).isTrue();
+
+    east.fixture.execute(Command.newBuilder().setAcceptLoss(true));
+    runSeconds(1);
+    west.promote(false);
+    runSeconds(3);
+    east.restartController(true);
+    west.restartController(true);
+    assertThat(west.getCluster()).matches(Completeness::mayLackCatalogChange);
+    runSeconds(20);
+
+    assertThat(listWritable()).hasSize(1);
+    assertThat(List.of(east, west))
+        .noneMatch(Region::isIncomplete)
+        .map(Region::getCluster)
+        .noneMatch(Completeness::mayLackCatalogChange);
+    cutLinks.clear();
+    runSeconds(5);
+    assertThat(west.getCluster().getLeadership().getExcludedMembersList()).isEmpty();
+  }
+
+  @Test
+  void leaderAwaitsTheProofOfAnEpochThatItNeverFollowed() {
+    startGroup(3, 0);
+    isolate("home");
+    runSeconds(20);
+    Region east = regions.get("east");
+    east.fixture.execute(
+        Command.newBuilder()
+            .setCheckBoot(Boots.createRestoreEvidence(east.getCluster().getUuid())));
+    runSeconds(20);
+    assertThat(listWritable()).containsExactly("east");
+
+    cutLinks.clear();
+    isolate("east");
+    runSeconds(25);
+
+    assertThat(listWritable()).hasSize(1);
+    assertThat(EpochProofs.listUnproven(regions.get("home").getCluster()))
+        .map(EpochRecord::getLeader)
+        .containsExactly("east", "east");
+  }
+
+  @Test
+  void voteExpiresOneLeaseAfterItsRequest() {
+    startGroup(3, 0);
+    ClusterInfo east = regions.get("east").getCluster();
+    var election = new Election(Election.proposeEpoch(east, 0));
+    var peers = new Peers(0);
+    var vote = FailoverMessage.newBuilder().setCluster("west").setGranted(true).build();
+    for (int round = 0; round < 2; round++) {
+      election.advance(east, peers, true, 0, request -> request);
+      for (PeerRequest request : peers.takeRequests()) {
+        peers.completeRequest(request, true);
+        election.recordResponse(east, request, vote);
+      }
+    }
+    assertThat(election.advance(east, peers, true, 0, request -> request)).isTrue();
+
+    election.removeExpiredVotes(east, WriteLease.DURATION_NANOS);
+
+    assertThat(election.advance(east, peers, true, WriteLease.DURATION_NANOS, request -> request))
+        .isFalse();
+  }
+
+  @Test
   void leasesNeverOverlapAndOneLeaderEmergesAfterRandomFaults() {
     for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
       startGroup(seed % 2 == 0 ? 3 : 5, seed);
@@ -223,6 +326,10 @@ class FailoverAgentTest {
 
     ClusterInfo getCluster() {
       return fixture.getState().cluster();
+    }
+
+    boolean isIncomplete() {
+      return Completeness.mayLackWrites(getCluster());
     }
 
     boolean isWritable() {

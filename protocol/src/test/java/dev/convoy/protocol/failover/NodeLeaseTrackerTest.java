@@ -1,0 +1,78 @@
+package dev.convoy.protocol.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.model.proto.FailoverGroup;
+import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.read.Freshness;
+import dev.convoy.protocol.read.FreshnessPromise;
+import dev.convoy.protocol.read.ReadAdmission;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class NodeLeaseTrackerTest {
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+  private static final ControllerStatus LEASE_OFFER =
+      ControllerStatus.newBuilder().setLeaseEpoch(1).setLeaseRemainingNanos(10 * SECOND).build();
+
+  private final NodeLeaseTracker tracker = new NodeLeaseTracker();
+  private final ControllerFixture home = new ControllerFixture("home", 1, "east", "west");
+
+  @BeforeEach
+  void putGroup() {
+    home.execute(
+        Command.newBuilder()
+            .setSetFailoverGroup(
+                FailoverGroup.newBuilder().addAllClusters(List.of("home", "east", "west"))));
+  }
+
+  @Test
+  void writesWaitForTheFirstLeaseAndFailOnceItHasExpired() {
+    ClusterInfo cluster = home.getState().cluster();
+    assertThat(tracker.isWriteLeaseLost(cluster, 0)).isFalse();
+
+    tracker.recordStatus(LEASE_OFFER, 0, 8 * SECOND);
+
+    assertThat(tracker.getWriteLeaseRemainingNanos(cluster, 9 * SECOND)).isEqualTo(SECOND / 2);
+    assertThat(tracker.isWriteLeaseLost(cluster, 10 * SECOND)).isTrue();
+  }
+
+  @Test
+  void clusterIsWritableOnlyWithAControllerALeaseAndAShard() {
+    assertThat(findObstacle(0)).isEqualTo(WriteObstacle.NO_CONTROLLER);
+    tracker.recordStatus(ControllerStatus.getDefaultInstance(), 0, 0);
+    assertThat(findObstacle(0)).isEqualTo(WriteObstacle.NO_LEASE);
+    tracker.recordStatus(LEASE_OFFER.toBuilder().setNoWritableShard(true).build(), 0, 0);
+    assertThat(findObstacle(0)).isEqualTo(WriteObstacle.NO_WRITABLE_SHARD);
+    tracker.recordStatus(LEASE_OFFER, 0, 0);
+    assertThat(findObstacle(SECOND)).isNull();
+    assertThat(findObstacle(4 * SECOND)).isEqualTo(WriteObstacle.NO_CONTROLLER);
+  }
+
+  @Test
+  void catalogHasNoBoundUntilTheVouchedVersionHasArrived() {
+    long version = home.getState().version();
+    tracker.recordStatus(
+        ControllerStatus.newBuilder().setStateVersion(version).setCatalogAgeNanos(0).build(), 0, 0);
+    assertThat(getCatalogStalenessNanos()).isEqualTo(Freshness.UNBOUNDED);
+
+    tracker.recordState(home.getState(), 0);
+
+    assertThat(getCatalogStalenessNanos()).isEqualTo(SECOND);
+  }
+
+  private WriteObstacle findObstacle(long nowNanos) {
+    return WriteObstacle.findObstacle(home.getState(), tracker, nowNanos);
+  }
+
+  private long getCatalogStalenessNanos() {
+    return ReadAdmission.create(tracker, home::getState, () -> SECOND)
+        .assessCatalog(false, FreshnessPromise.NONE)
+        .stalenessNanos();
+  }
+}
