@@ -150,10 +150,17 @@ final class ProcessLauncher {
     System.getProperty(Installation.OPTIONS_PROPERTY, "")
         .replace("%s", member.getClass().getSimpleName())
         .lines()
+        // The JVM would take classes from the cache although the jars hold others.
+        .filter(option -> !option.startsWith("-XX:AOTCache") || !usesOtherJars(member))
         .forEach(command::add);
     command.addAll(arguments);
     return createDetachedBuilder(command, classPath)
         .directory(directory.root().resolve(member.name()).toFile());
+  }
+
+  private boolean usesOtherJars(Member member) {
+    String ownClassPath = Installation.getConvoyClassPath();
+    return !classPathsByNode.getOrDefault(member.name(), ownClassPath).equals(ownClassPath);
   }
 
   private String formatMarker(String memberName) {
