@@ -49,7 +49,7 @@ final class CatalogWorkload {
   /** Sends changes at random times while {@code isActive} holds. */
   void scheduleChanges(BooleanSupplier isActive) {
     world.scheduler.schedule(
-        (long) (world.scheduler.random.nextExponential() * SECOND),
+        (long) (world.scheduler.random.nextExponential() * SECOND / 2),
         () -> {
           if (isActive.getAsBoolean()) {
             world.regions.stream()
@@ -93,7 +93,7 @@ final class CatalogWorkload {
   private Change sampleChange(ClusterState state, IndexInfo index) {
     int number = world.scheduler.random.nextInt(NAME_COUNT);
     boolean isPut = world.scheduler.random.nextBoolean();
-    return switch (world.scheduler.random.nextInt(5)) {
+    return switch (world.scheduler.random.nextInt(9)) {
       case 0 -> createCredentialChange("key-" + number, isPut ? Integer.toString(++lastValue) : "");
       case 1 -> createSettingChange(index.getUuid(), Integer.toString(++lastValue));
       case 2 -> createAliasChange("alias-" + number, isPut);

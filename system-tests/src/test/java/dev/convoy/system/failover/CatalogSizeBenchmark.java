@@ -1,5 +1,7 @@
 package dev.convoy.system.failover;
 
+import java.util.ArrayList;
+import java.util.List;
 import static dev.convoy.system.failover.Events.waitUntilCounted;
 import static dev.convoy.system.failover.Events.writeEvents;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
@@ -25,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Restarts, extends and fails over a group with a week of hourly generations and a 45 KB mapping.
- * Each region is one node that holds every shard. Runs only when named with {@code -Dtest}.
+ * Each region holds one copy of every shard. Runs only when named with {@code -Dtest}.
  */
 class CatalogSizeBenchmark {
   private static final int STREAM_COUNT = 400;
@@ -35,7 +37,7 @@ class CatalogSizeBenchmark {
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(
-          3, 1, "-Xmx4g", "-XX:ActiveProcessorCount=4", "-XX:-UseSerialGC", "-XX:+UseG1GC");
+          3, Integer.getInteger("nodes", 3), "-Xmx4g", "-XX:ActiveProcessorCount=2", "-XX:-UseSerialGC", "-XX:+UseG1GC");
 
   @Test
   @Timeout(value = 2, unit = TimeUnit.HOURS)
@@ -47,8 +49,10 @@ class CatalogSizeBenchmark {
     JsonNode westSettings =
         west.get("/_cluster/settings?flat_settings=true").required("persistent");
     control.kill("west");
-    Path westDirectory = cluster.getDataDirectory("west-0");
-    Files.move(westDirectory, westDirectory.resolveSibling("west-0-old"));
+    for (String node : cluster.listNodes("west")) {
+      Path dataDirectory = cluster.getDataDirectory(node);
+      Files.move(dataDirectory, dataDirectory.resolveSibling(node + "-old"));
+    }
 
     measureStep("creation of all generations", () -> createGenerations(home));
     measureStep(
@@ -64,21 +68,23 @@ class CatalogSizeBenchmark {
                       .hasSize(GENERATION_COUNT));
         });
     measureStep("complete read on the new follower", () -> waitUntilCounted(west, "events-0", 10));
-    control.kill("home-0");
+    control.kill("home");
     measureStep(
-        "restarted leader takes a write",
+        "first write after the leader's restart",
         () -> {
-          control.start("home-0");
-          writeWhenWritable(home);
+          control.start("home");
+          writeToLeader(cluster.listRegions());
         });
     measureStep("complete read after the restart", () -> waitUntilCounted(east, "events-0", 20));
-    control.kill("home-0");
-    measureStep("new leader takes a write", () -> writeWhenWritable(east));
+    String leader = east.get("/_failover").required("leader").asString();
+    List<String> survivors = cluster.listRegions().stream().filter(region -> !region.equals(leader)).toList();
+    control.kill(leader);
+    measureStep("first write after the loss of " + leader, () -> writeToLeader(survivors));
     measureStep(
         "complete read on the returned former leader",
         () -> {
-          control.start("home-0");
-          waitUntilCounted(home, "events-0", 30);
+          control.start(leader);
+          waitUntilCounted(cluster.getClient(leader), "events-0", 30);
         });
   }
 
@@ -90,7 +96,8 @@ class CatalogSizeBenchmark {
     client.put(
         "/_index_template/events",
         """
-        {"index_patterns": "events-*", "data_stream": {}, "template": {"mappings": {"properties": {%s}}}}
+        {"index_patterns": "events-*", "data_stream": {},
+         "template": {"settings": {"number_of_replicas": 0}, "mappings": {"properties": {%s}}}}
         """
             .formatted(fields));
     runOnAllStreams(stream -> client.put("/_data_stream/" + stream, null));
@@ -111,9 +118,17 @@ class CatalogSizeBenchmark {
     }
   }
 
-  private static void writeWhenWritable(RestClient client) {
-    waitUntilAsserted(() -> client.get("/_failover/writable"));
-    writeEvents(client, "events-0", 10);
+  private void writeToLeader(List<String> regions) {
+    List<RestClient> leaders = new ArrayList<>();
+    waitUntilAsserted(
+        () -> {
+          regions.stream()
+              .map(cluster::getClient)
+              .filter(client -> client.send("GET", "/_failover/writable", null).isSuccessful())
+              .forEach(leaders::add);
+          assertThat(leaders).isNotEmpty();
+        });
+    writeEvents(leaders.getLast(), "events-0", 10);
   }
 
   private static void measureStep(String description, Runnable step) {
