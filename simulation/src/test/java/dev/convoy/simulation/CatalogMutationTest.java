@@ -15,7 +15,11 @@ class CatalogMutationTest extends MutationTestCase {
             "catalog.FollowerCatalogs",
             "otherHolderCount >= group.size() / 2",
             "true"),
-new Mutation("a follower mirrors a leader that lacks its changes", "catalog.CatalogPoll", "return !revealsTail(source)", "return true"),
+        new Mutation(
+            "a follower mirrors a leader that lacks its changes",
+            "catalog.CatalogPoll",
+            "return !revealsTail(source)",
+            "return true"),
         new Mutation(
             "a leader ignores a member's changes",
             "controller.ChangeMerger",

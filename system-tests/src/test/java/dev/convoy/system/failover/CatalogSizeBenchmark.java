@@ -1,7 +1,5 @@
 package dev.convoy.system.failover;
 
-import java.util.ArrayList;
-import java.util.List;
 import static dev.convoy.system.failover.Events.waitUntilCounted;
 import static dev.convoy.system.failover.Events.writeEvents;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
@@ -13,6 +11,8 @@ import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -37,7 +37,12 @@ class CatalogSizeBenchmark {
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(
-          3, Integer.getInteger("nodes", 3), "-Xmx4g", "-XX:ActiveProcessorCount=2", "-XX:-UseSerialGC", "-XX:+UseG1GC");
+          3,
+          Integer.getInteger("nodes", 3),
+          "-Xmx4g",
+          "-XX:ActiveProcessorCount=2",
+          "-XX:-UseSerialGC",
+          "-XX:+UseG1GC");
 
   @Test
   @Timeout(value = 2, unit = TimeUnit.HOURS)
@@ -77,7 +82,8 @@ class CatalogSizeBenchmark {
         });
     measureStep("complete read after the restart", () -> waitUntilCounted(east, "events-0", 20));
     String leader = east.get("/_failover").required("leader").asString();
-    List<String> survivors = cluster.listRegions().stream().filter(region -> !region.equals(leader)).toList();
+    List<String> survivors =
+        cluster.listRegions().stream().filter(region -> !region.equals(leader)).toList();
     control.kill(leader);
     measureStep("first write after the loss of " + leader, () -> writeToLeader(survivors));
     measureStep(

@@ -4,7 +4,6 @@ import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
-import dev.convoy.system.fixture.ShardCopy;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +23,7 @@ class CatalogFollowingTest extends FaultScenario {
   }
 
   @Test
-  void followerNeverAppendsToAHistoryThatARestoredLeaderReplaced() throws Exception {
+  void followerKeepsItsHistoryUntilARestoredLeaderHasMergedIt() throws Exception {
     writeDocuments("shared", 100);
     cluster.waitUntilConverged("parcels");
     Path snapshot = snapshotDisk("home-0");
@@ -38,24 +37,19 @@ class CatalogFollowingTest extends FaultScenario {
 
     east.post("/parcels/_ccr/resume_follow", null);
     Set<List<String>> observed = new HashSet<>();
-    List<String> expected = List.of("replacement", "shared");
+    List<String> expected = List.of("replacement", "abandoned", "shared");
     waitUntilAsserted(
         () -> {
           JsonNode response =
               east.post(
                   "/parcels/_search",
                   "{\"size\":0,\"aggs\":{\"a\":{\"terms\":{\"field\":\"branch.keyword\"}}}}");
-          List<String> branches = response.findValuesAsString("key");
-          // A rebuild may pass through an empty prefix, but must then report that it is stale.
-          if (!branches.isEmpty() || !response.requiredAt("/_freshness/stale").asBoolean()) {
-            observed.add(branches);
-          }
+          observed.add(response.findValuesAsString("key"));
           assertThat(observed).contains(expected);
         });
     assertThat(observed).isSubsetOf(List.of(List.of("abandoned", "shared"), expected));
-    assertThat(cluster.waitUntilConverged("parcels"))
-        .extracting(ShardCopy::checkpoint)
-        .containsOnly(299L);
+    cluster.waitUntilConverged("parcels");
+    assertThat(east.get("/parcels/_count").required("count").asInt()).isEqualTo(400);
   }
 
   @Test
@@ -99,7 +93,10 @@ class CatalogFollowingTest extends FaultScenario {
 
     restoreDisk("home-0", snapshot);
 
-    waitForFreshCount("east", "events", 1);
+    waitUntilAsserted(() -> home.get("/_index_template/filler-99"));
+    waitUntilAsserted(() -> home.get("/_failover/writable"));
+    home.post("/events/_doc", Map.of("@timestamp", 3));
+    waitForFreshCount("east", "events", 3);
   }
 
   @Test
@@ -125,6 +122,15 @@ class CatalogFollowingTest extends FaultScenario {
     cluster.getClient("east").post("/_failover/promote", null);
     control.heal();
 
+    // A restored leader cannot prove that it holds every write of its epoch.
+    RestClient east = cluster.getClient("east");
+    waitUntilAsserted(
+        () ->
+            assertThat(east.get("/parcels,events,invoices/_count").required("count").asInt())
+                .isEqualTo(400 + 4 + 1));
+    assertThat(east.get("/parcels/_count").requiredAt("/_freshness/incomplete").asBoolean())
+        .isTrue();
+    east.post("/_failover/accept_loss", null);
     for (String region : List.of("east", "home")) {
       waitForFreshCount(region, "parcels,events,invoices", 400 + 4 + 1);
     }
