@@ -1,6 +1,7 @@
 # Electing a region
 
 The current figures and their method are in `docs/failover.md`. Alternatives without figures were rejected by argument.
+[Forgetful clusters](forgetful-clusters.md) replaces what this entry says about restores.
 
 ## Leases and votes
 

@@ -1,0 +1,77 @@
+# Leadership when a whole cluster can forget
+
+The rules are in `docs/failover.md`. Alternatives without figures were rejected by argument or by a counterexample.
+
+## Problem
+
+The first release guarded against one node's old disk and assumed that a cluster as a whole never forgets. Recorded clients on real
+processes showed what follows when one does:
+
+| Fault | Result |
+|---|---|
+| A follower is restored from before an election | It granted the deposed leader a lease. Both leaders answered 201 for one id, 21 to 43 times per run |
+| The former leader boots once without its volume | Its tail was given up, and 100 acknowledged events vanished when the intact disk returned |
+| The former leader returns from a backup | `incomplete` cleared, and a lost write's own token got 200 |
+| A follower without any index is promoted | No index carried the flag, so it answered 1 of 101 events as complete |
+| No group, and the old leader is cut off | It reported under 100 ms of staleness while it lacked 100 of 200 events |
+| A switchover to a lagging follower | It took over after 5 s, and a conditional write overwrote ten unseen updates |
+
+100,000 simulator seeds had found none of these. The simulator never replaced a cluster, and it ran its own copies of the lease and read rules.
+
+## Rules that a model refuted
+
+An exhaustive model of three clusters came before the code. Each of these simpler rules had a short counterexample.
+
+| Rule | Counterexample | Replacement |
+|---|---|---|
+| A restarted leader is complete once it has heard from everyone | It hears from east, which holds a write that it forgot | Members hand over their tails |
+| Only the leader's own restart needs reports | A restored voter grants to the deposed leader, which never restarted | A grant counts for reads after reports that follow the grantor's boot |
+| Votes alone keep leases apart | A restored member grants to the old leader and then to the new one | One grant at a time, and a wait after each boot |
+| The name identifies the former leader | An empty cluster of that name proves that nothing is missing | Proof needs the same UUID, and a restored cluster takes a new one |
+| `accept_loss` clears a flag | With a region dark for good, each restart sets it again | The exclusion is replicated |
+
+## Decisions in the code
+
+**Carrying `incomplete` to a follower.** In the model the flag travels with each shard's checkpoint, since a follower must not learn that it
+cleared before it has the merged tail. That would change the replication frames and the idle groups. Instead the leader draws a new
+completion id whenever it becomes complete, followers copy it with the catalog, and a node ignores freshness from before it first saw the id.
+Freshness dates from the requester's send time, so later freshness was vouched for after the merge. This costs nothing per shard. The price is
+that reads report no bound for one round trip after each completion, and a lagging copy until it has reached its next mark.
+
+The flag is set by a commit, which can be late. It is therefore not what makes reads safe: while it is clear, the controller vouches for the
+catalog only as far as its trusted grants reach.
+
+**Reports.** A leader's boot causes up to five rounds, as it sees each member and each member's wait end. Marking every shard for each round
+would rewrite all placements five times, also for a dark member. A request now only raises a number. Shards are marked when the member's
+catalog arrives, and a shard's answer counts if it names the current number. A member that is still waiting hands over at once, so that it
+follows again without delay, and reports again after its wait.
+
+**Detecting a boot.** "The new Raft leader's process has kept running" is not enough: it can lag while the other two are restored. A new leader
+asks all controllers, and it is no boot if a majority has seen an earlier leader since their processes started.
+
+**The first boot.** An empty cluster may replace one that has just granted, so the wait would add 15 s to every new deployment and test. The
+leader remembers the first UUID under each name and waives the wait for it. A cluster joins only through a response, so the leader has
+recorded it by then. Ending the wait early once all members have answered looked safe too, but the model does not cover it, so it was not built.
+
+**Followers that the leader has no seeds for.** They could be promoted without having granted a read lease. The first version refused their
+promotion without `force`, which broke two existing tests and so presumably users. Such a follower now announces its addresses, and becomes a
+member once it has answered there. Only one that the leader cannot reach still needs `force`.
+
+**Switchover.** The leader releases its lease only to a successor that names the fence it has caught up with. Resuming a paused follower
+automatically would have let more calls succeed, but a failed call would then have changed something. It fails at once instead.
+
+## What the simulator found in these rules
+
+| Defect | Fix |
+|---|---|
+| Before the feature level rises no member is recorded, so no grant was trusted and a group never confirmed its catalog | Every grant counts at that level |
+| A rebuilt cluster answered as complete between its join and its first catalog, with the freshness of its own empty one (22 of 200 seeds) | It starts incomplete |
+| A cluster that was promoted directly after its join knew no members, so `accept_loss` neither awaited nor excluded the old leader | A promotion adds former leaders, and all remotes if no catalog has arrived |
+| A successor had missed the rise of the feature level, and later awaited a proof that nobody requested | Epoch records raise the level, and an unproven epoch requests a report |
+| A restored leader still answered, from an earlier epoch, so a manual promotion tried to drain it forever | Only an answer from the current epoch shows a reachable leader |
+| A leader knew of a later epoch that had no member left, and `accept_loss` could not close it | It resigns, and the next epoch is higher |
+
+With random faults alone, the mutants for exclusive grants and for a grantor's boot survived about 360 region seeds each. A directed sequence
+finds both in about 30. The uncapped lease survived two such sequences, because the new Raft leader renewed the third region's grant before that
+region could stand; it needs that region to be cut off for a whole lease first. The unprocessed failover is masked by the completion id, and
+shows only at the first feature level.
