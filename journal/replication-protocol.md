@@ -67,3 +67,10 @@ The rename that installs a rebuilt copy used to run on the replication thread, s
 with a cancellation. It now runs on a worker, in a phase that cannot be cancelled. The old copy neither votes
 nor takes records in that phase, which makes it equivalent to an installation just before any event that
 arrives meanwhile.
+
+## Probes under overload
+
+With 67,200 shards on one node, all active after a restart, answering one probe took over 30 ms. Probes arrive at
+a fixed rate, so they queued, and the followers' staleness reached 141 s. Limiting unanswered probes at the
+receiver would also have limited its keepalives and its pipelining across regions. The source now answers only the
+newest probe at each flush, and spaces its answers by the number of active feeds.

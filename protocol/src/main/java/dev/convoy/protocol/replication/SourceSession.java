@@ -22,6 +22,11 @@ final class SourceSession {
   /** One VOUCH dates many feeds, so a feed this much older than the freshest is left out. */
   private static final long MAX_VOUCH_SPREAD_NANOS = Duration.ofMillis(700).toNanos();
 
+  /**
+   * An answer visits every active feed, so their number sets the least interval between answers.
+   */
+  private static final long ANSWER_INTERVAL_NANOS_PER_FEED = 5_000;
+
   final Sender receiver;
   final String clusterUuid;
   final long receiverId;
@@ -45,6 +50,11 @@ final class SourceSession {
   private long unsentConfirmationNumber;
   private long confirmedNumber;
 
+  /** The send time of the newest unanswered probe. Its answer supersedes those of earlier ones. */
+  private @Nullable Long pendingProbeNanos;
+
+  private long nextAnswerNanos;
+
   private record SentRange(long frameNumber, Feed feed, long end) {}
 
   SourceSession(NodeContext node, Sender receiver, long receiverId, String clusterUuid) {
@@ -54,6 +64,7 @@ final class SourceSession {
     this.clusterUuid = clusterUuid;
     this.id = node.allocateSessionId();
     this.lastFrameNanos = node.host.getNanoTime();
+    this.nextAnswerNanos = lastFrameNanos;
   }
 
   /** Returns a time at which the receiver knew no higher term than that of any open feed. */
@@ -134,6 +145,13 @@ final class SourceSession {
   }
 
   void flush() {
+    if (pendingProbeNanos != null && node.host.getNanoTime() - nextAnswerNanos >= 0) {
+      long probeNanos = pendingProbeNanos;
+      pendingProbeNanos = null;
+      node.runGuarded(() -> answerProbe(probeNanos));
+      nextAnswerNanos =
+          node.host.getNanoTime() + activeFeeds.size() * ANSWER_INTERVAL_NANOS_PER_FEED;
+    }
     serveQueues();
     if (unsentConfirmationNumber > 0) {
       Wire.writeTag(output, Wire.SourceMessage.CONFIRM, 0);
@@ -201,9 +219,8 @@ final class SourceSession {
         node.confirmations.completeRequests();
       }
       case PROBE -> {
-        long probeNanos = input.readLong();
+        pendingProbeNanos = input.readLong();
         confirmedAtNanos = input.readLong();
-        answerProbe(probeNanos);
       }
     }
   }

@@ -84,11 +84,24 @@ class FollowerCreditTest {
     backup.isDiskStalled = false;
     node.isDiskFull = true;
     network.advanceTime(Duration.ofSeconds(30));
-    // The probe that carries the revocation is answered first.
+    // Records that are in flight still arrive.
     assertThat(node.appliedCount * RECORD_BYTES).isLessThan(WINDOW_BYTES * 5 / 4);
 
     node.isDiskFull = false;
     network.advanceTime(Duration.ofSeconds(30));
     assertThat(node.appliedCount).isEqualTo(SHARD_COUNT * RECORDS_PER_SHARD);
+  }
+
+  @Test
+  void sourceAnswersOnlyTheNewestOfItsQueuedProbes() {
+    backup.isDiskStalled = false;
+    network.advanceTime(Duration.ofSeconds(30));
+    leader.sentFrameCount = 0;
+    for (int probe = 0; probe < 50; probe++) {
+      primary.replication.tick();
+      primary.replication.flush();
+    }
+    network.advanceTime(ReplicationNode.TICK_INTERVAL);
+    assertThat(leader.sentFrameCount).isOne();
   }
 }

@@ -62,6 +62,7 @@ final class TestNetwork {
     boolean isDiskStalled;
     boolean isDiskFull;
     int deletedCopyCount;
+    int sentFrameCount;
 
     /** The marks of a copy that is rebuilt, and those of its replacement. */
     HighWaterMarks ownMarks = HighWaterMarks.EMPTY;
@@ -155,6 +156,7 @@ final class TestNetwork {
           yield null;
         }
         case "send" -> {
+          sentFrameCount++;
           var sender = new Sender(name, name, (boolean) arguments[1], FollowScope.UNLIMITED);
           ReplicationNode receiver = nodes.get((String) arguments[0]).replication;
           yield deliveries.add(() -> receiver.onFrame(sender, (byte[]) arguments[2]));
