@@ -46,6 +46,11 @@ public final class TimeRanges {
     return listRanges(inner).stream().allMatch(range -> containsRange(outer, range));
   }
 
+  public static boolean intersects(TimeRangeSet first, TimeRangeSet second) {
+    return listRanges(first).stream().anyMatch(range -> contains(second, range.start))
+        || listRanges(second).stream().anyMatch(range -> contains(first, range.start));
+  }
+
   /** Returns a summary of both sets. It keeps the center of {@code first}, unless that is empty. */
   public static TimeRangeSet mergeSets(TimeRangeSet first, TimeRangeSet second) {
     List<Range> ranges = listRanges(first);

@@ -5,6 +5,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.VersionVector;
@@ -128,6 +129,10 @@ public final class CatalogAdoption {
       ShardPlacement shard = transaction.getShard(shardId);
       int position = TailSources.findSource(shard, member);
       if (source.indices().containsKey(shard.getKey().getIndexUuid())) {
+        IndexInfo index = transaction.getIndex(shardId.indexUuid());
+        if (addsSources && !index.getStream().isEmpty() && !index.getMayHaveDuplicates()) {
+          transaction.putIndex(index.toBuilder().setMayHaveDuplicates(true).build());
+        }
         if (position < 0 && addsSources) {
           transaction.putShard(
               shard.toBuilder().addAllTailSources(TailSources.create(List.of(member))));

@@ -105,7 +105,12 @@ public final class RoleChanges {
             index.hasFollow() ? change.getIncompleteClustersList() : List.of());
     // An earlier leader may have imported a tail without removing its duplicates.
     List<String> localSource =
-        index.getIncomplete() || index.getLossAccepted() ? List.of(cluster.getName()) : List.of();
+        index.getIncomplete() || index.getMayHaveDuplicates()
+            ? List.of(cluster.getName())
+            : List.of();
+    if (!index.getStream().isEmpty() && cluster.getFailover().getUnadoptedClustersCount() > 0) {
+      updated.setMayHaveDuplicates(true);
+    }
     TailSources.setIncomplete(updated, Lists.computeUnion(formerLeaders, localSource));
     Following.changeRole(
         transaction,

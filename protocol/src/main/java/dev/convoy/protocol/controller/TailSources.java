@@ -70,7 +70,7 @@ public final class TailSources {
                   shard.getTailSources(position).toBuilder()
                       .setRecoveryStart(report.getRecoveryStart())));
       IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
-      if (index.getLossAccepted()) {
+      if (index.getMayHaveDuplicates()) {
         // Reads can see both copies of a retried create until the recovery ends.
         List<String> clusters =
             Lists.computeUnion(index.getIncompleteClustersList(), List.of(report.getCluster()));
@@ -119,7 +119,7 @@ public final class TailSources {
       setIncomplete(updated, Lists.copyWithout(updated.getIncompleteClustersList(), cluster));
     }
     if (shards.stream().allMatch(other -> other.getTailSourcesCount() == 0)) {
-      updated.clearLossAccepted();
+      updated.clearMayHaveDuplicates();
     }
     transaction.putIndex(updated.build());
     IndexMerges.onTailRecovered(transaction, shard.getKey());
@@ -145,7 +145,7 @@ public final class TailSources {
     for (IndexInfo index : transaction.getState().indices().values()) {
       if (index.getIncomplete()) {
         transaction.putIndex(
-            setIncomplete(index.toBuilder(), List.of()).setLossAccepted(true).build());
+            setIncomplete(index.toBuilder(), List.of()).setMayHaveDuplicates(true).build());
         for (ShardPlacement shard : transaction.listShards(index)) {
           transaction.putShard(scheduleDuplicateRemoval(transaction, shard));
         }

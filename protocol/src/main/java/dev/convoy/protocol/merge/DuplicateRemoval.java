@@ -2,12 +2,14 @@ package dev.convoy.protocol.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.RecordSnapshot;
@@ -84,7 +86,7 @@ final class DuplicateRemoval {
 
   /**
    * Without a recovery start, an earlier leader may have merged a tail and left its duplicates.
-   * Tails lie in the generations around a change of leader.
+   * Their other copies are in a generation that another earlier leader created.
    */
   private boolean mayHoldTail(ClusterState state) {
     IndexInfo index = task.getIndex(state);
@@ -92,8 +94,20 @@ final class DuplicateRemoval {
         || EventCopy.listOtherGenerations(state, index).stream()
             .anyMatch(
                 other ->
-                    other.getOrigin().getEpoch() != index.getOrigin().getEpoch()
-                        && RetryWindow.areCheckedById(state, index, other));
+                    other.getOrigin().getEpoch() != task.epoch()
+                        && !getOriginBranch(other).equals(getOriginBranch(index))
+                        && mayShareEvents(state, index, other));
+  }
+
+  private static Branch getOriginBranch(IndexInfo index) {
+    return new Branch(index.getOrigin().getEpoch(), index.getOrigin().getIncarnation());
+  }
+
+  private static boolean mayShareEvents(ClusterState state, IndexInfo first, IndexInfo second) {
+    return !RetryWindow.isFinished(first)
+        || !RetryWindow.isFinished(second)
+        || TimeRanges.intersects(first.getTimeRanges(), second.getTimeRanges())
+        || RetryWindow.areCheckedById(state, first, second);
   }
 
   private List<DocumentRecord> listClientEvents(ShardContents contents, RecordBatch page)

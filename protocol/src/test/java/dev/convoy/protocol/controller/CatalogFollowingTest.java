@@ -264,10 +264,10 @@ class CatalogFollowingTest {
         .map(RemoteShard::getCluster)
         .containsExactly("home", "west", "east");
     for (String source : List.of("east", "home", "west", "east")) {
-      assertThat(east.getIndex(index).getLossAccepted()).isTrue();
+      assertThat(east.getIndex(index).getMayHaveDuplicates()).isTrue();
       east.report(east.getShard(index), ShardReport.newBuilder().setTailRecovered(source));
     }
-    assertThat(east.getIndex(index).getLossAccepted()).isFalse();
+    assertThat(east.getIndex(index).getMayHaveDuplicates()).isFalse();
   }
 
   @Test

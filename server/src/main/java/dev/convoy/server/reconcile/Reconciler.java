@@ -6,6 +6,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ForkRequest;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
@@ -17,6 +18,7 @@ import dev.convoy.protocol.merge.Rollback;
 import dev.convoy.protocol.merge.TailExport;
 import dev.convoy.protocol.merge.TailRecovery;
 import dev.convoy.protocol.merge.TailTask;
+import dev.convoy.protocol.replication.CopyFailurePolicy;
 import dev.convoy.server.copy.Corruption;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
@@ -183,7 +185,10 @@ public final class Reconciler implements Closeable {
       }
       copy.reportFailure(failure);
       // With several voters this copy is discarded, and another one answers the retry.
-      if (Corruption.isCauseOf(failure) && getPlacement(shardId).getVotersCount() == 1) {
+      IndexInfo index = node.metadata().getState().indices().get(shardId.indexUuid());
+      if (Corruption.isCauseOf(failure)
+          && index != null
+          && CopyFailurePolicy.isOnlyCopy(getPlacement(shardId), index, nodeName)) {
         return TailResponse.newBuilder().setCorruption(failure.toString()).build();
       }
       throw failure;
