@@ -22,6 +22,8 @@ import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.model.proto.TimeRangeSet;
+import dev.convoy.protocol.controller.Generations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,8 +75,8 @@ final class DuplicateRemoval {
         checkedEnd = page.end();
       } else if (!FeatureLevel.BRANCHES.isActive(host.getState().cluster())) {
         throw TailImport.createUpgradeError();
-      } else if (source.hasRecoveryStart() && fencedEnd < page.end()) {
-        fenceCreates(end, repeat);
+      } else if (fencedEnd < page.end()) {
+        widenAndFence(contents, end, repeat);
         return;
       } else {
         findDuplicates(events, page.end(), repeat);
@@ -121,8 +123,33 @@ final class DuplicateRemoval {
     }
   }
 
+  /** The ranges that an earlier leader recorded lack a tail that this cluster held itself. */
+  private void widenAndFence(ShardContents contents, long end, MergeHost.Continuation next)
+      throws IOException {
+    var builder = new TimeRanges.Builder();
+    for (long seqNo = checkedEnd; seqNo < end; ) {
+      RecordBatch page = contents.readPage(seqNo, TailExport.DECODED_PAGE_BYTES).batch();
+      listClientEvents(contents, page)
+          .forEach(record -> builder.add(record.origins().event().timestampMillis()));
+      seqNo = page.end();
+    }
+    TimeRangeSet ranges = builder.build();
+    IndexInfo index = task.getIndex(host.getState());
+    if (index.getFinishedShardsList().contains(task.shardId().shard())
+        && !TimeRanges.covers(index.getTimeRanges(), ranges)) {
+      host.submitCommand(
+          Generations.createWideningCommand(index.getUuid(), ranges),
+          () -> fenceCreates(end, next));
+    } else if (source.hasRecoveryStart()) {
+      fenceCreates(end, next);
+    } else {
+      fencedEnd = end;
+      next.run();
+    }
+  }
+
   /**
-   * A create that checked this shard before the tail arrived may still be on its way to the write
+   * * A create that checked this shard before the tail arrived may still be on its way to the write
    * index. After a rollover it is either visible there, or refused and checked again.
    */
   private void fenceCreates(long end, MergeHost.Continuation next) {

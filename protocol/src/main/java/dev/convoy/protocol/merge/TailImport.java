@@ -48,8 +48,8 @@ final class TailImport {
         "the tail is kept until every node of every cluster is upgraded");
   }
 
-  /** Continues where an earlier attempt failed. {@code next} receives the holder's lineage. */
-  void importTail(MergeHost.Callback<LogLineage> next) throws IOException {
+  /** Continues where an earlier attempt failed. */
+  void importTail(MergeHost.Continuation next) throws IOException {
     ClusterState state = host.getState();
     TailRequest.Mode mode = selectMode(state);
     request
@@ -84,14 +84,13 @@ final class TailImport {
             && task.getIndex(host.getState()).getMergedInto() == 0);
   }
 
-  private void importPage(TailResponse page, MergeHost.Callback<LogLineage> next)
-      throws IOException {
+  private void importPage(TailResponse page, MergeHost.Continuation next) throws IOException {
     holder = LogLineage.parse(page.getLineage().toByteArray());
     MergeHost.Continuation fetchNext = () -> importTail(next);
     long holderIncarnation = findHolderIncarnation();
     if (!page.getCorruption().isEmpty()) {
       checkLossAccepted(page.getCorruption());
-      next.accept(holder);
+      next.run();
     } else if (!hasPrefix(page.getFork())) {
       searchFork(0, page.getFork().getEnd(), fetchNext);
     } else if (holderIncarnation > host.getState().cluster().getIncarnation()) {
@@ -103,18 +102,19 @@ final class TailImport {
       prepareCatalog(page, () -> fastForward(page, fetchNext));
     } else if (page.hasMarks()) {
       prepareCatalog(page, () -> joinPage(page, next));
+    } else if (hasOwnTail()) {
+      prepareCatalog(page, () -> finishPage(page, next));
     } else {
       finishPage(page, next);
     }
   }
 
-  private void finishPage(TailResponse page, MergeHost.Callback<LogLineage> next)
-      throws IOException {
+  private void finishPage(TailResponse page, MergeHost.Continuation next) throws IOException {
     if (page.getHasMore()) {
       request.setScannedEnd(page.getScannedEnd()).setScannedDigest(page.getScannedDigest());
       importTail(next);
     } else {
-      next.accept(holder);
+      next.run();
     }
   }
 
@@ -147,7 +147,7 @@ final class TailImport {
         });
   }
 
-  private void joinPage(TailResponse page, MergeHost.Callback<LogLineage> next) throws IOException {
+  private void joinPage(TailResponse page, MergeHost.Continuation next) throws IOException {
     List<DocumentRecord> records =
         page.getDocumentsList().stream().map(DocumentRecord::fromMessage).toList();
     records.stream()
@@ -193,7 +193,8 @@ final class TailImport {
       var start =
           RemoteShard.newBuilder()
               .setCluster(task.cluster())
-              .setRecoveryStart(openPrimary().getLineage().getEnd());
+              .setRecoveryStart(
+                  hasOwnTail() ? page.getFork().getEnd() : openPrimary().getLineage().getEnd());
       host.submitCommand(
           task.createReport(ShardReport.newBuilder().setTailRecoveryStarted(start)),
           () -> prepareCatalog(page, next));
@@ -203,6 +204,31 @@ final class TailImport {
     } else {
       next.run();
     }
+  }
+
+  /** Returns the epochs of which this shard has operations that the holder lacks. */
+  List<Long> listLackingEpochs() throws IOException {
+    if (task.isFromOtherIndex() || request.getMode() == TailRequest.Mode.FAST_FORWARD) {
+      return List.of();
+    }
+    HighWaterMarks holderMarks = holder.getMarks();
+    return openPrimary().getLineage().getMarks().getEnds().entrySet().stream()
+        .filter(mark -> holderMarks.getEnd(mark.getKey()) < mark.getValue())
+        .map(mark -> mark.getKey().epoch())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns whether the holder led without earlier operations that this log has. Their events may
+   * then be stored twice, although nothing is imported.
+   */
+  private boolean hasOwnTail() throws IOException {
+    long firstLackingEpoch =
+        listLackingEpochs().stream().filter(epoch -> epoch > 0).findFirst().orElse(task.epoch());
+    return host.getState().cluster().getLeadership().getEpochsList().stream()
+        .filter(record -> record.getLeader().equals(task.cluster()))
+        .anyMatch(record -> record.getEpoch() >= firstLackingEpoch);
   }
 
   /** Bisects by digest for the end of the shared prefix, from {@code low} to below {@code high}. */

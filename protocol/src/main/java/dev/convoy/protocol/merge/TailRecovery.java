@@ -1,12 +1,10 @@
 package dev.convoy.protocol.merge;
 
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardReport;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link TailTask} and reports it, which releases the holder to follow. */
@@ -31,10 +29,12 @@ public final class TailRecovery {
       return;
     }
     tailImport.importTail(
-        holder -> {
+        () -> {
           ClusterState state = host.getState();
           if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
-            report.addAllLackingEpochs(listLackingEpochs(holder.getMarks()));
+            // A holder that led one of these epochs was restored, so it cannot prove that epoch's
+            // end.
+            report.addAllLackingEpochs(tailImport.listLackingEpochs());
             submitReport.run();
           } else if (task.getSource(state).hasRecoveryStart()) {
             // A controller of the first release would not schedule the removal.
@@ -51,16 +51,5 @@ public final class TailRecovery {
       duplicateRemoval = new DuplicateRemoval(host, task, source);
     }
     duplicateRemoval.removeDuplicates(next);
-  }
-
-  /** A holder that led one of these epochs was restored, so it cannot prove that epoch's end. */
-  private List<Long> listLackingEpochs(HighWaterMarks holderMarks) throws IOException {
-    HighWaterMarks ownMarks = host.openPrimary(task.shardId(), task.term()).getLineage().getMarks();
-    return ownMarks.getEnds().entrySet().stream()
-        .filter(
-            mark -> !task.isFromOtherIndex() && holderMarks.getEnd(mark.getKey()) < mark.getValue())
-        .map(mark -> mark.getKey().epoch())
-        .distinct()
-        .toList();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.merge.ShardContents;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the steps of a merge on the calling thread, which blocks for each. Not thread-safe. */
 final class BlockingMergeHost implements MergeHost {
   private final NodeServices node;
+  private boolean holdsPermit;
   private @Nullable Continuation nextStep;
 
   BlockingMergeHost(NodeServices node) {
@@ -36,9 +38,24 @@ final class BlockingMergeHost implements MergeHost {
 
   /** Runs an attempt to its end, or throws its failure. */
   void runAttempt(Continuation firstStep) throws IOException {
-    for (Continuation step = firstStep; step != null; step = nextStep) {
-      nextStep = null;
-      step.run();
+    try {
+      for (Continuation step = firstStep; step != null; step = nextStep) {
+        nextStep = null;
+        step.run();
+      }
+    } finally {
+      if (holdsPermit) {
+        holdsPermit = false;
+        node.pagePermits().release();
+      }
+    }
+  }
+
+  /** Waits until the current attempt may hold pages of documents in memory. */
+  void acquirePagePermit() {
+    if (!holdsPermit) {
+      node.pagePermits().acquireUninterruptibly();
+      holdsPermit = true;
     }
   }
 
@@ -83,8 +100,7 @@ final class BlockingMergeHost implements MergeHost {
 
   @Override
   public void fetchTail(String address, TailRequest request, Callback<TailResponse> next) {
-    byte[] response = Blocking.sendRequest(node.transport(), address, Action.TAIL_FETCH, request);
-    nextStep = () -> next.accept(ResponseCompression.parseTail(response));
+    nextStep = () -> next.accept(fetchPage(address, request));
   }
 
   @Override
@@ -104,6 +120,27 @@ final class BlockingMergeHost implements MergeHost {
   public void recordConflicts(List<Conflict> conflicts, Continuation next) {
     node.conflicts().recordConflicts(conflicts);
     nextStep = next;
+  }
+
+  /** Most holders have no tail, which a request for the fork shows without a permit. */
+  private TailResponse fetchPage(String address, TailRequest request) throws IOException {
+    if (!holdsPermit) {
+      TailResponse probe = sendTailRequest(address, request.toBuilder().setForkOnly(true).build());
+      boolean isComplete =
+          request.getMode() != TailRequest.Mode.FAST_FORWARD
+              && probe.getFork().getEnd()
+                  == LogLineage.parse(probe.getLineage().toByteArray()).getEnd();
+      if (isComplete) {
+        return probe;
+      }
+      acquirePagePermit();
+    }
+    return sendTailRequest(address, request);
+  }
+
+  private TailResponse sendTailRequest(String address, TailRequest request) throws IOException {
+    return ResponseCompression.parseTail(
+        Blocking.sendRequest(node.transport(), address, Action.TAIL_FETCH, request));
   }
 
   private LocalCopy getPrimary(ShardId shardId, long term) {

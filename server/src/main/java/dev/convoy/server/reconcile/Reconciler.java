@@ -7,7 +7,6 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.ShardPlacement;
@@ -16,8 +15,6 @@ import dev.convoy.model.proto.TailResponse;
 import dev.convoy.protocol.merge.RecordLookup;
 import dev.convoy.protocol.merge.Rollback;
 import dev.convoy.protocol.merge.TailExport;
-import dev.convoy.protocol.merge.TailRecovery;
-import dev.convoy.protocol.merge.TailTask;
 import dev.convoy.protocol.replication.CopyFailurePolicy;
 import dev.convoy.server.copy.Corruption;
 import dev.convoy.server.copy.ShardService;
@@ -32,28 +29,15 @@ import dev.convoy.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
-/**
- * Runs a {@link TailRecovery} for every tail source of this node's primaries, and answers those of
- * other nodes. The placement is the only record of pending work, so every failure is just retried.
- */
+/** Starts this node's merges and the erasure of conflicts, and answers those of other nodes. */
 public final class Reconciler implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
-  private static final int MAX_CONCURRENT_RECOVERIES = 64;
-  private static final long INITIAL_BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
-  private static final int MAX_BACKOFF_DOUBLINGS = 7;
-  private static final int ATTEMPTS_PER_WARNING = 16;
+  private static final int MAX_PAGES_IN_MEMORY = 64;
 
   private static final long ERASURE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -64,13 +48,11 @@ public final class Reconciler implements Closeable {
 
   private final String nodeName;
   private final NodeServices node;
-  private final Executor executor;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_RECOVERIES, true);
-  private final Set<ShardId> runningShards = new HashSet<>();
+  private final RecoveryScheduler scheduler;
   private volatile boolean isClosed;
 
-  private Reconciler(String nodeName, NodeServices node, Executor executor) {
-    this.executor = executor;
+  private Reconciler(String nodeName, NodeServices node, NodeExecutors executors) {
+    this.scheduler = new RecoveryScheduler(nodeName, node, executors);
     this.nodeName = nodeName;
     this.node = node;
   }
@@ -85,9 +67,12 @@ public final class Reconciler implements Closeable {
       MonitorRegistry monitor) {
     var node =
         new NodeServices(
-            metadata, shards, transport, new ConflictStream(metadata, coordinator, monitor));
-    var reconciler =
-        new Reconciler(nodeName, node, executors.createVirtualThreadExecutor("reconcile"));
+            metadata,
+            shards,
+            transport,
+            new ConflictStream(metadata, coordinator, monitor),
+            new Semaphore(MAX_PAGES_IN_MEMORY, true));
+    var reconciler = new Reconciler(nodeName, node, executors);
     reconciler.registerHandler(
         Action.TAIL_FETCH,
         (_, bytes) -> reconciler.answerTailRequest(TailRequest.parseFrom(bytes)));
@@ -97,28 +82,17 @@ public final class Reconciler implements Closeable {
     reconciler.registerHandler(
         Action.RECORD_LOOKUP,
         (_, bytes) -> reconciler.answerRecordRequest(RecordRequest.parseFrom(bytes)));
-    reconciler.executor.execute(reconciler::eraseConflicts);
-    metadata.addListener(reconciler::onStateChanged);
+    executors.createVirtualThreadExecutor("conflict-erasure").execute(reconciler::eraseConflicts);
+    metadata.addListener(reconciler.scheduler::onStateChanged);
     ClusterState state = metadata.getState();
-    reconciler.onStateChanged(state, state.toSnapshot());
+    reconciler.scheduler.onStateChanged(state, state.toSnapshot());
     return reconciler;
   }
 
-  /** Threads end after their current attempt. An interrupt would close the index's files. */
   @Override
   public void close() {
     isClosed = true;
-  }
-
-  private synchronized void onStateChanged(ClusterState state, MetadataDelta delta) {
-    for (ShardPlacement placement : delta.getShardsList()) {
-      ShardId shardId = ShardId.fromKey(placement.getKey());
-      if (placement.getTailSourcesCount() > 0
-          && !listTasks(state, shardId).isEmpty()
-          && runningShards.add(shardId)) {
-        executor.execute(() -> recoverShard(shardId));
-      }
-    }
+    scheduler.close();
   }
 
   private void eraseConflicts() {
@@ -134,43 +108,6 @@ public final class Reconciler implements Closeable {
       LockSupport.parkNanos(
           Math.clamp(pauseNanos, ERASURE_INTERVAL_NANOS, MAX_ERASURE_INTERVAL_NANOS));
     }
-  }
-
-  private void recoverShard(ShardId shardId) {
-    var host = new BlockingMergeHost(node);
-    Map<TailTask, TailRecovery> recoveries = new HashMap<>();
-    List<TailTask> tasks = listTasksOrStop(shardId);
-    for (int attempt = 1; !tasks.isEmpty(); attempt++) {
-      recoveries.keySet().retainAll(tasks);
-      for (TailTask task : tasks) {
-        permits.acquireUninterruptibly();
-        try {
-          TailRecovery recovery =
-              recoveries.computeIfAbsent(task, _ -> new TailRecovery(host, task));
-          host.runAttempt(() -> recovery.startAttempt(() -> {}));
-        } catch (IOException | RuntimeException failure) {
-          LOGGER
-              .atLevel(attempt % ATTEMPTS_PER_WARNING == 0 ? Level.WARN : Level.DEBUG)
-              .log("attempt {} of tail recovery {} failed: {}", attempt, task, failure.toString());
-        } finally {
-          permits.release();
-        }
-      }
-      LockSupport.parkNanos(INITIAL_BACKOFF_NANOS << Math.min(attempt, MAX_BACKOFF_DOUBLINGS));
-      tasks = listTasksOrStop(shardId);
-    }
-  }
-
-  private synchronized List<TailTask> listTasksOrStop(ShardId shardId) {
-    List<TailTask> tasks = listTasks(node.metadata().getState(), shardId);
-    if (tasks.isEmpty()) {
-      runningShards.remove(shardId);
-    }
-    return tasks;
-  }
-
-  private List<TailTask> listTasks(ClusterState state, ShardId shardId) {
-    return isClosed ? List.of() : TailTask.listTasks(state, shardId, nodeName);
   }
 
   private TailResponse answerTailRequest(TailRequest request) throws IOException {
