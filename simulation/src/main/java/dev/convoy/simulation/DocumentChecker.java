@@ -13,6 +13,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.merge.Conflict;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,11 +36,13 @@ final class DocumentChecker {
 
   final Set<Conflict> conflicts = new LinkedHashSet<>();
 
+  private final Map<String, Map<History, ShardId>> streamRecordsById = new HashMap<>();
   private final Set<String> rejectedIds = new HashSet<>();
   private final Map<Key, List<Write>> writesByKey = new LinkedHashMap<>();
 
   /** A client's operation. {@code content} is its flat source or partial document. */
-  record Operation(WriteItem.Type type, String id, Origin origin, JsonNode content) {}
+  record Operation(
+      WriteItem.Type type, String id, Origin origin, JsonNode content, boolean precedesJoin) {}
 
   /** {@code target} is the name of a stream or a plain index. */
   private record Key(String target, String id) {}
@@ -58,6 +61,15 @@ final class DocumentChecker {
 
   void recordLogged(ShardId shardId, IndexInfo index, History log, List<Operation> operations) {
     String target = index.getStream().isEmpty() ? index.getName() : index.getStream();
+    if (!index.getStream().isEmpty()) {
+      log.changes
+          .keySet()
+          .forEach(
+              id ->
+                  streamRecordsById
+                      .computeIfAbsent(id, _ -> new LinkedHashMap<>(2))
+                      .put(log, shardId));
+    }
     for (Operation operation : operations) {
       writesByKey
           .computeIfAbsent(new Key(target, operation.id), _ -> new ArrayList<>())
@@ -73,17 +85,17 @@ final class DocumentChecker {
   }
 
   /** Requires a duplicate's counterpart in another generation to be in two regions. */
-  void checkRemoval(ShardId shardId, IndexInfo index, String id) {
-    List<Write> writes = writesByKey.get(new Key(index.getStream(), id));
+  void checkRemoval(ShardId shardId, String id) {
+    List<String> regions =
+        requireNonNull(streamRecordsById.get(id)).entrySet().stream()
+            .filter(record -> !record.getValue().equals(shardId))
+            .flatMap(record -> record.getKey().committedRegions.stream())
+            .distinct()
+            .toList();
     Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
-        writes == null
-            || writes.stream()
-                .anyMatch(
-                    write ->
-                        !write.shardId.equals(shardId) && write.log.committedRegions.size() > 1),
+        regions.size() > 1,
         () ->
-            "%s removes id %s, whose other copies are in one region: %s"
-                .formatted(shardId, id, writes));
+            "%s removes id %s, whose other copies are only in %s".formatted(shardId, id, regions));
   }
 
   /** Call it once all copies are equal. {@code contents} returns a shard of {@code state}. */
@@ -127,6 +139,12 @@ final class DocumentChecker {
     // ACKNOWLEDGED_WRITES_SURVIVE requires the marks to cover each write that some disk still
     // holds.
     Predicate<Write> isCovered = write -> contents.apply(write.shardId).containsWrites(write.log);
+    // A joiner's tombstone has no effect, unless the joiner's own index becomes the visible one.
+    List<Write> joinerWrites =
+        writes.stream().filter(write -> write.operation.precedesJoin).toList();
+    if (!joinerWrites.isEmpty() && joinerWrites.getLast().isDelete()) {
+      isCovered = isCovered.and(write -> !write.operation.precedesJoin);
+    }
     Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
         expected.contains(actual),

@@ -45,9 +45,7 @@ final class Exemptions {
   void recordAcknowledged(SimulatedCopy copy, History history) {
     var write = new Write(copy.shardId, history, copy.node.machine.region);
     writes.add(write);
-    if (world.predatesJoin(copy.getIndex())
-        && !(world.hasJoined(copy.node.getState().cluster())
-            && Leadership.isLeader(copy.node.getState().cluster()))) {
+    if (precedesJoin(copy)) {
       world.countEvent("writes before a join");
       waivedWrites.add(history);
     }
@@ -55,6 +53,13 @@ final class Exemptions {
       forcedWrites.add(history);
     }
     world.regions.forEach(region -> waiveExcludedWrites(region, List.of(write)));
+  }
+
+  /** Returns whether {@code copy} takes writes before its cluster has joined the others. */
+  boolean precedesJoin(SimulatedCopy copy) {
+    ClusterInfo cluster = copy.node.getState().cluster();
+    return world.predatesJoin(copy.getIndex())
+        && !(world.hasJoined(cluster) && Leadership.isLeader(cluster));
   }
 
   void recordCommit(Region region, ClusterInfo before, ClusterInfo after) {

@@ -221,11 +221,7 @@ final class HistoryChecker {
   }
 
   private void recordCommitted(SimulatedCopy copy, History history) {
-    // A region may have received the earlier records in a stored commit.
-    History prefix = history;
-    while (prefix.getEnd() > 0 && prefix.committedRegions.add(copy.node.machine.region.name)) {
-      prefix = prefix.getParent();
-    }
+    history.committedRegions.add(copy.node.machine.region.name);
     copy.node.machine.region.committedMarks.merge(
         copy.shardId, history.marks, HighWaterMarks::union);
     if (history.branch.epoch() < writableEpoch && !isCommitted(copy.shardId, history)) {

@@ -42,6 +42,7 @@ final class SimulatedRecord implements MergeWriter {
   private final IndexInfo index;
   private final History log;
   private final Branch branch;
+  private final boolean precedesJoin;
   private final List<DocumentChecker.Operation> operations = new ArrayList<>();
   private List<History> unchangedRecords = List.of();
   private int operationCount;
@@ -52,6 +53,7 @@ final class SimulatedRecord implements MergeWriter {
     world = copy.node.world;
     shardId = copy.shardId;
     index = copy.getIndex();
+    precedesJoin = world.exemptions.precedesJoin(copy);
     mapping = SimulatedMappings.parseTypes(index);
     mapping.putAll(log.mapping);
   }
@@ -136,7 +138,7 @@ final class SimulatedRecord implements MergeWriter {
     checkMapping(record);
     world.countEvent(record.origins().isRemoved() ? "removed duplicates" : "joined records");
     if (record.origins().isRemoved()) {
-      world.documents.checkRemoval(shardId, index, record.id());
+      world.documents.checkRemoval(shardId, record.id());
     }
     changes.put(record.id(), record);
     operationCount++;
@@ -195,6 +197,6 @@ final class SimulatedRecord implements MergeWriter {
         };
     changes.put(
         current.id(), new DocumentRecord(current.id(), origins, current.version() + 1, source));
-    operations.add(new DocumentChecker.Operation(type, current.id(), origin, json));
+    operations.add(new DocumentChecker.Operation(type, current.id(), origin, json, precedesJoin));
   }
 }

@@ -160,6 +160,12 @@ final class DuplicateRemoval {
         () -> {
           ClusterState state = host.getState();
           StreamInfo stream = EventCopy.getStream(state, task.getIndex(state));
+          if (stream.getIndexUuidsCount() == 0) {
+            // The stream is being deleted, so it takes no creates.
+            fencedEnd = end;
+            next.run();
+            return;
+          }
           var rollover =
               Rollover.newBuilder()
                   .setStream(stream.getName())
