@@ -1,5 +1,7 @@
 # Recovering acknowledged tails after a region failover
 
+This entry records the first release. [Merging by origin](merge-by-origin.md) replaced its re-applied operations and content comparison.
+
 ## Problem
 
 A promoted follower can lack operations that the old leader acknowledged. The old leader holds them, the other follower

@@ -9,6 +9,7 @@ import dev.convoy.system.history.History.Fingerprint;
 import dev.convoy.system.history.History.Increment;
 import dev.convoy.system.history.History.Outcome;
 import dev.convoy.system.history.History.PagedRead;
+import dev.convoy.system.history.History.Position;
 import dev.convoy.system.history.History.Read;
 import dev.convoy.system.history.History.StreamSample;
 import dev.convoy.system.history.History.Write;
@@ -99,9 +100,18 @@ public final class HistoryChecker {
   private void checkWriteSurvived(Write write) {
     Document stored = storedEvents.get(write.event().number());
     if (stored == null
-        || (write.position() != null && !write.position().equals(stored.position()))) {
+        || (write.position() != null && !isSameDocument(write.position(), stored.position()))) {
       violations.add(Promise.ACKNOWLEDGED_WRITES_SURVIVE, write + " is stored as " + stored);
     }
+  }
+
+  /** A join after a region failover logs a document again, later in the same index. */
+  private boolean isSameDocument(Position acknowledged, Position stored) {
+    return acknowledged.equals(stored)
+        || (leaderChanged
+            && acknowledged.index().equals(stored.index())
+            && acknowledged.id().equals(stored.id())
+            && acknowledged.seqNo() < stored.seqNo());
   }
 
   private void checkRead(Read read) {
