@@ -46,4 +46,11 @@ class LifecycleMutationTest extends MutationTestCase {
             "generation = state.version();",
             "generation = 0;"));
   }
+
+  @Override
+  boolean isSafetyViolation(String failure) {
+    return failure != null
+        && (failure.startsWith(Invariant.NO_EARLY_DELETION.name())
+            || failure.startsWith(Invariant.REACHABLE_OBJECTS_STAY.name()));
+  }
 }

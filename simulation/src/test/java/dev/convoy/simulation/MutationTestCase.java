@@ -64,7 +64,8 @@ abstract class MutationTestCase {
     }
   }
 
-  private static boolean isSafetyViolation(String failure) {
+  /** A subclass may accept only the invariants that its rules protect. */
+  boolean isSafetyViolation(String failure) {
     return failure != null
         && !failure.startsWith(Invariant.LIVENESS.name())
         && !failure.startsWith(Invariant.NO_EXCEPTION.name());
