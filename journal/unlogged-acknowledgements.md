@@ -21,3 +21,5 @@ Requests are numbered per node, and a voter echoes the highest number, so one ex
 request of every shard. The echo follows the voter's UNSUBSCRIBE on the same session, which is what fences a deposed primary.
 The simulator checks each confirmed end against the acknowledgements before the request, and catches a mutant that accepts an
 earlier echo.
+
+No-op updates have since become logged operations for another reason: see [merging by origin](merge-by-origin.md).

@@ -30,7 +30,7 @@ class TailBytesBenchmark {
   private final Workload workload = Workload.createFreight(1, 1, 1000);
   private int eventCount;
 
-  /** Without a write on the new leader the tail is fast-forwarded; otherwise it is re-applied. */
+  /** Without a write on the new leader the tail is fast-forwarded; otherwise it is joined. */
   @ParameterizedTest
   @ValueSource(ints = {0, BULK_EVENT_COUNT, TAIL_EVENT_COUNT})
   void recoverTail(int newLeaderEventCount) {
