@@ -11,8 +11,11 @@ import dev.convoy.simulation.Network.Effect;
 import dev.convoy.simulation.Scenario.Fault;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Injects a scenario's faults at random times. Faults overlap, and each ends after a random time.
@@ -182,6 +185,7 @@ final class FaultInjector {
       }
       case REGION_PARTITION -> regionFaults.partitionRegions();
       case SPLIT_CONTROLLERS -> regionFaults.splitControllers();
+      case STALLED_COMMITS -> stallCommits(world.findLeader());
       case REGION_RESTART -> regionFaults.restart(region, durationNanos);
       case REGION_BACKUP -> regionFaults.backUp(region);
       case REGION_RESTORE -> regionFaults.restore(region, durationNanos);
@@ -208,6 +212,23 @@ final class FaultInjector {
         host -> host.region.equals(name),
         host -> !host.region.equals(name) && !host.region.equals(reachable),
         outageNanos);
+  }
+
+  /** The region's pending writes commit after it was replaced, and before it hears of that. */
+  private void stallCommits(Region region) {
+    Set<Host> nodes =
+        region.machines.stream().map(machine -> machine.host).collect(Collectors.toSet());
+    BiPredicate<Host, Host> internalLinks =
+        (source, destination) -> nodes.contains(source) && nodes.contains(destination);
+    BiPredicate<Host, Host> externalLinks =
+        (source, destination) ->
+            source.region.equals(region.name) != destination.region.equals(region.name);
+    scheduleRepair(
+        20 * SECOND,
+        world.network.addDisruption(new Disruption(internalLinks, Network.Effect.DROP, 1)));
+    scheduleRepair(
+        23 * SECOND,
+        world.network.addDisruption(new Disruption(externalLinks, Network.Effect.DROP, 1)));
   }
 
   private void crashMachine(Machine machine, long durationNanos) {

@@ -15,10 +15,12 @@ import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.protocol.write.WriteAccess;
 import dev.convoy.protocol.write.WriteHost;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -92,13 +94,26 @@ final class SimulatedBulk implements WriteHost {
       Duration timeout,
       Consumer<List<ShardWriteResponse>> callback) {
     Machine machine = world.getMachine(primary.getTransportAddress());
+    Scheduler scheduler = world.scheduler;
+    var answer = new CompletableFuture<List<ShardWriteResponse>>();
+    var _ = answer.thenAccept(responses -> node.loop.schedule(0, () -> callback.accept(responses)));
     Consumer<List<ShardWriteResponse>> responder =
-        responses ->
-            world.network.send(machine.host, node.loop, runOnce(() -> callback.accept(responses)));
-    world.network.send(
-        node.machine.host,
-        machine.host,
-        runOnce(() -> machine.execute(remote -> submitWrites(remote, writes, responder))));
+        responses -> world.network.send(machine.host, node.loop, () -> answer.complete(responses));
+    boolean isDisturbed = world.faultsStarted && scheduler.sampleBoolean(0.1);
+    if (isDisturbed && scheduler.random.nextBoolean()) {
+      // The connection breaks.
+      node.loop.schedule(
+          Scheduler.MILLISECOND,
+          () ->
+              answer.complete(
+                  Collections.nCopies(writes.size(), new ShardWriteResponse.Retry(true))));
+    }
+    // A request that waits for a worker can be overtaken by its retry.
+    long queueNanos =
+        isDisturbed ? scheduler.sampleNanos(Scheduler.MILLISECOND, Scheduler.SECOND) : 0;
+    Consumer<NodeProcess> handler =
+        remote -> remote.loop.schedule(queueNanos, () -> submitWrites(remote, writes, responder));
+    world.network.send(node.machine.host, machine.host, runOnce(() -> machine.execute(handler)));
   }
 
   @Override
@@ -141,7 +156,7 @@ final class SimulatedBulk implements WriteHost {
     }
   }
 
-  /** The transport delivers a request or a response at most once, unlike the simulated network. */
+  /** The transport delivers a request at most once, unlike the simulated network. */
   private static Runnable runOnce(Runnable delivery) {
     var wasDelivered = new AtomicBoolean();
     return () -> {
