@@ -11,11 +11,9 @@ import dev.convoy.simulation.Network.Effect;
 import dev.convoy.simulation.Scenario.Fault;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Injects a scenario's faults at random times. Faults overlap, and each ends after a random time.
@@ -216,16 +214,11 @@ final class FaultInjector {
 
   /** The region's pending writes commit after it was replaced, and before it hears of that. */
   private void stallCommits(Region region) {
-    Set<Host> nodes =
-        region.machines.stream().map(machine -> machine.host).collect(Collectors.toSet());
-    BiPredicate<Host, Host> internalLinks =
-        (source, destination) -> nodes.contains(source) && nodes.contains(destination);
+    region.machines.forEach(machine -> machine.diskDelayNanos = 20 * SECOND);
     BiPredicate<Host, Host> externalLinks =
         (source, destination) ->
             source.region.equals(region.name) != destination.region.equals(region.name);
-    scheduleRepair(
-        20 * SECOND,
-        world.network.addDisruption(new Disruption(internalLinks, Network.Effect.DROP, 1)));
+    scheduleRepair(SECOND, () -> region.machines.forEach(machine -> machine.diskDelayNanos = 0));
     scheduleRepair(
         23 * SECOND,
         world.network.addDisruption(new Disruption(externalLinks, Network.Effect.DROP, 1)));

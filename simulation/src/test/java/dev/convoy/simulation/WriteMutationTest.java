@@ -31,9 +31,9 @@ class WriteMutationTest extends MutationTestCase {
             "&& !retriedRequests.isEmpty()",
             "&& false"),
         new Mutation(
-            "an attempt at a silent primary counts as not logged",
+            "an attempt on a broken connection counts as not logged",
             "write.WriteOperation",
-            "batch.possiblyLogged |= batch.phase == Phase.SENT;",
+            "batch.possiblyLogged |= retry.possiblyLogged();",
             ""),
         new Mutation(
             "a batch that may be logged moves to the next generation",

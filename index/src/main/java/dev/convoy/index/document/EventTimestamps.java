@@ -7,6 +7,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -15,6 +16,8 @@ import tools.jackson.core.JsonToken;
 
 /** Reads the {@code @timestamp} of a source as its index would, and no other field. Thread-safe. */
 public final class EventTimestamps {
+  private static final byte[] USUAL_PREFIX = "{\"@timestamp\":\"".getBytes(StandardCharsets.UTF_8);
+
   private final @Nullable MappedField field;
 
   private EventTimestamps(@Nullable MappedField field) {
@@ -46,12 +49,13 @@ public final class EventTimestamps {
     if (field == null) {
       return OptionalLong.empty();
     }
-    try (JsonParser parser = Json.MAPPER.createParser(buffer, offset, length)) {
-      parser.nextToken();
-      boolean found =
-          (!isUpdateBody || seekMember(parser, "doc"))
-              && seekMember(parser, Mapping.TIMESTAMP_FIELD);
-      String text = found ? readFirstValue(parser, field) : null;
+    try {
+      int valueEnd = isUpdateBody ? -1 : findLeadingValueEnd(buffer, offset, offset + length);
+      if (valueEnd >= 0) {
+        return OptionalLong.of(
+            ValueConverter.parseDate(field, buffer, offset + USUAL_PREFIX.length, valueEnd));
+      }
+      String text = findText(field, buffer, offset, length, isUpdateBody);
       if (text == null) {
         return OptionalLong.empty();
       }
@@ -59,6 +63,33 @@ public final class EventTimestamps {
       return OptionalLong.of(ValueConverter.parseDate(field, bytes, 0, bytes.length));
     } catch (JacksonException | ConvoyException | IllegalArgumentException malformed) {
       return OptionalLong.empty();
+    }
+  }
+
+  /**
+   * Returns the end of a timestamp that is the first member and has no escapes, or -1. Most
+   * shippers write it so, and opening a parser would add about 4% to the cost of a create.
+   */
+  private static int findLeadingValueEnd(byte[] buffer, int start, int end) {
+    int position = start + USUAL_PREFIX.length;
+    if (position > end
+        || !Arrays.equals(buffer, start, position, USUAL_PREFIX, 0, USUAL_PREFIX.length)) {
+      return -1;
+    }
+    while (position < end && buffer[position] != '"' && buffer[position] != '\\') {
+      position++;
+    }
+    return position < end && buffer[position] == '"' ? position : -1;
+  }
+
+  private static @Nullable String findText(
+      MappedField field, byte[] buffer, int offset, int length, boolean isUpdateBody) {
+    try (JsonParser parser = Json.MAPPER.createParser(buffer, offset, length)) {
+      parser.nextToken();
+      boolean found =
+          (!isUpdateBody || seekMember(parser, "doc"))
+              && seekMember(parser, Mapping.TIMESTAMP_FIELD);
+      return found ? readFirstValue(parser, field) : null;
     }
   }
 

@@ -18,6 +18,7 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.WriteResult.Failure;
@@ -39,10 +40,6 @@ import org.jspecify.annotations.Nullable;
  * checked the syntax of ids and options.
  */
 public final class PrimaryWriter implements ShardWriter {
-
-  private static final Failure ROLLED_OVER =
-      new Failure(
-          new ConvoyException(ErrorCode.INDEX_ROLLED_OVER, "the backing index was rolled over"));
 
   private static final Failure RECORD_FULL =
       new Failure(
@@ -200,7 +197,7 @@ public final class PrimaryWriter implements ShardWriter {
       current = plan.findDocument(id);
       checkPreconditions(item, id, current);
       if (RetryWindow.isClosedTo(index, item)) {
-        return ROLLED_OVER;
+        return WriteErrors.ROLLED_OVER;
       }
     }
     return switch (item.type()) {
@@ -260,8 +257,7 @@ public final class PrimaryWriter implements ShardWriter {
   private static void checkPreconditions(
       WriteItem item, String id, @Nullable StoredDocument current) {
     if (item.type() == WriteItem.Type.CREATE && current != null) {
-      throw createConflict(
-          id, "document already exists (current version [" + current.version() + "])");
+      throw WriteErrors.createExistenceConflict(id, current.version());
     }
     if (item.ifSeqNo() == WriteItem.UNCONDITIONAL
         || (current == null

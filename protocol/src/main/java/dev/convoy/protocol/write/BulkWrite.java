@@ -1,6 +1,6 @@
 package dev.convoy.protocol.write;
 
-import static dev.convoy.protocol.write.WriteErrors.hasCode;
+import static dev.convoy.model.WriteErrors.hasCode;
 
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;

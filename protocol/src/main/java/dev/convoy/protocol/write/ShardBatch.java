@@ -34,6 +34,9 @@ final class ShardBatch {
   /** Whether an attempt that got no answer may have reached the log. */
   boolean possiblyLogged;
 
+  /** The retries in {@link #term} that the primary has not refused. */
+  int openRetryCount;
+
   /** Exactly one of this and {@link #error} is set once the batch is done. */
   ShardWriteResponse.@Nullable Committed commit;
 

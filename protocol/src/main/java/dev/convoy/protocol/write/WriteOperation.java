@@ -5,6 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.RunningTime;
+import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -187,7 +188,10 @@ final class WriteOperation {
     }
     // A stream whose write index has lost its majority rolls over to healthy nodes.
     boolean canMove =
-        RunningTime.isRolledOver(index) && !batch.isOutcomeUnknown() && batch.isAddressedToStream();
+        RunningTime.isRolledOver(index)
+            && !RunningTime.isRolledOver(batch.index)
+            && !batch.isOutcomeUnknown()
+            && batch.isAddressedToStream();
     return canMove ? WriteErrors.ROLLED_OVER.error() : null;
   }
 
@@ -203,6 +207,9 @@ final class WriteOperation {
     }
     batch.possiblyLogged |= batch.phase == Phase.SENT;
     batch.round = round;
+    if (placement.getTerm() != batch.term) {
+      batch.openRetryCount = 0;
+    }
     batch.term = placement.getTerm();
     batch.voterCount = placement.getVotersCount();
     NodeInfo primary = state.nodes().get(placement.getPrimary());
@@ -225,6 +232,7 @@ final class WriteOperation {
           batch.possiblyLogged && !batch.isIdCheck()
               ? batch.retryFromSeqNo
               : ShardWrite.FIRST_ATTEMPT;
+      batch.openRetryCount += retryFromSeqNo == ShardWrite.FIRST_ATTEMPT ? 0 : 1;
       request.batches.add(batch);
       request.writes.add(
           new ShardWrite(batch.shardId, batch.term, requestId, retryFromSeqNo, batch.writes));
@@ -249,8 +257,15 @@ final class WriteOperation {
         continue;
       }
       switch (response) {
+        // A primary fences only the first attempt, so an overtaken retry could still log the items.
+        case ShardWriteResponse.Committed _
+            when batch.openRetryCount > 1 && !isFinal(batch, response) ->
+            abandonBatch(batch, ConvoyException.shardUnavailable("an earlier retry got no answer"));
         case ShardWriteResponse.Committed committed -> commitBatch(batch, committed);
         case ShardWriteResponse.Retry retry -> {
+          if (batch.openRetryCount > 0 && !retry.possiblyLogged()) {
+            batch.openRetryCount--;
+          }
           batch.possiblyLogged |= retry.possiblyLogged();
           retryLater(batch);
         }

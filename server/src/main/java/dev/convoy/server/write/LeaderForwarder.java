@@ -6,6 +6,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteErrors;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -17,7 +18,6 @@ import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.write.BulkItem;
-import dev.convoy.protocol.write.WriteErrors;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -105,7 +105,7 @@ public final class LeaderForwarder {
                   ? CompletableFuture.completedFuture(token)
                   : forwardItems(refused, options, token);
             })
-        .thenCompose(token -> refreshIfRequested(token, options));
+        .thenCompose(token -> refreshIfRequested(token, options, executor));
   }
 
   /** Completes with {@code token} once this cluster's copies show it. Never fails. */
@@ -126,8 +126,10 @@ public final class LeaderForwarder {
   }
 
   private CompletableFuture<CheckpointToken> refreshIfRequested(
-      CheckpointToken token, WriteOptions options) {
-    return options.refresh() ? refreshCopies(token) : CompletableFuture.completedFuture(token);
+      CheckpointToken token, WriteOptions options, Executor executor) {
+    return options.refresh()
+        ? refreshCopies(token).thenApplyAsync(Function.identity(), executor)
+        : CompletableFuture.completedFuture(token);
   }
 
   private static boolean isForwardingEnabled(ClusterInfo cluster) {
@@ -294,15 +296,15 @@ public final class LeaderForwarder {
                     "its address belongs to cluster UUID [%s], not [%s]"
                         .formatted(state.cluster().getUuid(), request.getLeaderUuid()));
               }
-              if (Leadership.isLeader(state.cluster())) {
-                return coordinator.write(items, options);
+              // A name that the catalog lacks must not become a local index of a former leader.
+              if (!Leadership.isLeader(state.cluster())) {
+                items.forEach(
+                    item ->
+                        item.fail(Following.createWriteError(state.cluster(), item.getTarget())));
               }
-              // A name that the catalog lacks must not become a local index of this cluster.
-              items.forEach(
-                  item -> item.fail(Following.createWriteError(state.cluster(), item.getTarget())));
               return coordinator.write(items, options);
             })
-        .thenCompose(token -> refreshIfRequested(token, options))
+        .thenCompose(token -> refreshIfRequested(token, options, executors.requestWorkers))
         .thenApplyAsync(
             token -> LeaderWriteCodec.encodeResponse(items, token), executors.requestWorkers);
   }

@@ -3,6 +3,7 @@ package dev.convoy.server.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.EventTimestamps;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -39,8 +40,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
-import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -184,10 +186,15 @@ final class TimeRangeReporter implements Closeable {
             });
   }
 
-  private static void addEntry(RecordTimeRanges.Builder report, ShardService.LocalCopy copy) {
+  private void addEntry(RecordTimeRanges.Builder report, ShardService.LocalCopy copy) {
     try (ShardSnapshot snapshot = copy.getIndex().acquireSnapshot()) {
-      TimeRangeSet ranges = scanTimeRanges(snapshot);
       ShardId shardId = copy.getShardId();
+      IndexInfo index =
+          metadata
+              .getState()
+              .indices()
+              .getOrDefault(shardId.indexUuid(), IndexInfo.getDefaultInstance());
+      TimeRangeSet ranges = scanTimeRanges(snapshot, EventTimestamps.forIndex(index));
       report
           .addEntriesBuilder()
           .setIndexUuid(shardId.indexUuid())
@@ -198,13 +205,25 @@ final class TimeRangeReporter implements Closeable {
     }
   }
 
-  private static TimeRangeSet scanTimeRanges(ShardSnapshot snapshot) throws IOException {
+  /** Reads sources only for a timestamp field that has neither an index nor doc values. */
+  private static TimeRangeSet scanTimeRanges(ShardSnapshot snapshot, EventTimestamps timestamps)
+      throws IOException {
     var ranges = new TimeRanges.Builder();
     for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
       SortedNumericDocValues values =
           DocValues.getSortedNumeric(leaf.reader(), Mapping.TIMESTAMP_FIELD);
-      while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-        ranges.add(values.nextValue());
+      NumericDocValues seqNos = DocValues.getNumeric(leaf.reader(), ShardSnapshot.SEQ_NO_FIELD);
+      Bits liveDocuments = leaf.reader().getLiveDocs();
+      for (int document = 0; document < leaf.reader().maxDoc(); document++) {
+        // A deleted event counts too: its tombstone removes a copy that a tail brings.
+
+        if (values.advanceExact(document)) {
+          ranges.add(values.nextValue());
+        } else if ((liveDocuments == null || liveDocuments.get(document))
+            && seqNos.advanceExact(document)) {
+          byte[] source = snapshot.readDocument(seqNos.longValue()).source();
+          timestamps.findMillis(source, 0, source.length).ifPresent(ranges::add);
+        }
       }
     }
     return ranges.build();

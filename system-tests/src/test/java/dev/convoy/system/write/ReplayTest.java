@@ -66,6 +66,31 @@ class ReplayTest {
   }
 
   @Test
+  void timestampsCountInEveryFormatAndWithoutAColumn() {
+    var custom = new EventBatches(home.client(), "custom");
+    home.client()
+        .put(
+            "/_index_template/custom",
+            """
+        {"index_patterns": "custom", "data_stream": {}, "template": {"mappings": {"properties": {
+          "@timestamp": {"type": "date", "format": "dd/MM/yyyy", "index": false, "doc_values": false}}}}}
+        """);
+    assertThat(custom.createEvent(0, "08/01/2027")).isEqualTo(201);
+    assertThat(custom.createEvent(1, "08/01/2027")).isEqualTo(201);
+    for (int i = 0; i < 12; i++) {
+      custom.rollOver();
+    }
+    waitUntilAsserted(() -> assertThat(custom.createEvent(0, "09/01/2027")).isEqualTo(201));
+
+    for (String source :
+        List.of(
+            "{\"@timestamp\":\"08\\/01\\/2027\"}",
+            "{\"a\":{\"@timestamp\":1}, \"@timestamp\": [\"08/01/2027\"]}")) {
+      assertThat(home.client().send("PUT", "/custom/_create/1", source).status()).isEqualTo(409);
+    }
+  }
+
+  @Test
   void replayAcrossARegionFailoverAddsNoDocument() {
     var east = new EventBatches(cluster.getClient("east"), "events");
     waitUntilAsserted(() -> assertThat(east.countEvents()).isEqualTo(EVENT_COUNT + 1));

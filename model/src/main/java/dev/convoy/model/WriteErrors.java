@@ -1,8 +1,5 @@
-package dev.convoy.protocol.write;
+package dev.convoy.model;
 
-import dev.convoy.model.ConvoyException;
-import dev.convoy.model.ErrorCode;
-import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.ClusterInfo;
 
 /** The errors that several parts of the write path produce. */
@@ -29,7 +26,7 @@ public final class WriteErrors {
         cause.getReason() + "; the write is not acknowledged but may have been stored");
   }
 
-  static ConvoyException createExistenceConflict(String id, long version) {
+  public static ConvoyException createExistenceConflict(String id, long version) {
     return new ConvoyException(
         ErrorCode.VERSION_CONFLICT,
         "["
@@ -39,7 +36,7 @@ public final class WriteErrors {
             + "])");
   }
 
-  static boolean hasCode(WriteResult result, ErrorCode code) {
+  public static boolean hasCode(WriteResult result, ErrorCode code) {
     return result instanceof WriteResult.Failure(ConvoyException error) && error.hasCode(code);
   }
 }
