@@ -12,6 +12,7 @@ import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.TimeRangeSet;
@@ -25,7 +26,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the write protocol of a primary over the log of one {@link SimulatedWriter}. */
@@ -163,7 +163,9 @@ final class SimulatedPrimary
 
   @Override
   public TimeRangeSet findTimeRanges(List<WriteItem> items, IndexInfo index) {
-    return summarizeTimestamps(items.stream().map(WriteItem::buffer));
+    var ranges = new TimeRanges.Builder();
+    items.forEach(item -> EventShipper.findMillis(item.buffer()).ifPresent(ranges::add));
+    return ranges.build();
   }
 
   @Override
@@ -209,21 +211,19 @@ final class SimulatedPrimary
   }
 
   private void reportTimeRanges(History log) {
+    var ranges = new TimeRanges.Builder();
+    log.listRecordsFrom(0).stream()
+        .flatMap(prefix -> prefix.changes.values().stream())
+        .map(record -> record.origins().event())
+        .filter(EventVersion::isPresent)
+        .forEach(event -> ranges.add(event.timestampMillis()));
     Command.Builder command = Command.newBuilder();
     command
         .getRecordTimeRangesBuilder()
         .addEntriesBuilder()
         .setIndexUuid(copy.shardId.indexUuid())
         .setFinishedShard(copy.shardId.shard())
-        .setRanges(
-            summarizeTimestamps(
-                log.streamDocuments().map(record -> record.source().toByteArray())));
+        .setRanges(ranges.build());
     node.metadata.submitCommand(command.build(), () -> {});
-  }
-
-  private static TimeRangeSet summarizeTimestamps(Stream<byte[]> sources) {
-    var ranges = new TimeRanges.Builder();
-    sources.forEach(source -> EventShipper.findMillis(source).ifPresent(ranges::add));
-    return ranges.build();
   }
 }

@@ -2,15 +2,11 @@ package dev.convoy.server.write;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.index.ShardSnapshot;
-import dev.convoy.index.document.EventTimestamps;
-import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
@@ -38,11 +34,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.index.SortedNumericDocValues;
-import org.apache.lucene.util.Bits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -186,15 +177,10 @@ final class TimeRangeReporter implements Closeable {
             });
   }
 
-  private void addEntry(RecordTimeRanges.Builder report, ShardService.LocalCopy copy) {
-    try (ShardSnapshot snapshot = copy.getIndex().acquireSnapshot()) {
+  private static void addEntry(RecordTimeRanges.Builder report, ShardService.LocalCopy copy) {
+    try {
+      TimeRangeSet ranges = TimeRangeScan.scanShard(copy.getIndex());
       ShardId shardId = copy.getShardId();
-      IndexInfo index =
-          metadata
-              .getState()
-              .indices()
-              .getOrDefault(shardId.indexUuid(), IndexInfo.getDefaultInstance());
-      TimeRangeSet ranges = scanTimeRanges(snapshot, EventTimestamps.forIndex(index));
       report
           .addEntriesBuilder()
           .setIndexUuid(shardId.indexUuid())
@@ -203,29 +189,5 @@ final class TimeRangeReporter implements Closeable {
     } catch (IOException | RuntimeException | InternalError failure) {
       copy.reportFailure(failure);
     }
-  }
-
-  /** Reads sources only for a timestamp field that has neither an index nor doc values. */
-  private static TimeRangeSet scanTimeRanges(ShardSnapshot snapshot, EventTimestamps timestamps)
-      throws IOException {
-    var ranges = new TimeRanges.Builder();
-    for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
-      SortedNumericDocValues values =
-          DocValues.getSortedNumeric(leaf.reader(), Mapping.TIMESTAMP_FIELD);
-      NumericDocValues seqNos = DocValues.getNumeric(leaf.reader(), ShardSnapshot.SEQ_NO_FIELD);
-      Bits liveDocuments = leaf.reader().getLiveDocs();
-      for (int document = 0; document < leaf.reader().maxDoc(); document++) {
-        // A deleted event counts too: its tombstone removes a copy that a tail brings.
-
-        if (values.advanceExact(document)) {
-          ranges.add(values.nextValue());
-        } else if ((liveDocuments == null || liveDocuments.get(document))
-            && seqNos.advanceExact(document)) {
-          byte[] source = snapshot.readDocument(seqNos.longValue()).source();
-          timestamps.findMillis(source, 0, source.length).ifPresent(ranges::add);
-        }
-      }
-    }
-    return ranges.build();
   }
 }

@@ -99,14 +99,21 @@ class ReplayTest {
     east.client().post("/_failover/promote", null);
 
     assertThat(east.createEvents(0, EVENT_COUNT)).containsOnly(409);
-    assertThat(east.createEvents(EVENT_COUNT, 5)).containsOnly(201);
     for (int i = 0; i < 12; i++) {
       east.rollOver();
     }
+    // Only time ranges can lead from the tail to these copies, and to the tombstone.
+    east.waitUntilGenerationsAreFinished();
+    east.rollOver();
+    assertThat(east.createEvents(EVENT_COUNT, 5)).containsOnly(201);
+    east.client().post("/events/_delete_by_query?allow_incomplete&q=number:" + EVENT_COUNT, null);
+    east.client().post("/events/_flush", null);
+    east.rollOver();
     east.waitUntilGenerationsAreFinished();
     cluster.getControl().heal();
 
-    waitUntilAsserted(() -> assertThat(east.countEvents()).isEqualTo(EVENT_COUNT + 11));
+    waitUntilAsserted(() -> assertThat(east.countEvents()).isEqualTo(EVENT_COUNT + 10));
+    assertThat(east.createEvents(EVENT_COUNT, 1)).containsOnly(201);
     assertThat(east.createEvents(0, EVENT_COUNT + 10)).containsOnly(409);
   }
 

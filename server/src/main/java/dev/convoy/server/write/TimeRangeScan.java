@@ -1,0 +1,80 @@
+package dev.convoy.server.write;
+
+import dev.convoy.index.ShardIndex;
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
+import dev.convoy.model.TimeRanges;
+import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.RecordSnapshot;
+import dev.convoy.model.proto.TimeRangeSet;
+import java.io.IOException;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.util.LongBitSet;
+
+/**
+ * Summarizes the timestamps of a shard. Deleted events count too, because a tombstone must be found
+ * when a former leader's tail brings another copy of its event.
+ */
+final class TimeRangeScan {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final TimeRanges.Builder ranges = new TimeRanges.Builder();
+
+  /** The operations whose timestamp the column does not have. There are usually none. */
+  private final LongBitSet unreadSeqNos;
+
+  private TimeRangeScan(long end) {
+    unreadSeqNos = new LongBitSet(end + 1);
+    // The bit at the end stops every search.
+    unreadSeqNos.set(0, end + 1);
+  }
+
+  static TimeRangeSet scanShard(ShardIndex index) throws IOException {
+    try (ShardSnapshot snapshot = index.acquireSnapshot()) {
+      var scan = new TimeRangeScan(snapshot.getEnd());
+      for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
+        scan.readColumn(leaf.reader());
+      }
+      if (scan.unreadSeqNos.nextSetBit(0) < snapshot.getEnd()) {
+        scan.readHistory(index, snapshot.getEnd());
+      }
+      return scan.ranges.build();
+    }
+  }
+
+  private void readColumn(LeafReader reader) throws IOException {
+    SortedNumericDocValues timestamps = DocValues.getSortedNumeric(reader, Mapping.TIMESTAMP_FIELD);
+    NumericDocValues seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
+    for (int document = 0; document < reader.maxDoc(); document++) {
+      if (timestamps.advanceExact(document) && seqNos.advanceExact(document)) {
+        ranges.add(timestamps.nextValue());
+        unreadSeqNos.clear(seqNos.longValue());
+      }
+    }
+  }
+
+  private void readHistory(ShardIndex index, long end) throws IOException {
+    try (RecordSnapshot records = index.acquireRecords()) {
+      for (long position = 0; position < end && unreadSeqNos.nextSetBit(position) < end; ) {
+        RecordBatch page = index.readPage(position, PAGE_BYTES).batch();
+        long unreadSeqNo = unreadSeqNos.nextSetBit(position);
+        for (RecordCursor cursor = page.openCursor(); unreadSeqNo < end && cursor.next(); ) {
+          if (unreadSeqNo < cursor.end()) {
+            records.listIds(cursor.copyRecord()).stream()
+                .map(id -> records.findRecord(id).origins().event())
+                .filter(EventVersion::isPresent)
+                .forEach(event -> ranges.add(event.timestampMillis()));
+            unreadSeqNo = unreadSeqNos.nextSetBit(cursor.end());
+          }
+        }
+        position = page.end();
+      }
+    }
+  }
+}
