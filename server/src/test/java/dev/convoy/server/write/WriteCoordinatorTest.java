@@ -7,6 +7,7 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.MetadataDelta;
@@ -119,6 +120,20 @@ class WriteCoordinatorTest {
           .isEqualTo(possiblyLogged ? 0 : ShardWrite.FIRST_ATTEMPT);
       third.answer(new ShardWriteResponse.Failed(ConvoyException.overloaded("busy")));
       assertThat(awaitStatuses()).containsExactly(possiblyLogged ? 503 : 429);
+    }
+  }
+
+  @Test
+  void reportsAConflictOnlyIfNoEarlierRetryCanStillBeLogged() throws InterruptedException {
+    var conflict = new WriteResult.Failure(WriteErrors.createExistenceConflict("1", 1));
+    for (int lostCount : List.of(1, 2)) {
+      startWrite("plain");
+      for (int i = 0; i < lostCount; i++) {
+        attempts.take().response.completeExceptionally(new TransportException("reset", true));
+      }
+      attempts.take().answer(new ShardWriteResponse.Committed(List.of(conflict), 1, null));
+
+      assertThat(awaitStatuses()).containsExactly(lostCount == 1 ? 409 : 503);
     }
   }
 

@@ -11,14 +11,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Creates of numbered events in one stream. An event's id and timestamp follow from its number. */
-record EventBatches(RestClient client, String stream) {
+public record EventBatches(RestClient client, String stream) {
   private static final long FIRST_MILLIS = 1_800_000_000_000L;
 
   static long getMillis(int number) {
     return FIRST_MILLIS + number * 60_000L;
   }
 
-  void createStream(int shardCount) {
+  public void createStream(int shardCount) {
     client.put(
         "/_index_template/" + stream,
         Map.of(
@@ -32,12 +32,12 @@ record EventBatches(RestClient client, String stream) {
   }
 
   /** Returns the name of the former write index. */
-  String rollOver() {
+  public String rollOver() {
     return client.post("/" + stream + "/_rollover", null).required("old_index").asString();
   }
 
   /** Returns the status of each item. A refused bulk gives every item its own status. */
-  List<Integer> createEvents(int firstNumber, int count) {
+  public List<Integer> createEvents(int firstNumber, int count) {
     String body =
         IntStream.range(firstNumber, firstNumber + count)
             .mapToObj(
@@ -56,17 +56,17 @@ record EventBatches(RestClient client, String stream) {
         : Collections.nCopies(count, response.status());
   }
 
-  int createEvent(int number, Object timestamp) {
+  public int createEvent(int number, Object timestamp) {
     return client
         .send("PUT", "/" + stream + "/_create/" + number, Map.of("@timestamp", timestamp))
         .status();
   }
 
-  int countEvents() {
+  public int countEvents() {
     return client.get("/" + stream + "/_count?max_staleness=0").required("count").asInt();
   }
 
-  void waitUntilGenerationsAreFinished() {
+  public void waitUntilGenerationsAreFinished() {
     TestCluster.waitUntilAsserted(
         () ->
             assertThat(
