@@ -3,6 +3,7 @@ package dev.convoy.system.upgrade;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cli.local.Installation;
 import dev.convoy.system.fixture.TestCluster;
 import dev.convoy.system.write.EventBatches;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class ReplayAfterUpgradeTest {
     }
 
     cluster.getControl().stop("home-0");
-    cluster.getControl().setNodeClassPath("home-0", System.getProperty("java.class.path"));
+    cluster.getControl().setNodeClassPath("home-0", Installation.getConvoyClassPath());
     cluster.getControl().start("home-0");
 
     waitUntilAsserted(() -> assertThat(events.countEvents()).isEqualTo(GENERATION_COUNT * 10));
