@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -280,10 +281,7 @@ final class IndexAdoption {
             ? local.getMappingJson()
             : mergedMappings.computeIfAbsent(
                 List.of(local.getMappingJson(), remote.getMappingJson()),
-                pair ->
-                    transaction
-                        .getMappingMerger()
-                        .merge(pair.getFirst(), pair.getLast(), true, NO_MAPPING_LIMITS));
+                _ -> computeMergedMapping(local, remote));
     // Both clusters may have used the same version numbers since the fork.
     long version =
         Math.max(getNextMappingVersion(local, merged), getNextMappingVersion(remote, merged));
@@ -291,6 +289,20 @@ final class IndexAdoption {
         local.toBuilder().setMappingJson(merged).setMappingVersion(version).build());
     if (!ClusterState.isVisible(local)) {
       mergeMapping(local.getMergedInto(), remote);
+    }
+  }
+
+  /** Parameters that can change take their values from the mapping with the higher version. */
+  private String computeMergedMapping(IndexInfo local, IndexInfo remote) {
+    MappingMerger merger = transaction.getMappingMerger();
+    String localJson = local.getMappingJson();
+    try {
+      String merged = merger.merge(localJson, remote.getMappingJson(), false, NO_MAPPING_LIMITS);
+      return remote.getMappingVersion() > local.getMappingVersion()
+          ? merged
+          : merger.merge(merged, localJson, false, NO_MAPPING_LIMITS);
+    } catch (ConvoyException conflict) {
+      return merger.merge(localJson, remote.getMappingJson(), true, NO_MAPPING_LIMITS);
     }
   }
 

@@ -78,6 +78,7 @@ class CatalogFailoverTest {
     writeEvents(home, "events-b", 7);
     home.post("/events-deleted/_rollover", null);
     writeEvents(home, "events-deleted", 5);
+    home.put("/orders/_mapping", Map.of("dynamic", "strict"));
     home.put("/hourly/_doc/1", "{}");
     home.put("/hourly/_doc/2", "{}");
 
@@ -90,6 +91,7 @@ class CatalogFailoverTest {
     waitUntilCountedEverywhere("all-events", 17);
     waitUntilCountedEverywhere("events-*", 17);
     waitUntilCountedEverywhere("hourly*", 3);
+    assertThat(west.get("/orders/_mapping").findPath("dynamic").asString()).isEqualTo("strict");
     assertThat(List.of(home, east, west))
         .map(CatalogFailoverTest::getSearchReplicaCount)
         .containsExactly(0, 2, 0);
