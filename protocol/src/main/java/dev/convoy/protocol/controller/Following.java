@@ -45,6 +45,19 @@ public final class Following {
     }
   }
 
+  /**
+   * Fails on a follower in a failover group, where no majority would ever hold {@code resource}.
+   * Aliases are checked by name, because deleting a local index also changes them.
+   */
+  static void checkResourceIsLocal(ClusterInfo cluster, Resource resource) {
+    if (!Leadership.isLeader(cluster)
+        && Leadership.hasGroup(cluster)
+        && Resources.isInCatalog(resource)
+        && resource.getKind() != Resource.Kind.ALIAS) {
+      throw createWriteError(cluster, resource.getName());
+    }
+  }
+
   /** Handles a new auto-follow pattern. After a failover, patterns apply to the current leader. */
   static void startFollowing(Transaction transaction, String remoteCluster) {
     ClusterInfo current = transaction.getCluster();

@@ -396,6 +396,24 @@ class CatalogMergeTest {
   }
 
   @Test
+  void followerStoresResourcesOfItsOwnOnlyOutsideAGroup() {
+    east.putResource(CREDENTIAL, "local", "1");
+    east.execute(
+        Command.newBuilder()
+            .setSetFailoverGroup(
+                FailoverGroup.newBuilder().addAllClusters(List.of("home", "east", "west"))));
+
+    CatalogTest.assertFails(
+        "status_exception",
+        "leader cluster [home]",
+        () -> east.putResource(CREDENTIAL, "other", "1"));
+    deleteResource(east, CREDENTIAL, "local");
+    assertThat(east.getState().listResources(CREDENTIAL))
+        .map(Resource::getName)
+        .containsExactly("key");
+  }
+
+  @Test
   void groupAcknowledgesADeletionOnlyOnceAMajorityHoldsIt() {
     assertThat(home.rollOver("events-0").hasCatalogOrigin()).isFalse();
     assertThat(home.execute(Command.newBuilder().setAutoCreate("events-1")).hasCatalogOrigin())
