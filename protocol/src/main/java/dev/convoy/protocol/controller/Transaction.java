@@ -48,7 +48,7 @@ public final class Transaction {
   Transaction(ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
     this.committedState = state;
     this.state = state;
-    this.mappingMerger = mappingMerger;
+    this.mappingMerger = new CachingMappingMerger(mappingMerger);
     this.random = random;
     this.topology = new Topology(state.nodes().values());
     state.shards().values().forEach(shard -> counts.add(shard, 1));
