@@ -62,6 +62,21 @@ class LeadershipMutationTest extends MutationTestCase {
             "MemberReports.restartAfterMemberBoot(transaction, name);",
             ""),
         new Mutation(
+            "a report counts although its member still waits after a boot",
+            "failover.MemberDiscovery",
+            "message.getWaiting() && !isWaitWaived",
+            "false"),
+        new Mutation(
+            "a report counts before its tails are merged",
+            "failover.CompletenessMonitor",
+            "&& !TailSources.isPending(transaction, member)",
+            ""),
+        new Mutation(
+            "an empty region never waits",
+            "failover.MemberDiscovery",
+            "&& response.getReceiverIsFirst()",
+            ""),
+        new Mutation(
             "an epoch needs no proof",
             "controller.Completeness",
             "|| !EpochProofs.listUnproven(cluster).isEmpty()",

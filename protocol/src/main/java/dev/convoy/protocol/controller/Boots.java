@@ -77,7 +77,9 @@ public final class Boots {
     transaction.updateCluster(
         cluster -> cluster.setUuid(uuid).getBootBuilder().setOriginalUuid(getOriginalUuid(before)));
     if (Leadership.isLeader(before)) {
-      Leadership.resign(transaction, Epochs.pack(Epochs.getNumber(before.getEpoch()) + 1, 0));
+      // The lowest higher value, so that the next promotion skips no number.
+      long epoch = before.getEpoch();
+      Leadership.resign(transaction, Epochs.isPacked(epoch) ? epoch + 1 : Epochs.pack(epoch, 0));
       Completeness.markIncomplete(transaction);
     }
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.system.fixture.TestCluster;
-import dev.convoy.system.load.RecordedLoad;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -32,8 +31,14 @@ class InterruptedSwitchoverTest extends FaultScenario {
                 .filter(node -> !raftLeaders.contains(node))
                 .findFirst()
                 .orElseThrow());
-    // A paused shard cannot catch up, which holds the switchover in its drain phase.
-    east.post("/" + RecordedLoad.FIXED_STREAM + "/_ccr/pause_follow", null);
+    // Only the Raft leaders stay connected, which holds the switchover in its drain phase.
+    for (String homeNode : cluster.listNodes("home")) {
+      for (String eastNode : cluster.listNodes("east")) {
+        if (!raftLeaders.equals(List.of(homeNode, eastNode))) {
+          control.partition(homeNode, eastNode);
+        }
+      }
+    }
     load.waitForWrites("home");
 
     var promotion =
@@ -45,6 +50,7 @@ class InterruptedSwitchoverTest extends FaultScenario {
             assertThat(cluster.getClient("home").get("/_failover").required("writable").asBoolean())
                 .isFalse());
     raftLeaders.forEach(control::kill);
+    control.heal();
 
     waitForWritesAfter("killed both Raft leaders", "east");
     assertThat(promotion.join().required("leader").asString()).isEqualTo("east");
