@@ -74,4 +74,5 @@ automatically would have let more calls succeed, but a failed call would then ha
 With random faults alone, the mutants for exclusive grants and for a grantor's boot survived about 360 region seeds each. A directed sequence
 finds both in about 30. The uncapped lease survived two such sequences, because the new Raft leader renewed the third region's grant before that
 region could stand; it needs that region to be cut off for a whole lease first. The unprocessed failover is masked by the completion id, and
-shows only at the first feature level.
+shows only at the first feature level. A mutant that counts the report of a waiting member survived 200 region seeds, since it needs two
+restores in a narrow order. That rule, the expiry of votes and the exchange of epochs have unit tests instead.

@@ -101,8 +101,8 @@ final class RegionFaultInjector {
   }
 
   /**
-   * Restores the voter of an election, and lets it reach first the deposed leader and then the new
-   * one.
+   * Restores or rebuilds the voter of an election, and lets it reach first the deposed leader and
+   * then the new one.
    */
   void forgetElection() {
     Region deposed = world.findLeader();
@@ -111,7 +111,20 @@ final class RegionFaultInjector {
     scheduler.runFor(scheduler.sampleNanos(18 * SECOND, 24 * SECOND));
     Region successor = world.findLeader();
     isolate(successor);
-    restore(sampleOtherRegion(deposed, successor), SECOND);
+    Region voter = sampleOtherRegion(deposed, successor);
+    if (mayBootEmpty() && scheduler.sampleBoolean(0.3)) {
+      replaceDisks(voter, voter.createEmptyDisks(), true);
+      scheduleBoot(
+          voter,
+          0,
+          () ->
+              voter
+                  .getController()
+                  .loop
+                  .schedule(SECOND, () -> operator.configureRegion(voter, deposed)));
+    } else {
+      restore(voter, SECOND);
+    }
     scheduler.runFor(scheduler.sampleNanos(15 * SECOND, 22 * SECOND));
     isolate(deposed);
   }
@@ -145,9 +158,7 @@ final class RegionFaultInjector {
 
   /** Boots without disks. The region may then be set up again, and its intact disks may return. */
   void bootEmpty(Region region, boolean takesWrites, long durationNanos) {
-    // A region joins only while the other two can elect a leader.
-    if (!world.regions.stream()
-        .allMatch(other -> world.hasJoined(other) && other.intactDisks == null)) {
+    if (!mayBootEmpty()) {
       return;
     }
     boolean keepsDisks = scheduler.random.nextBoolean();
@@ -189,6 +200,12 @@ final class RegionFaultInjector {
       replaceDisks(region, Objects.requireNonNull(backups.get(region)), isDeclared);
       scheduleBoot(region, durationNanos / 4, () -> {});
     }
+  }
+
+  /** A region joins only while the other two can elect a leader. */
+  private boolean mayBootEmpty() {
+    return world.regions.stream()
+        .allMatch(other -> world.hasJoined(other) && other.intactDisks == null);
   }
 
   private void isolate(Region region) {

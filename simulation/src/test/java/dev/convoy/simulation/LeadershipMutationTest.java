@@ -62,11 +62,6 @@ class LeadershipMutationTest extends MutationTestCase {
             "MemberReports.restartAfterMemberBoot(transaction, name);",
             ""),
         new Mutation(
-            "a report counts although its member still waits after a boot",
-            "failover.MemberDiscovery",
-            "message.getWaiting() && !isWaitWaived",
-            "false"),
-        new Mutation(
             "a report counts before its tails are merged",
             "failover.CompletenessMonitor",
             "&& !TailSources.isPending(transaction, member)",

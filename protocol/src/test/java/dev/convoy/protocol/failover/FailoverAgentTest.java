@@ -153,6 +153,21 @@ class FailoverAgentTest {
   }
 
   @Test
+  void reportOfABootedMemberCountsOnlyAfterItsWait() {
+    startGroup(3, 0);
+    isolate("home");
+    runSeconds(20);
+    regions.get("home").restartController(true);
+    cutLinks.clear();
+
+    runSeconds(14);
+    assertAllFollow("east", 2);
+    assertThat(regions.get("east").isIncomplete()).isTrue();
+    runSeconds(3);
+    assertThat(regions.get("east").isIncomplete()).isFalse();
+  }
+
+  @Test
   void exclusionOutlastsBootsAndPromotionsUntilTheMemberReturns() {
     startGroup(3, 0);
     Region east = regions.get("east");
