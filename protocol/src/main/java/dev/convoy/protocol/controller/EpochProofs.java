@@ -36,6 +36,19 @@ public final class EpochProofs {
     return null;
   }
 
+  /**
+   * Returns whether a complete leader holds all of {@code epoch}: it is proven, or the leader's
+   * own.
+   */
+  public static boolean isAccountedFor(ClusterInfo cluster, long epoch) {
+    return cluster.getLeadership().getEpochsList().stream()
+        .anyMatch(
+            record ->
+                record.getEpoch() == epoch
+                    && (record.getOutcome() == EpochRecord.Outcome.PROVEN
+                        || record.getLeaderUuid().equals(Leadership.getLeaderUuid(cluster))));
+  }
+
   public static long getHighestEpoch(ClusterInfo cluster) {
     List<EpochRecord> records = cluster.getLeadership().getEpochsList();
     return records.isEmpty() ? cluster.getEpoch() : records.getLast().getEpoch();

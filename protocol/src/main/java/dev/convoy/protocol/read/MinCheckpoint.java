@@ -10,6 +10,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Leadership;
 import java.util.Map;
 import java.util.Set;
@@ -58,13 +59,17 @@ public record MinCheckpoint(CheckpointToken token) {
     if (!isPresent()) {
       return false;
     }
-    boolean isCatalogCurrent =
-        catalog.stalenessNanos() <= requestAgeNanos
-            && (!catalog.incomplete() || token.marks().isEmpty());
-    return token.epoch() > state.cluster().getEpoch()
-        || (!isCatalogCurrent
-            && !token.committedEnds().keySet().stream()
-                .allMatch(shardId -> hasIndex(state, shardId.indexUuid())));
+    if (token.epoch() > state.cluster().getEpoch()) {
+      return true;
+    }
+    for (ShardId shardId : token.committedEnds().keySet()) {
+      if (!hasIndex(state, shardId.indexUuid())
+          && (catalog.stalenessNanos() > requestAgeNanos
+              || !wouldList(state.cluster(), catalog, shardId))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the marks that a copy of {@code shard} of {@code index} must cover. */
@@ -84,6 +89,22 @@ public record MinCheckpoint(CheckpointToken token) {
             ? token.epoch() == cluster.getEpoch()
             : branches.equals(Set.of(new Branch(cluster.getEpoch(), cluster.getIncarnation())));
     return isCurrentHistory ? token.committedEnds().getOrDefault(shardId, 0L) : 0;
+  }
+
+  /**
+   * Returns whether the catalog has received every index of the leaders that wrote to the shard.
+   */
+  private boolean wouldList(ClusterInfo cluster, Freshness catalog, ShardId shardId) {
+    // A follower enters an epoch before it gets that leader's catalog.
+    long catalogEpoch =
+        Leadership.isLeader(cluster) ? cluster.getEpoch() : cluster.getCatalog().getAppliedEpoch();
+    return catalogEpoch == cluster.getEpoch()
+        && getOwnMarks(shardId).getEnds().keySet().stream()
+            .allMatch(
+                branch ->
+                    !catalog.incomplete()
+                        && branch.incarnation() <= cluster.getIncarnation()
+                        && EpochProofs.isAccountedFor(cluster, branch.epoch()));
   }
 
   private HighWaterMarks getOwnMarks(ShardId shardId) {
