@@ -7,6 +7,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.CopyFailure;
 import dev.convoy.protocol.replication.CopyHealth;
 import dev.convoy.simulation.Scenario.Fault;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,8 @@ final class DiskFaultInjector {
       if (hasOnlyReliableVoters(machine.region, 1)) {
         damageCopiesTemporarily(machine.region, durationNanos);
       }
+    } else if (fault == Fault.OLD_DISK && scheduler.random.nextBoolean()) {
+      restoreDiskBesideLaggingVoters(machine, durationNanos);
     } else if (hasOnlyReliableVoters(machine.region, 2)) {
       destroyData(fault, machine, durationNanos);
     }
@@ -53,6 +56,31 @@ final class DiskFaultInjector {
               : Machine.DiskSpace.BELOW_WATERMARK;
       repairScheduler.accept(durationNanos, () -> machine.diskSpace = Machine.DiskSpace.SUFFICIENT);
     }
+  }
+
+  /** Two nodes commit alone. One then returns on an old disk while the other is down. */
+  private void restoreDiskBesideLaggingVoters(Machine machine, long durationNanos) {
+    Region region = machine.region;
+    if (!hasOnlyReliableVoters(region, 2)) {
+      return;
+    }
+    if (machine.shutdownBackup.sessionId == 0 && machine.getProcess() != null) {
+      machine.stopProcess(true);
+      machine.startProcess();
+    }
+    List<Machine> others = new ArrayList<>(region.machines);
+    others.remove(machine);
+    Machine partner = others.remove(scheduler.random.nextInt(others.size()));
+    others.forEach(other -> other.diskSpace = Machine.DiskSpace.BELOW_WATERMARK);
+    repairScheduler.accept(
+        300 * Scheduler.MILLISECOND,
+        () -> {
+          others.forEach(other -> other.diskSpace = Machine.DiskSpace.SUFFICIENT);
+          if (hasOnlyReliableVoters(region, 2)) {
+            destroyData(Fault.OLD_DISK, machine, durationNanos);
+            crashMachine(partner, durationNanos + Scheduler.SECOND);
+          }
+        });
   }
 
   /** Fails most copies of a shard, or its only one. An operator later restores their files. */
