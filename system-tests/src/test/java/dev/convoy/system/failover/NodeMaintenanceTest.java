@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.system.fixture.ShardCopy;
 import dev.convoy.system.fixture.TestCluster;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -18,6 +19,8 @@ class NodeMaintenanceTest {
   @Test
   void copiesSurviveALostMajorityADrainAndARemoval() {
     RestClient client = cluster.getClient("home-0");
+    // The template names this policy, and a missing one would keep health yellow.
+    client.put("/_ilm/policy/events", Map.of("policy", Map.of("phases", Map.of())));
     Events.putTemplate(client);
     writeToEveryStream(client);
 
