@@ -8,6 +8,7 @@ import dev.convoy.model.proto.Resource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -20,7 +21,8 @@ record IndexTemplate(
     boolean createsStream,
     List<String> componentNames,
     TemplateContent ownContent) {
-  private static final int MAX_CACHED_TEMPLATES = 10_000;
+  /** Replaced and deleted templates that the cache may hold. One can take megabytes. */
+  private static final int MAX_OBSOLETE_TEMPLATES = 4;
 
   /** Every rollover matches its stream against all templates. */
   private static final Map<Resource, IndexTemplate> CACHE = new ConcurrentHashMap<>();
@@ -38,10 +40,11 @@ record IndexTemplate(
   }
 
   static List<IndexTemplate> listAll(ClusterState state) {
-    if (CACHE.size() > MAX_CACHED_TEMPLATES) {
-      CACHE.clear();
+    List<Resource> resources = state.listResources(Resource.Kind.INDEX_TEMPLATE);
+    if (CACHE.size() > resources.size() + MAX_OBSOLETE_TEMPLATES) {
+      CACHE.keySet().retainAll(Set.copyOf(resources));
     }
-    return state.listResources(Resource.Kind.INDEX_TEMPLATE).stream()
+    return resources.stream()
         .map(resource -> CACHE.computeIfAbsent(resource, IndexTemplate::parse))
         .toList();
   }

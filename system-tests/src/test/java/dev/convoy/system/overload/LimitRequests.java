@@ -333,6 +333,16 @@ final class LimitRequests {
         () ->
             "PUT /_index_template/large-%d {'index_patterns':['unused-%<d'],'_meta':{'tree':%s}}"
                 .formatted(random.nextInt(10), createTree(DOCUMENT_BYTES)));
+    requests.put(
+        "long template",
+        () ->
+            "PUT /_index_template/long-%d {'index_patterns':['unused-long-%<d'],'_meta':{'text':'%s'}}"
+                .formatted(random.nextInt(40), createText(drawSize(DOCUMENT_BYTES), 1 << 25)));
+    requests.put(
+        "large mapping",
+        () ->
+            "PUT /text-%d/_mapping {'_meta':{'tree':%s}}"
+                .formatted(random.nextInt(400), createTree(DOCUMENT_BYTES / 2)));
     // Each copy raises the weight of the routes as a whole.
     for (int copy = 0; copy < 10; copy++) {
       requests.put("any route " + copy, this::createRouteRequest);
@@ -350,10 +360,12 @@ final class LimitRequests {
             .pattern()
             .replace("{target}", isRead ? drawTarget() : "tiny")
             .replaceAll("\\{\\w+}", isRead ? "*" : "x".repeat(drawSize(100_000)));
+    // Some failover requests would make every later read incomplete.
+    boolean hasInvalidBody = random.nextInt(4) == 0 || (!isRead && uri.startsWith("/_failover"));
     return route.method()
         + " "
         + uri
-        + (random.nextInt(4) == 0 ? " {'tree':" + createTree(OTHER_BODY_BYTES) + "}" : "");
+        + (hasInvalidBody ? " {'tree':" + createTree(OTHER_BODY_BYTES) + "}" : "");
   }
 
   private String createEventBulk(int eventCount) {
