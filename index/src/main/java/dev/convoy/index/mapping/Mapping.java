@@ -6,8 +6,10 @@ import dev.convoy.index.mapping.ObjectField.Dynamic;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,14 +41,21 @@ public final class Mapping {
           "_routing",
           "_field_names",
           "_ignored");
-  private static final int MAX_CACHED_JSON_CHARS = 4 << 20;
+  private static final int MAX_CACHED_TREE_BYTES = 32 << 20;
+
+  private static final int MAX_TREE_BYTES_PER_FIELD = 2 << 10;
 
   /** Thousands of backing indices have the same mapping and share one instance. */
   private static final Cache<String, Mapping> CACHE =
       Caffeine.newBuilder()
           .executor(Runnable::run)
-          .maximumWeight(MAX_CACHED_JSON_CHARS)
-          .<String, Mapping>weigher((json, _) -> json.length())
+          .maximumWeight(MAX_CACHED_TREE_BYTES)
+          .<String, Mapping>weigher(
+              (json, _) ->
+                  Math.clamp(
+                      JsonTreeSize.estimateBytes(json.getBytes(StandardCharsets.UTF_8)),
+                      0,
+                      Integer.MAX_VALUE))
           .build();
 
   private final JsonNode root;
@@ -140,6 +149,7 @@ public final class Mapping {
 
   /** Checks the field count and the object depth against flat index settings. */
   public void checkLimits(Map<String, String> settings) {
+
     checkFieldCount(fields.size() + objectsByName.size() - 1, settings);
     int depthLimit = Integer.parseInt(settings.getOrDefault(DEPTH_LIMIT_SETTING, "20"));
     for (String name : objectsByName.keySet()) {

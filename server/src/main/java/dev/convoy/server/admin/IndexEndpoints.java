@@ -16,6 +16,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.CatalogEndpoints;
+import dev.convoy.server.rest.MappingSizeLimit;
 import dev.convoy.server.rest.RequestBodies;
 import dev.convoy.server.rest.TargetResolver;
 import java.util.Map;
@@ -63,7 +64,7 @@ final class IndexEndpoints {
       creation.putAllSettings(Settings.flattenIndexSettings(body.path("settings")).getUpdatedMap());
     }
     if (body.hasNonNull("mappings")) {
-      creation.setMappingJson(body.path("mappings").toString());
+      creation.setMappingJson(MappingSizeLimit.checkMapping(body.path("mappings")).toString());
     }
     return metadata
         .submit(Command.newBuilder().setCreateIndex(creation).build())

@@ -33,6 +33,9 @@ final class HttpExchange implements RequestContext {
 
   private static final int MAX_DEFLATE_RATIO = 1032;
 
+  /** The endpoint parses a catalog change, and the controller validates and merges it. */
+  private static final int CATALOG_TREE_COPIES = 3;
+
   /**
    * What a coordinator holds per shard: the entries of requests to other nodes and of their
    * answers.
@@ -120,7 +123,8 @@ final class HttpExchange implements RequestContext {
 
   @Override
   public void reserveJsonTree(byte[] json) {
-    treeMemory.reserve(JsonTreeSize.estimateBytes(json));
+    boolean isSearch = hasPrivilege(Privilege.READ) || hasPrivilege(Privilege.WRITE);
+    treeMemory.reserve(JsonTreeSize.estimateBytes(json) * (isSearch ? 1 : CATALOG_TREE_COPIES));
   }
 
   /** Buffers a part of the body. Discards it if the request was refused or needs no credential. */

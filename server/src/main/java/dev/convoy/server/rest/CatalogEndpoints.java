@@ -165,7 +165,7 @@ public final class CatalogEndpoints {
     PutMapping.Builder change =
         PutMapping.newBuilder()
             .addAllIndexUuids(TargetResolver.resolveUuids(metadata.getState(), request))
-            .setMappingJson(request.parseBody().toString());
+            .setMappingJson(MappingSizeLimit.checkMapping(request.parseBody()).toString());
     return submitCommands(metadata, List.of(Command.newBuilder().setPutMapping(change)));
   }
 

@@ -118,6 +118,8 @@ public final class ResourceEndpoints {
   private CompletableFuture<RestResponse> putResource(RestRequest request, Resource.Kind kind) {
     Resource key =
         Resource.newBuilder().setKind(kind).setName(request.getParameter("name")).build();
+    ObjectNode body = request.parseBody();
+    MappingSizeLimit.checkMapping(body.at("/template/mappings"));
     List<Command.Builder> commands = new ArrayList<>();
     if (request.getBoolean("create", false)) {
       ClusterState state = metadata.getState();
@@ -127,9 +129,7 @@ public final class ResourceEndpoints {
         Resources.checkAbsent(state, key);
       }
     }
-    commands.add(
-        Command.newBuilder()
-            .setPutResource(key.toBuilder().setJson(request.parseBody().toString())));
+    commands.add(Command.newBuilder().setPutResource(key.toBuilder().setJson(body.toString())));
     return CatalogEndpoints.submitCommands(metadata, commands);
   }
 

@@ -85,6 +85,22 @@ class OverloadTest {
   }
 
   @Test
+  void refusesAMappingThatIsLargeWithoutManyFields() {
+    String body = "{\"mappings\":{\"_meta\":{\"tree\":[" + "{},".repeat(20_000) + "{}]}}}";
+    assertError(client.send("PUT", "/large-meta", body), 400, "the parsed mapping takes");
+  }
+
+  @Test
+  void refusesAMultiSearchWhoseSmallResponsesTogetherExceedTheHeap() {
+    client.post("/events-repeated/_bulk?refresh", BULK);
+    assertError(
+        client.send("POST", "/events-repeated/_msearch", "{}\n{\"size\":50}\n".repeat(10_000)),
+        429,
+        "bytes");
+    assertThat(countDocuments(client, "events-repeated")).isEqualTo(1000);
+  }
+
+  @Test
   void refusesADocumentWhoseEncodingWouldExhaustTheHeap() {
     String body =
         Stream.of(340_000, 4_000_000)
