@@ -43,8 +43,6 @@ public final class Mapping {
           "_ignored");
   private static final int MAX_CACHED_TREE_BYTES = 32 << 20;
 
-  private static final int MAX_TREE_BYTES_PER_FIELD = 2 << 10;
-
   /** Thousands of backing indices have the same mapping and share one instance. */
   private static final Cache<String, Mapping> CACHE =
       Caffeine.newBuilder()

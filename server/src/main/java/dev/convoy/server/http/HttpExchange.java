@@ -55,7 +55,7 @@ final class HttpExchange implements RequestContext {
   private @Nullable RestResponse response;
   private boolean isOversized;
 
-  // Both are replaced according to the route, before another thread can see this exchange.
+  // Both are replaced only while no handler runs.
   private MemoryAccount bodyMemory;
   private MemoryAccount responseMemory;
 
@@ -208,7 +208,14 @@ final class HttpExchange implements RequestContext {
 
   private void setResponse(RestResponse result) {
     bodyMemory.close();
-    responseMemory.forceResize(result.buffer().length);
+    try {
+      responseMemory.resize(result.buffer().length);
+    } catch (ConvoyException exhausted) {
+      // Exceeding a shared budget would take the headroom of small requests.
+      responseMemory.close();
+      responseMemory = new MemoryAccount(options.budgets().overflowResponses);
+      responseMemory.forceResize(result.buffer().length);
+    }
     response = result;
   }
 
@@ -232,6 +239,7 @@ final class HttpExchange implements RequestContext {
     MemoryBudget budget = options.budgets().readBodies;
     if (hasPrivilege(Privilege.WRITE)) {
       // Unread results of writes hold back further writes, because they cannot be refused.
+      options.budgets().overflowResponses.reserve(0);
       budget = options.budgets().writeBodies;
       bodyMemory = new MemoryAccount(budget);
       responseMemory = new MemoryAccount(budget);

@@ -47,6 +47,12 @@ public final class HeapBudgets {
   /** The largest source of one document. It is a limit and no share. */
   public final long maxDocumentBytes;
 
+  /**
+   * Results of changes that fitted no other budget. They cannot be refused, so they may exceed this
+   * limit, and new writes are then refused.
+   */
+  public final MemoryBudget overflowResponses;
+
   /** The ancestor of all the following budgets. */
   public final MemoryBudget requests;
 
@@ -93,6 +99,7 @@ public final class HeapBudgets {
     storeTransferBytes = Math.min(192 << 20, 6 * percent);
     maxDocumentBytes = heapBytes / 256;
 
+    overflowResponses = new MemoryBudget("overflow_responses", percent);
     requests = new MemoryBudget("requests", 30 * percent);
     writes = requests.createChild("writes", 22 * percent);
     writeBodies = writes.createChild("write_bodies", 12 * percent);
@@ -128,6 +135,7 @@ public final class HeapBudgets {
         + loadedSegmentBytes
         + searchCacheBytes
         + storeTransferBytes
+        + overflowResponses.getLimitBytes()
         + requests.getLimitBytes();
   }
 
@@ -135,6 +143,7 @@ public final class HeapBudgets {
     for (MemoryBudget budget :
         List.of(
             dictionaries,
+            overflowResponses,
             requests,
             writes,
             writeBodies,

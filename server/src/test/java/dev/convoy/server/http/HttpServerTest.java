@@ -245,6 +245,22 @@ class HttpServerTest {
   }
 
   @Test
+  void unreadWriteResultBeyondItsBudgetRefusesWritesButNotReads() throws Exception {
+    try (var _ = sendRequest(formatRequest("POST /_deferred", ""))) {
+      deferred
+          .take()
+          .complete(RestResponse.ofJson(200, new byte[(int) budgets.requests.getLimitBytes()]));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> budgets.overflowResponses.getUsedBytes() > 0);
+      assertThat(
+              exchange(
+                  formatRequest("GET /a/_doc/x", "{}") + formatRequest("POST /_echo", "{}", CLOSE)))
+          .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 429", "[overflow_responses]");
+    }
+  }
+
+  @Test
   void discardsTheBodyOfARequestThatNeedsNoCredential() throws IOException {
     try (var others = new MemoryAccount(budgets.readBodies)) {
       others.forceResize(budgets.readBodies.getLimitBytes());

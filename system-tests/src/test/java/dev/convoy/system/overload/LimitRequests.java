@@ -360,12 +360,11 @@ final class LimitRequests {
             .pattern()
             .replace("{target}", isRead ? drawTarget() : "tiny")
             .replaceAll("\\{\\w+}", isRead ? "*" : "x".repeat(drawSize(100_000)));
-    // Some failover requests would make every later read incomplete.
-    boolean hasInvalidBody = random.nextInt(4) == 0 || (!isRead && uri.startsWith("/_failover"));
+
     return route.method()
         + " "
         + uri
-        + (hasInvalidBody ? " {'tree':" + createTree(OTHER_BODY_BYTES) + "}" : "");
+        + (random.nextInt(4) == 0 ? " {'tree':" + createTree(OTHER_BODY_BYTES) + "}" : "");
   }
 
   private String createEventBulk(int eventCount) {

@@ -27,10 +27,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +61,7 @@ class OverloadSoakTest {
   private record Exchange(String kind, Outcome outcome) {}
 
   @Test
+  @Timeout(value = 2, unit = TimeUnit.HOURS)
   void nodeSurvivesAndReleasesItsBudgets(@TempDir Path directory) throws Exception {
     RestClient client = cluster.getClient("home");
     var rawClient = new RawClient(URI.create(client.baseUrl()));
@@ -154,7 +157,10 @@ class OverloadSoakTest {
         "{data_dir: data, http: {port: %d}, transport: {port: %d}}"
             .formatted(findFreePort(), findFreePort());
     try (Node node = Node.start(ConfigParser.parse(yaml, directory))) {
-      return node.listRoutes();
+      // That request would make every later read incomplete.
+      return node.listRoutes().stream()
+          .filter(route -> !route.pattern().endsWith("/mark_restored"))
+          .toList();
     }
   }
 
