@@ -46,3 +46,60 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: The 99th percentile of bulk latency exceeds 100 ms.}
+      - alert: ConvoyHealthProblem
+        expr: convoy_health_problem == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The check {{ $labels.check }} fails on {{ $labels.node }}. See GET /_cluster/health."}
+      - alert: ConvoyIncomplete
+        expr: max by (cluster) (convoy_failover_incomplete) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Reads may lack acknowledged writes. See GET /_failover."}
+      - alert: ConvoyUnreconciledShards
+        expr: >
+          max by (cluster) (convoy_failover_unreconciled_shards) > 0
+          and max by (cluster) (convoy_failover_excluded_members) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A cluster has not handed its tails over. See GET /_failover."}
+      - alert: ConvoyMergeConflicts
+        expr: increase(convoy_merge_conflicts_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A failover displaced acknowledged versions. See the stream convoy-conflicts."}
+      - alert: ConvoyWritesForwarded
+        expr: sum by (cluster) (rate(convoy_write_forwarded_items_total[10m])) > 100
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Shippers write to a follower, which adds latency and cross-region bytes."}
+      - alert: ConvoyGenerationsUnfinished
+        expr: min_over_time(convoy_unfinished_generations[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A rolled-over generation has no majority, so creates with ids wait."}
+      - alert: ConvoyNodeClockSkew
+        expr: abs(convoy_clock_offset_seconds) > 30
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.node }} differs from its cluster by {{ $value }} s."}
+      - alert: ConvoyRegionClockSkew
+        expr: max by (cluster, remote_cluster) (abs(convoy_remote_clock_offset_seconds)) > 30
+        labels: {severity: warning}
+        annotations: {summary: "The clocks of {{ $labels.remote_cluster }} and {{ $labels.cluster }} are {{ $value }} s apart."}
+      - alert: ConvoyRetentionPaused
+        expr: max by (cluster) (convoy_retention_paused_policies) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} policies delete nothing, because another cluster may hold newer versions."}
+      - alert: ConvoyShardQuarantined
+        expr: convoy_damaged_copies{state="quarantined"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A shard is unavailable until it is repaired. See docs/damage.md."}
+      - alert: ConvoyCopyDamaged
+        expr: convoy_damaged_copies{state!="quarantined"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A damaged copy has not been replaced. See docs/damage.md."}
+      - alert: ConvoyDamageFound
+        expr: increase(convoy_replication_events_total{type=~"damage|invariant_violation"}[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A shard copy failed. Check the log and the disk of {{ $labels.node }}."}
