@@ -112,9 +112,11 @@ final class SimulatedPrimary
 
   void reportTimeRangesIfDue() {
     IndexInfo index = copy.getIndex();
+    // Some generations stay unfinished for longer than they would be in the window.
+    double reportProbability = index.getUuid() % 3 == 0 ? 0.002 : 0.3;
     if (RunningTime.isRolledOver(index)
         && !index.getFinishedShardsList().contains(copy.shardId.shard())
-        && world.scheduler.sampleBoolean(0.3)) {
+        && world.scheduler.sampleBoolean(reportProbability)) {
       History log = writer.findWritableLog();
       submitWrite(
           WriteAdmission.createReportBarrier(copy.shardId, writer.term),

@@ -91,6 +91,10 @@ public final class BulkWrite {
     return missing;
   }
 
+  public static boolean isMissingTarget(ClusterState state, String name) {
+    return new WriteTarget(state, name, WriteAccess.UNRESTRICTED).isMissing();
+  }
+
   public void start() {
     resetDeadline();
     startStep();

@@ -7,6 +7,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteErrors;
+import dev.convoy.model.WriteItem;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -18,6 +19,7 @@ import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.write.BulkItem;
+import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -96,8 +98,8 @@ public final class LeaderForwarder {
    */
   public CompletableFuture<CheckpointToken> write(
       List<BulkItem> items, WriteOptions options, Executor executor) {
-    return coordinator
-        .write(items, options, executor)
+    return waitForUnknownTargets(items)
+        .thenCompose(_ -> coordinator.write(items, options, executor))
         .thenCompose(
             token -> {
               List<BulkItem> refused = listReadOnlyItems(items);
@@ -132,6 +134,37 @@ public final class LeaderForwarder {
         : CompletableFuture.completedFuture(token);
   }
 
+  /**
+   * A follower may not have heard of an index that the leader has already acknowledged writes to.
+   * Other writes to an unknown name are forwarded anyway, because they would create it.
+   */
+  private CompletableFuture<?> waitForUnknownTargets(List<BulkItem> items) {
+    ClusterState state = metadata.getState();
+    if (Leadership.isLeader(state.cluster()) || !isForwardingEnabled(state.cluster())) {
+      return CompletableFuture.completedFuture(state);
+    }
+    List<BulkItem> waiting = items.stream().filter(item -> needsUnknownIndex(state, item)).toList();
+    long startNanos = System.nanoTime();
+    Predicate<ClusterState> isCurrent =
+        newState ->
+            metadata.getCatalogFreshAtNanos() >= startNanos
+                || waiting.stream().noneMatch(item -> needsUnknownIndex(newState, item));
+    return waitForState(isCurrent, startNanos)
+        .thenAccept(
+            lastState -> {
+              if (!isCurrent.test(lastState)) {
+                ConvoyException error = createLeaderError("the index is unknown here");
+                waiting.forEach(item -> item.fail(error));
+              }
+            });
+  }
+
+  private static boolean needsUnknownIndex(ClusterState state, BulkItem item) {
+    return item.getResult() == null
+        && (item.getWrite().type() == WriteItem.Type.DELETE || item.getTarget().startsWith(".ds-"))
+        && BulkWrite.isMissingTarget(state, item.getTarget());
+  }
+
   private static boolean isForwardingEnabled(ClusterInfo cluster) {
     return FeatureLevel.BRANCHES.isActive(cluster)
         && ClusterSettings.areFollowerWritesForwarded(cluster);
@@ -164,7 +197,12 @@ public final class LeaderForwarder {
                       : error.isServerFailure() && !error.hasCode(ErrorCode.NO_WRITABLE_LEADER);
               ConvoyException partError =
                   mayBeStored ? WriteErrors.createUnknownOutcome(refusal) : refusal;
-              part.forEach(item -> item.fail(partError));
+              part.stream()
+                  .filter(
+                      item ->
+                          item.getResult() == null
+                              || item.hasFailedWith(ErrorCode.FOLLOWER_READ_ONLY))
+                  .forEach(item -> item.fail(partError));
               remaining.forEach(item -> item.fail(refusal));
               return earlierToken;
             });

@@ -48,6 +48,17 @@ class FollowerWriteTest {
         .isEqualTo(2);
     assertThat(east.get("/depots/_count").required("count").asInt()).isZero();
 
+    for (int number = 0; number < 5; number++) {
+      cluster.getClient("home").put("/new-" + number + "/_doc/1", Map.of());
+      assertThat(
+              cluster
+                  .getClient("west")
+                  .delete("/new-" + number + "/_doc/1")
+                  .required("result")
+                  .asString())
+          .isEqualTo("deleted");
+    }
+
     east.put(
         "/_cluster/settings", Map.of("persistent", Map.of("cluster.follower_writes", "reject")));
     RestClient.Response refusal = east.send("POST", "/depots/_doc", Map.of());
