@@ -62,4 +62,16 @@ next rollover is exactly what every create checked. An entry stays until its gen
 
 ## Measurements
 
-MEASUREMENTS
+[The manual](../docs/exactly-once.md#cost) has the method and the current figures.
+
+The coordinator first read every timestamp with a JSON parser. Live creates then cost 11.95, 12.62 and 11.75 us against the first
+release's 11.20, 12.07 and 11.95 us, or 1.03 times as much. With a generation in the window the ratio was 1.07, and 1.11 in the worst run.
+
+By itself, on one thread, reading a timestamp takes 0.28-0.31 us with the parser if it is the first of six members, and 0.75 us if
+it is the last. Comparing the source with the prefix `{"@timestamp":"` takes 0.06-0.08 us, so that case now skips the parser. The
+gain is 2% of a create, which the end-to-end runs are too noisy to show. The benchmark's events take this path. For a timestamp at
+the end, the ratio would be about 1.09 on a single copy (extrapolated), and less with backups and followers, which do not repeat the work.
+
+Two gaps in the first version were found by reading it again. It summarized only the timestamp column, which a flush drops for deleted
+events and which a mapping can turn off. A tail could therefore bring back a deleted event, and such a stream had no protection. The scan
+now reads the history for the operations that the column lacks.

@@ -42,4 +42,10 @@ counts only if it logged something.
 The simulator used to have its own lease check and no retries. It now runs `protocol.write` with a client that retries and
 replays, and `WriteMutationTest` plants a bug in each rule.
 
-MUTANTS
+The existing faults rarely reached three of them.
+
+| Mutant | Seeds that found it | Addition | Afterwards |
+|---|---|---|---|
+| Acknowledge without checking the write lease | 0 of 400 | A partitioned leader whose fsyncs take 20 s. Blocking the links inside the region instead found nothing in 300 seeds, since the traced region had one node | 3 of 250 |
+| A delayed first attempt is logged after its retry | 1 of 400 | Broken connections, and requests that wait in a queue | More than 13 of the first 35 |
+| An unfinished generation leaves the window | 1 of 1,115 | A third of the generations report their ranges late | 2 of 130 |

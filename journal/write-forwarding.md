@@ -24,7 +24,7 @@ keeps its 403.
 
 A write that is in flight when the leader changes used to get 503 at once, although the primary was about to answer that it
 had logged nothing. The coordinator now waits up to 500 ms for that answer. In `FollowerWriteTest`, with one client per
-region, a switchover gave no 503 on the old or the new leader and one in the third region (one run).
+region, a switchover gave at most one 503 per region, and none on the former leader (three runs).
 
 ## Losing the lease
 

@@ -68,7 +68,8 @@ public final class EventTimestamps {
 
   /**
    * Returns the end of a timestamp that is the first member and has no escapes, or -1. Most
-   * shippers write it so, and opening a parser would add about 4% to the cost of a create.
+   * shippers write it so, and opening a parser takes four times as long
+   * (journal/replayed-events.md).
    */
   private static int findLeadingValueEnd(byte[] buffer, int start, int end) {
     int position = start + USUAL_PREFIX.length;
