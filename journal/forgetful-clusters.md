@@ -70,6 +70,11 @@ automatically would have let more calls succeed, but a failed call would then ha
 | A successor had missed the rise of the feature level, and later awaited a proof that nobody requested | Epoch records raise the level, and an unproven epoch requests a report |
 | A restored leader still answered, from an earlier epoch, so a manual promotion tried to drain it forever | Only an answer from the current epoch shows a reachable leader |
 | A leader knew of a later epoch that had no member left, and `accept_loss` could not close it | It resigns, and the next epoch is higher |
+| A paused node skipped from its cluster's own lineage to the joined one, and both had the initial completion id | Nodes compare the lineage too |
+| A follower pulled a tail from a leader that had returned in an earlier epoch, so no merge removed its duplicates | Only a leader serves members, and only after merging their catalog changes |
+
+Recorded clients found one more. A follower that had entered a forced leader's epoch, but not yet got its catalog, took a token's unknown index for
+deleted and answered without the write. An absent index now counts as deleted only if the catalog is the current leader's and holds the token's whole epoch.
 
 With random faults alone, the mutants for exclusive grants and for a grantor's boot survived about 360 region seeds each. A directed sequence
 finds both in about 30. The uncapped lease survived two such sequences, because the new Raft leader renewed the third region's grant before that

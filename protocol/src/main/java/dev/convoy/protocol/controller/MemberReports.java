@@ -46,6 +46,20 @@ public final class MemberReports {
         && haveAllReported(cluster, member.getRequiredRound());
   }
 
+  /**
+   * Returns whether {@code cluster} may send history to the cluster {@code readerUuid}. After a
+   * restore, a member of a later epoch still has this cluster's addresses, and would take its tail
+   * without a merge.
+   */
+  public static boolean mayServeHistory(ClusterInfo cluster, String readerUuid) {
+    for (Member member : cluster.getLeadership().getMembersMap().values()) {
+      if (member.getBoot().getClusterUuid().equals(readerUuid)) {
+        return Leadership.isLeader(cluster) && !member.getChangesUnmerged();
+      }
+    }
+    return true;
+  }
+
   /** Requests a new report from {@code member}, which outdates one that is in progress. */
   public static void requestReport(Transaction transaction, String member) {
     requestReports(transaction, List.of(member));

@@ -233,7 +233,12 @@ public final class FailoverAgent {
     if (!observeMessage(transaction, response, /* isResponse= */ true, nowNanos)) {
       return false;
     }
+    boolean wasUnlisted = transaction.getCluster().getLeadership().getUnlisted();
     MemberDiscovery.recordDescription(transaction, response);
+    if (!wasUnlisted && transaction.getCluster().getLeadership().getUnlisted()) {
+      // The next request announces this cluster's addresses.
+      peers.resetIntervals();
+    }
     return true;
   }
 

@@ -60,6 +60,11 @@ final class MemberDiscovery {
     String sender = message.getCluster();
     if (!isResponse) {
       recordAnnouncedSeeds(transaction, message);
+      if (message.getKind() == FailoverMessage.Kind.LEASE
+          && cluster.getLeadership().getUnlisted()
+          && sender.equals(cluster.getLeader())) {
+        transaction.updateCluster(updated -> updated.getLeadershipBuilder().clearUnlisted());
+      }
     }
     if (!mayBeMember(cluster, sender, isResponse)) {
       return;

@@ -23,14 +23,18 @@ public final class NodeLeaseTracker {
   private volatile long catalogFreshAtNanos = CopyStatus.NEVER;
   private volatile long leaderHeardAtNanos = CopyStatus.NEVER;
   private volatile WriteLease lease = WriteLease.NONE;
-  private volatile Completion completion =
-      new Completion(Completeness.INITIAL_COMPLETION_ID, CopyStatus.NEVER);
+  private volatile Completion completion = new Completion("", 0, CopyStatus.NEVER);
   private volatile boolean bootWitnessed;
   private volatile boolean noWritableShard;
   private long stateVersion;
 
-  /** When this node first saw a completion id. */
-  private record Completion(long id, long seenAtNanos) {}
+  /** When this node first saw a completion id. Every lineage starts with the same one. */
+  private record Completion(String lineage, long id, long seenAtNanos) {
+    boolean matches(ClusterInfo cluster) {
+      return id == Completeness.getCompletionId(cluster)
+          && lineage.equals(cluster.getCatalog().getLineage());
+    }
+  }
 
   /** Records a Raft leader's answer to a heartbeat that was sent at {@code sentAtNanos}. */
   public synchronized void recordStatus(ControllerStatus status, long sentAtNanos, long nowNanos) {
@@ -63,8 +67,13 @@ public final class NodeLeaseTracker {
   /** Call after {@code state} has become visible on this node. */
   public synchronized void recordState(ClusterState state, long nowNanos) {
     long completionId = Completeness.getCompletionId(state.cluster());
-    if (completionId != completion.id) {
-      completion = new Completion(completionId, nowNanos);
+    if (!completion.matches(state.cluster())) {
+      boolean isInitial = stateVersion == 0 && completionId == Completeness.INITIAL_COMPLETION_ID;
+      completion =
+          new Completion(
+              state.cluster().getCatalog().getLineage(),
+              completionId,
+              isInitial ? CopyStatus.NEVER : nowNanos);
     }
     stateVersion = state.version();
     applyReachedVersions();
@@ -83,12 +92,11 @@ public final class NodeLeaseTracker {
    * for an earlier time before it merged the writes that made it complete.
    */
   public long getMinFreshAtNanos(ClusterInfo cluster) {
-    long completionId = Completeness.getCompletionId(cluster);
-    if (completionId == 0) {
+    if (Completeness.mayLackWrites(cluster)) {
       return CopyStatus.NEVER;
     }
     Completion seen = completion;
-    return seen.id == completionId ? seen.seenAtNanos : Long.MAX_VALUE;
+    return seen.matches(cluster) ? seen.seenAtNanos : Long.MAX_VALUE;
   }
 
   /** Returns zero without the write lease, and {@link Long#MAX_VALUE} if none is needed. */

@@ -66,8 +66,7 @@ final class OwnGrant {
             ? grant.toBuilder().setDurationNanos(WriteLease.DURATION_NANOS).build()
             : grant;
     if (Completeness.isTracked(current) && !stored.equals(current.getLeadership().getGrant())) {
-      transaction.updateCluster(
-          cluster -> cluster.getLeadershipBuilder().setGrant(stored).clearUnlisted());
+      transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setGrant(stored));
     }
     return true;
   }

@@ -78,7 +78,7 @@ final class Feed {
 
   /** Starts or refuses a waiting feed if {@code copy} is in a position to decide. */
   void attachIfReady(ShardCopy copy) {
-    if (state != State.WAITING || !FeedAdmission.canServe(copy, this)) {
+    if (state != State.WAITING || !FeedAdmission.canServe(copy, this, node)) {
       return;
     }
     source = copy;

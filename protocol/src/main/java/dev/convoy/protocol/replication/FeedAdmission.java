@@ -1,17 +1,19 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.protocol.controller.MemberReports;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether, and from which position, a copy serves a subscriber. */
 final class FeedAdmission {
   private FeedAdmission() {}
 
-  static boolean canServe(ShardCopy copy, Feed feed) {
+  static boolean canServe(ShardCopy copy, Feed feed, NodeContext node) {
     boolean sameTerm = feed.term == copy.getPlacement().getTerm();
     return switch (feed.mode) {
       case VOTER -> sameTerm && copy.isElected();
       case FOLLOWER ->
           copy.status.isActivePrimary()
+              && MemberReports.mayServeHistory(node.state.cluster(), feed.session.clusterUuid)
               && feed.session.receiver.followScope().includesIndex(copy.getIndex());
       case SEARCH_REPLICA -> sameTerm && copy.status.isReadable(copy.log.getCommittedEnd());
     };
