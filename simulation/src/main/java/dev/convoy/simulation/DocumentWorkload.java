@@ -9,6 +9,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
@@ -51,11 +52,27 @@ final class DocumentWorkload {
           createItem(WriteItem.Type.CREATE, null, WriteItem.UNCONDITIONAL, source.toString()));
     }
     if (world.scheduler.sampleBoolean(0.2 / (1 + log.mapping.size() * log.mapping.size()))) {
-      copy.node.metadata.submitCommand(
-          SimulatedMappings.createNextField(copy.getIndex(), copy.node.machine.region.name),
-          () -> {});
+      mapNextField(copy);
     }
     return items;
+  }
+
+  /** Also maps a field of the previous generation, whose tail a new leader may yet fast-forward. */
+  private static void mapNextField(SimulatedCopy copy) {
+    ClusterState state = copy.node.getState();
+    List<Long> uuids =
+        state
+            .streams()
+            .getOrDefault(copy.getIndex().getStream(), StreamInfo.getDefaultInstance())
+            .getIndexUuidsList();
+    var indices = new ArrayList<>(List.of(copy.getIndex()));
+    if (uuids.size() > 1) {
+      indices.add(requireNonNull(state.indices().get(uuids.get(uuids.size() - 2))));
+    }
+    for (IndexInfo index : indices) {
+      copy.node.metadata.submitCommand(
+          SimulatedMappings.createNextField(index, copy.node.machine.region.name), () -> {});
+    }
   }
 
   private WriteItem sampleChange(History log) {
