@@ -37,6 +37,7 @@ final class DocumentChecker {
   final Set<Conflict> conflicts = new LinkedHashSet<>();
 
   private final Map<String, Map<History, ShardId>> streamRecordsById = new HashMap<>();
+  private final Set<String> removedIds = new HashSet<>();
   private final Set<String> rejectedIds = new HashSet<>();
   private final Map<Key, List<Write>> writesByKey = new LinkedHashMap<>();
 
@@ -86,6 +87,7 @@ final class DocumentChecker {
 
   /** Requires a duplicate's counterpart in another generation to be in two regions. */
   void checkRemoval(ShardId shardId, String id) {
+    removedIds.add(id);
     List<String> regions =
         requireNonNull(streamRecordsById.get(id)).entrySet().stream()
             .filter(record -> !record.getValue().equals(shardId))
@@ -158,16 +160,14 @@ final class DocumentChecker {
    * Returns the documents that an id may have. A write that was lost with its disks may still have
    * had an effect, through an interrupted merge or by removing an earlier copy of its event.
    */
-  private static Set<List<ObjectNode>> listOutcomes(
-      List<Write> writes, Predicate<Write> isCovered) {
+  private Set<List<ObjectNode>> listOutcomes(List<Write> writes, Predicate<Write> isCovered) {
     Set<List<ObjectNode>> outcomes = Set.of(List.of());
     for (Write write : writes) {
       Set<List<ObjectNode>> next = new HashSet<>();
       outcomes.forEach(documents -> next.add(applyWrite(documents, write)));
       if (!isCovered.test(write)) {
         next.addAll(outcomes);
-        if (write.operation.content.has(SimulatedRecord.TIMESTAMP_FIELD)
-            && write.log.committedRegions.size() > 1) {
+        if (removedIds.contains(write.operation.id)) {
           next.add(List.of());
         }
       }
