@@ -14,10 +14,13 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Leadership;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes credentials, settings and aliases, and creates, writes to and deletes a stream and an
@@ -31,7 +34,14 @@ final class CatalogWorkload {
 
   private final World world;
   private final String indexName;
+  private final Map<Long, Role> rolesByIncarnation = new HashMap<>();
   private int lastValue;
+
+  private enum Role {
+    WRITER,
+    DELETER,
+    BOTH
+  }
 
   /** One change, with the value that {@code readValue} returns while it is in effect. */
   record Change(
@@ -70,10 +80,13 @@ final class CatalogWorkload {
         || !world.catalogs.changes.isChecked(state.cluster())) {
       return;
     }
-    if (world.scheduler.sampleBoolean(0.3)) {
-      writeDocument(process.region, state, world.scheduler.sampleElement(DELETABLE_NAMES));
+    Change change =
+        world.scheduler.sampleBoolean(0.3)
+            ? sampleChange(index)
+            : useDeletableTarget(process.region, state);
+    if (change == null) {
+      return;
     }
-    Change change = sampleChange(state, index);
     CommandResult result;
     try {
       result =
@@ -90,15 +103,39 @@ final class CatalogWorkload {
     }
   }
 
-  private Change sampleChange(ClusterState state, IndexInfo index) {
+  private Change sampleChange(IndexInfo index) {
     int number = world.scheduler.random.nextInt(NAME_COUNT);
     boolean isPut = world.scheduler.random.nextBoolean();
-    return switch (world.scheduler.random.nextInt(9)) {
+    return switch (world.scheduler.random.nextInt(3)) {
       case 0 -> createCredentialChange("key-" + number, isPut ? Integer.toString(++lastValue) : "");
       case 1 -> createSettingChange(index.getUuid(), Integer.toString(++lastValue));
-      case 2 -> createAliasChange("alias-" + number, isPut);
-      default -> createTargetChange(state, DELETABLE_NAMES.get(number), isPut);
+      default -> createAliasChange("alias-" + number, isPut);
     };
+  }
+
+  /** Writes to a deletable target, or returns its creation or deletion. */
+  private @Nullable Change useDeletableTarget(Region region, ClusterState state) {
+    // A later deletion would hide a lost write, and a later write a lost deletion. Most leaders
+    // after the first therefore do only one of the two.
+    Role role =
+        rolesByIncarnation.computeIfAbsent(
+            state.cluster().getIncarnation(),
+            _ ->
+                rolesByIncarnation.isEmpty()
+                    ? Role.BOTH
+                    : world.scheduler.sampleElement(
+                        List.of(Role.WRITER, Role.WRITER, Role.DELETER, Role.BOTH)));
+    String name = world.scheduler.sampleElement(DELETABLE_NAMES);
+    if (!state.streams().containsKey(name) && !state.indicesByName().containsKey(name)) {
+      return role == Role.DELETER ? null : createTargetChange(state, name, true);
+    }
+    if (role != Role.WRITER && world.scheduler.sampleBoolean(role == Role.BOTH ? 0.5 : 0.2)) {
+      return createTargetChange(state, name, false);
+    }
+    if (role != Role.DELETER) {
+      writeDocument(region, state, name);
+    }
+    return null;
   }
 
   private static Change createCredentialChange(String name, String json) {

@@ -18,7 +18,7 @@ class CatalogMutationTest extends MutationTestCase {
         new Mutation(
             "a follower mirrors a leader that lacks its changes",
             "catalog.CatalogPoll",
-            "return !revealsTail(source)",
+            "return !revealsTail(source) && (followsEpoch || !source.getFailover().getUnadoptedClustersList().contains(reader))",
             "return true"),
         new Mutation(
             "a leader ignores a member's changes",

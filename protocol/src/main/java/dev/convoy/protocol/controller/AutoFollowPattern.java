@@ -11,6 +11,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Selects the streams and plain indices of the leader that this cluster follows. */
 record AutoFollowPattern(String remoteCluster, List<String> included, List<String> excluded) {
+  private static final String FAILBACK_NAME = "failback";
+
   static AutoFollowPattern parse(Resource resource) {
     JsonNode body =
         JsonFields.parseObject(
@@ -50,13 +52,17 @@ record AutoFollowPattern(String remoteCluster, List<String> included, List<Strin
                         && !Names.matchesAny(pattern.excluded, name));
   }
 
+  static boolean hasFailbackPattern(ClusterState state) {
+    return state.findResource(Resource.Kind.AUTO_FOLLOW_PATTERN, FAILBACK_NAME) != null;
+  }
+
   /** Returns the pattern with which a former leader follows everything in {@code leader}. */
   static Resource createFailbackPattern(String leader) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("remote_cluster", leader);
     body.putArray("leader_index_patterns").add("*");
     return Resource.newBuilder()
         .setKind(Resource.Kind.AUTO_FOLLOW_PATTERN)
-        .setName("failback")
+        .setName(FAILBACK_NAME)
         .setJson(body.toString())
         .build();
   }

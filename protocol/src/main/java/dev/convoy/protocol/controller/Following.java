@@ -46,12 +46,14 @@ public final class Following {
   }
 
   /**
-   * Fails on a follower in a failover group, where no majority would ever hold {@code resource}.
-   * Aliases are checked by name, because deleting a local index also changes them.
+   * Fails where {@code resource} would stay local although its sender expects it in the catalog: on
+   * a follower in a failover group, and on a former leader, which may have led when the request
+   * arrived. Aliases are checked by name, because deleting a local index also changes them.
    */
-  static void checkResourceIsLocal(ClusterInfo cluster, Resource resource) {
+  static void checkResourceIsLocal(ClusterState state, Resource resource) {
+    ClusterInfo cluster = state.cluster();
     if (!Leadership.isLeader(cluster)
-        && Leadership.hasGroup(cluster)
+        && (Leadership.hasGroup(cluster) || AutoFollowPattern.hasFailbackPattern(state))
         && Resources.isInCatalog(resource)
         && resource.getKind() != Resource.Kind.ALIAS) {
       throw createWriteError(cluster, resource.getName());

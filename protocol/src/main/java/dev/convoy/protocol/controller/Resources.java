@@ -31,7 +31,7 @@ public final class Resources {
       Names.checkResourceName(resource.getName());
     }
     checkWritable(transaction, resource);
-    Following.checkResourceIsLocal(transaction.getCluster(), resource);
+    Following.checkResourceIsLocal(transaction.getState(), resource);
     transaction.putResource(resource.toBuilder().clearFollowed().build());
     checkLimits(transaction.getState(), resource);
     switch (resource.getKind()) {

@@ -414,6 +414,17 @@ class CatalogMergeTest {
   }
 
   @Test
+  void formerLeaderRefusesAResourceThatArrivesAfterTheSwitchover() {
+    east.promote(2);
+    home.enterEpochOf(east);
+
+    CatalogTest.assertFails(
+        "status_exception",
+        "leader cluster [east]",
+        () -> home.putResource(CREDENTIAL, "late", "1"));
+  }
+
+  @Test
   void groupAcknowledgesADeletionOnlyOnceAMajorityHoldsIt() {
     assertThat(home.rollOver("events-0").hasCatalogOrigin()).isFalse();
     assertThat(home.execute(Command.newBuilder().setAutoCreate("events-1")).hasCatalogOrigin())
