@@ -165,10 +165,13 @@ final class CatalogChangeChecker {
   }
 
   private static boolean holdsChange(ClusterInfo holder, AppliedChange applied) {
-    return applied.leader().getCatalog().getSeenVersionsMap().entrySet().stream()
-        .allMatch(
-            mark ->
-                holder.getCatalog().getSeenVersionsOrDefault(mark.getKey(), 0) >= mark.getValue());
+    // The marks of a partial follower also cover the indices that it skipped.
+    return !holder.getCatalog().getPartial()
+        && applied.leader().getCatalog().getSeenVersionsMap().entrySet().stream()
+            .allMatch(
+                mark ->
+                    holder.getCatalog().getSeenVersionsOrDefault(mark.getKey(), 0)
+                        >= mark.getValue());
   }
 
   private void checkChange(ClusterState state, AppliedChange acknowledged) {

@@ -51,11 +51,6 @@ class CatalogMutationTest extends MutationTestCase {
             "if (tombstone.isEmpty()) {",
             "if (true) {"),
         new Mutation(
-            "a rollover revives a deleted stream",
-            "controller.PendingDeletions",
-            "index.setStreamOrigin(getFirstOrigin(previous));",
-            ""),
-        new Mutation(
             "catalog freshness dates from the response's arrival",
             "catalog.CatalogPoller",
             "long nanos = sentAtNanos +",

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -88,6 +89,12 @@ public final class CatalogMirror {
     }
     update.getStreamsList().forEach(this::mirrorStream);
     update.getShardsList().forEach(this::mirrorPrimary);
+    // An origin without its value would later make this cluster ignore that value in a merge.
+    transaction.removeChanges(
+        update.getChangesList().stream()
+            .map(CatalogChange::getKey)
+            .filter(this::isSettingOfSkippedIndex)
+            .toList());
     boolean skippedIndex =
         updatedIndices.keySet().stream().anyMatch(uuid -> findFollowedIndex(uuid) == null);
     transaction.updateCluster(
@@ -107,6 +114,11 @@ public final class CatalogMirror {
               .putAllSeenVersions(leader.getCatalog().getSeenVersionsMap());
         });
     Completeness.copyFromLeader(transaction, leader);
+  }
+
+  private boolean isSettingOfSkippedIndex(String changeKey) {
+    ChangeKeys.Parts key = ChangeKeys.parse(changeKey);
+    return key.type() == ChangeKeys.Type.SETTING && findFollowedIndex(key.getIndexUuid()) == null;
   }
 
   private void mirrorResources(boolean isSnapshot) {

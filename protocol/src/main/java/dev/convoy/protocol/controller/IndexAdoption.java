@@ -188,12 +188,8 @@ final class IndexAdoption {
     transaction.putStream(stream);
     // An adopted generation takes no creates, because its tail has yet to arrive.
     if (writeIndex == null) {
-      IndexInfo created = Streams.appendWriteIndex(transaction, stream);
+      Streams.appendWriteIndex(transaction, stream);
       Aliases.addAdoptedTarget(transaction, name, remote.getName());
-      if (generations.stream().allMatch(IndexInfo::hasPendingDeletion)) {
-        PendingDeletions.findTombstone(transaction.getState(), created)
-            .ifPresent(tombstone -> PendingDeletions.markIndex(transaction, created, tombstone));
-      }
     } else if (writeIndex.getUuid() != uuids.getLast()) {
       transaction.putIndex(IndexAges.markRolledOver(transaction, writeIndex.toBuilder()).build());
       Streams.appendWriteIndex(transaction, stream);

@@ -68,12 +68,17 @@ public final class PendingDeletions {
   }
 
   /**
-   * Makes a new generation subject to the deletions of its stream that this cluster has yet to
-   * learn of. A rollover alone must not revive a stream.
+   * Makes a new generation subject to the deletions of its stream that are pending, or that this
+   * cluster has yet to learn of. A rollover alone must not revive a stream.
    */
   static void inheritStreamOrigin(ClusterState state, IndexInfo.Builder index, IndexInfo previous) {
     if (previous.hasPendingDeletion() || findTombstone(state, previous).isEmpty()) {
       index.setStreamOrigin(getFirstOrigin(previous));
+    }
+    if (previous.hasPendingDeletion()
+        && requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList().stream()
+            .allMatch(uuid -> requireNonNull(state.indices().get(uuid)).hasPendingDeletion())) {
+      index.setPendingDeletion(previous.getPendingDeletion().toBuilder().clearCheckedShards());
     }
   }
 
@@ -171,7 +176,7 @@ public final class PendingDeletions {
     return index.hasStreamOrigin() ? index.getStreamOrigin() : index.getOrigin();
   }
 
-  static void markIndex(Transaction transaction, IndexInfo index, IndexOrigin origin) {
+  private static void markIndex(Transaction transaction, IndexInfo index, IndexOrigin origin) {
     IndexInfo.Builder marked = index.toBuilder();
     marked.getPendingDeletionBuilder().setOrigin(origin).clearCheckedShards();
     transaction.putIndex(marked.build());

@@ -138,6 +138,7 @@ class CatalogMergeTest {
     exchangeCatalogs(west, home);
     checkDeletions(west, _ -> false);
     exchangeCatalogs(west, home, east);
+    west.rollOver("events-0");
     recoverTails(west);
     checkDeletions(west, _ -> false);
     exchangeCatalogs(west, home, east);
@@ -355,7 +356,10 @@ class CatalogMergeTest {
   @Test
   void partialFollowerNeitherBlocksNorHidesAnAdoption() {
     home.create("invoices");
+    home.putIndexSetting("invoices", WINDOW, "5");
     west.follow(home, "events-*");
+    assertThat(west.getState().changes())
+        .doesNotContainKey(ChangeKeys.forSetting(home.getIndex("invoices").getUuid(), WINDOW));
     east.promote(2);
 
     exchangeCatalogs(east, west);
