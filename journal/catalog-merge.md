@@ -65,3 +65,20 @@ the catalog's values of overridden keys are stored beside it, and the export put
 
 A hash of the branch in every backing index name would be simplest, but it changes `.ds-NAME-000001`, which scripts and examples use. The branch that begins a catalog keeps the plain names. A joining cluster's plain
 names can collide with them, and get the suffix of any other collision at adoption.
+
+## What the simulator and recorded clients found
+
+The simulator now runs the production poller. Its workload changes credentials, settings and aliases, and creates, writes to and deletes a stream and an index on every cluster that takes itself for the leader.
+With whole regions restored, emptied and force-promoted, it found four faults in the first implementation:
+
+- A follower had skipped a stream because of a local one, and was promoted without a group. Its marks covered the stream, so it counted as deleted. A promoted follower now adopts what it would have followed.
+- A joining member vouched for its catalog while a local index still held one of the leader's names.
+- A rollover during the check of a pending deletion created a generation that was not pending, and the stream survived. This took 35,000 seeds to appear once.
+- A follower held the origins of settings of an index that it had skipped, without their values. The run that showed this lost the setting only because every holder had lost its disks.
+
+Recorded clients on real processes found that a follower still stored a new template or policy locally and answered 200, also when the request had waited on the leader through a switchover. Group members and
+former leaders now refuse them.
+
+The first workload toggled two names at random, and some mutants took 340 to 820 seeds to detect: a later deletion explains a lost write, and a later write explains a stream that returned. Later leaders now mostly
+only write or only delete, and the twelve catalog mutants were each found within 80 seeds. The mutant in which generations do not carry their stream's origin went from 135 to 555 seeds, so `CatalogMergeTest`
+covers that rule instead. Counting a grant too early took 2,020 seeds until transfers of whole catalogs were made to fail more often than small ones, and 25 afterwards.
