@@ -52,6 +52,10 @@ best log does not cover, form a majority. Two damaged copies of three therefore 
 - *Relying on the invariants that existed.* The simulator missed the mutant that deletes unflushed log segments in the three
   minutes that it ran. The boot now detects the gap and quarantines the shard, which loses availability and shows no wrong answer. A
   check after each deletion, that the disk still holds what each copy has applied, finds it in the first seed.
+- *Trusting a few thousand seeds.* A run of 35,000 found four more faults. A scan threw if the damaged frame had held a truncation.
+  It also took the records in that frame for committed, which quarantined a shard that had lost nothing. A follower that had restarted
+  from a shorter log refused its own salvaged copy after a failover. And a restored region repeated its session ids, so that a peer
+  took a new session's frames for those of an old one.
 
 ## Unreadable sectors
 

@@ -9,6 +9,7 @@ import dev.convoy.model.FollowScope;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.BootValidator;
@@ -66,6 +67,11 @@ final class NodeProcess implements ReplicationHost {
   }
 
   void startReplication(CommandResult registration) {
+    NodeInfo self = getState().nodes().get(machine.host.name);
+    if (self == null || self.getSessionId() != registration.getSessionId()) {
+      // The metadata client is about to restart this process.
+      return;
+    }
     var node =
         new ReplicationNode(
             machine.host.name, registration.getSessionId(), world.scenario.settings(), this);

@@ -132,9 +132,12 @@ public final class BootValidator {
         !scanned.hasLostOperations()
             && Quorum.isUnanimous(
                 requireNonNull(state.shards().get(shardId)), bootRecord.nodeName()::equals);
-    LogSummary log = scanned.summarizeLog();
+
     node.restoreDamage(
-        shardId, isValid && scanned.hasEntryAfterGap ? LostLog.of(log) : LostLog.estimateFrom(log));
+        shardId,
+        isValid && scanned.hasEntryAfterGap
+            ? LostLog.of(scanned.summarizeLog())
+            : scanned.estimateLostLog());
     scanned.isLogged = false;
     return isValid ? scanned : prefix;
   }

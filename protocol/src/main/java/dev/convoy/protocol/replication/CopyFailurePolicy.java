@@ -51,6 +51,17 @@ public final class CopyFailurePolicy {
     return placement.getCommit().getEnd() > intactEnd && !hasUpstream(placement, index);
   }
 
+  /**
+   * The current copy must keep the records that it acknowledged in a later term. A follower's later
+   * term may have started from a shorter log, though, whose records another region holds.
+   */
+  static boolean shouldInstallSalvage(ShardCopy copy, LogSummary salvaged) {
+    boolean hasFollowed =
+        copy.getIndex().hasFollow() || copy.getPlacement().getTailSourcesCount() > 0;
+    return LostLog.of(copy.summarizeLog()).isCoveredBy(salvaged)
+        || (hasFollowed && salvaged.committedEnd() > copy.log.getEnd());
+  }
+
   /** Returns whether the best log may lead although it may lack committed operations. */
   static boolean mayElectDespiteLoss(ShardPlacement placement, IndexInfo index) {
     return placement.getAcceptsDataLoss() || hasUpstream(placement, index);

@@ -54,6 +54,12 @@ final class LogWindow {
     }
   }
 
+  /** Returns whether {@code seqNo} is the end, or the start of a record in the window. */
+  boolean isRecordBoundary(long seqNo) {
+    return seqNo == end
+        || (seqNo >= start && seqNo < end && batches.get(findBatch(seqNo)).findOffset(seqNo) >= 0);
+  }
+
   /** Releases the batches that end at or before {@code seqNo}. */
   void evictBefore(long seqNo) {
     int count = 0;

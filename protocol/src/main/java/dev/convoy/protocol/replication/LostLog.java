@@ -21,10 +21,6 @@ public record LostLog(long lastTerm, long end, long committedEnd, boolean isEsti
     this(lastTerm, end, committedEnd, false);
   }
 
-  static LostLog estimateFrom(LogSummary log) {
-    return new LostLog(log.getLastTerm(), log.end(), log.committedEnd(), true);
-  }
-
   static LostLog of(LogSummary log) {
     return new LostLog(log.getLastTerm(), log.end(), log.committedEnd());
   }

@@ -35,7 +35,8 @@ final class NodeContext {
     this.logWriter = new LogWriter(host);
     this.confirmations = new Confirmations(host);
     this.damagedShards = new DamagedShards(host);
-    this.lastSessionId = bootId << Integer.SIZE;
+    // A restored cluster repeats its boot ids, while its peers may still know the earlier sessions.
+    this.lastSessionId = (bootId << Integer.SIZE) + (host.getWallTimeMillis() & Integer.MAX_VALUE);
   }
 
   long allocateSessionId() {

@@ -150,10 +150,9 @@ final class Rebuild {
             }));
   }
 
-  /** The current copy may have acknowledged records of a later term, which it must keep. */
   private void finishSalvage(RecoveredCopy salvaged, long term) {
     node.damagedShards.recordSalvage(copy.shardId, term);
-    if (LostLog.of(copy.summarizeLog()).isCoveredBy(salvaged.summarizeLog())) {
+    if (CopyFailurePolicy.shouldInstallSalvage(copy, salvaged.summarizeLog())) {
       install(salvaged);
     } else {
       end();

@@ -66,6 +66,12 @@ public final class RecoveredCopy {
         0);
   }
 
+  /** The window may start after lost frames, whose records need not have been committed. */
+  LostLog estimateLostLog() {
+    return new LostLog(
+        history.findTerm(getEnd()), getEnd(), Math.max(committedEnd, flushedEnd), true);
+  }
+
   void replayAppend(RecordBatch batch, long loggedCommittedEnd) {
     committedEnd = Math.max(committedEnd, loggedCommittedEnd);
     hasEntryAfterGap = true;
@@ -81,7 +87,7 @@ public final class RecoveredCopy {
   }
 
   void replayReset(long end, TermHistory loggedHistory) {
-    if (end < window.getStart() || end > window.getEnd()) {
+    if (!window.isRecordBoundary(end)) {
       restartWindow(Math.max(end, flushedEnd));
     } else {
       window.truncate(end);

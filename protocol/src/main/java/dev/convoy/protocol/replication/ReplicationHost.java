@@ -12,7 +12,7 @@ public interface ReplicationHost {
   /** Returns monotonic time. */
   long getNanoTime();
 
-  /** Returns wall time, which only dates an idle retention lease for display. */
+  /** Returns wall time, which dates idle retention leases and varies the ids of sessions. */
   long getWallTimeMillis();
 
   /** Sends a frame, which may be lost, delayed, duplicated or reordered. */

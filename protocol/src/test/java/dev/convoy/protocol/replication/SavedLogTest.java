@@ -44,6 +44,16 @@ class SavedLogTest {
     }
   }
 
+  @Test
+  void scanSurvivesALostTruncationAndClaimsNoCommit() {
+    var copy = new RecoveredCopy(SHARD_ID, 1, 4, 0);
+    copy.replayAppend(RecordBatch.ofRecord(4, 3, 1, 1, new RequestId(1, 1), new ByteWriter(0)), 4);
+    // The lost frame truncated that record and appended one that ends at 6.
+    copy.replayReset(6, TermHistory.EMPTY.startTerm(2, 4));
+    assertThat(copy.hasLostOperations()).isTrue();
+    assertThat(copy.estimateLostLog()).isEqualTo(new LostLog(2, 6, 4, true));
+  }
+
   private static byte[] encodeLogWithMissingFiles() {
     var copy = new RecoveredCopy(SHARD_ID, 1, 4, 0);
     copy.replayReset(10, TermHistory.EMPTY.startTerm(3, 0));
