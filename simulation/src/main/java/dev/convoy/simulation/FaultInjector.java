@@ -47,6 +47,10 @@ final class FaultInjector {
             .toList();
     Region focus = scheduler.sampleElement(targets);
     long endNanos = scheduler.getNowNanos() + scenario.faultPhaseNanos();
+    if (scenario.faults().contains(Fault.UPGRADE)) {
+      // At least one failover precedes the rise of the feature level.
+      regionFaults.recoverBesidePausedFollower();
+    }
     while (scheduler.getNowNanos() < endNanos && !scenario.faults().isEmpty()) {
       Region region =
           !failsRegions && scheduler.sampleBoolean(0.7) ? focus : scheduler.sampleElement(targets);

@@ -141,16 +141,23 @@ final class RegionFaultInjector {
     operator.setFollowPaused(follower, false);
   }
 
-  /** Replaces the disks of a leader that holds writes which reached no follower. */
+  /**
+   * Replaces the disks of a leader whose last writes are in no backup, and mostly in no follower.
+   */
   void destroyTail() {
     Region leader = world.findLeader();
     backUp(leader);
-    isolate(leader);
+    boolean isReplicated = scheduler.sampleBoolean(0.3);
+    if (isReplicated) {
+      healRegions.run();
+    } else {
+      isolate(leader);
+    }
     scheduler.runFor(3 * SECOND);
-    if (scheduler.sampleBoolean(0.3)) {
+    if (!isReplicated && scheduler.sampleBoolean(0.3)) {
       bootEmpty(leader, false, SECOND);
     } else {
-      restore(leader, scheduler.sampleBoolean(0.7), SECOND);
+      restore(leader, !isReplicated && scheduler.sampleBoolean(0.7), SECOND);
     }
     healRegions.run();
     scheduler.runFor(scheduler.sampleNanos(10 * SECOND, 30 * SECOND));
