@@ -75,6 +75,9 @@ automatically would have let more calls succeed, but a failed call would then ha
 
 Recorded clients found one more. A follower that had entered a forced leader's epoch, but not yet got its catalog, took a token's unknown index for
 deleted and answered without the write. An absent index now counts as deleted only if the catalog is the current leader's and holds the token's whole epoch.
+They also saw an intact former leader declared restored: its successor had merged two indices of one name, and so held operations of the old epoch
+that this leader's copy of the merged index lacked. Merged indices are no longer evidence. And when all regions restarted together, a follower was
+elected as its wait ended, because refused lease requests had not restarted its election timer.
 
 With random faults alone, the mutants for exclusive grants and for a grantor's boot survived about 360 region seeds each. A directed sequence
 finds both in about 30. The uncapped lease survived two such sequences, because the new Raft leader renewed the third region's grant before that

@@ -86,8 +86,12 @@ public final class TailSources {
    */
   static void recordRecovered(
       Transaction transaction, ShardPlacement shard, String cluster, List<Long> lackingEpochs) {
-    // A leader holds every operation that its epoch committed, unless it was restored.
+    // A leader's copy holds every operation that its epoch committed there, unless it was restored.
+    // A merged index also has operations that were committed in another one.
+    boolean isMerged =
+        transaction.getIndex(shard.getKey().getIndexUuid()).getMergedUuidsCount() > 0;
     if (findSource(shard, cluster) >= 0
+        && !isMerged
         && EpochProofs.awaitsProof(transaction.getCluster(), cluster, lackingEpochs)) {
       Members.recordRestore(transaction, cluster);
     }

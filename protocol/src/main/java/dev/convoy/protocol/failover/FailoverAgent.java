@@ -279,11 +279,14 @@ public final class FailoverAgent {
     if (request.getEpoch() != cluster.getEpoch()
         || !request.getCluster().equals(cluster.getLeader())
         || Leadership.hasResigned(cluster)
-        || (promotion != null && promotion.withholdsGrant(cluster, peers))
-        || !ownGrant.tryGrant(transaction, grant, nowNanos)) {
+        || (promotion != null && promotion.withholdsGrant(cluster, peers))) {
       return 0;
     }
+    // The leader is alive even if this cluster cannot grant yet, as in the wait after a boot.
     timer.restartLease(nowNanos);
+    if (!ownGrant.tryGrant(transaction, grant, nowNanos)) {
+      return 0;
+    }
     return Math.max(nowNanos, Math.min(nowNanos, confirmedAtNanos) + grant.getDurationNanos())
         - nowNanos;
   }

@@ -26,6 +26,7 @@ public final class NodeLeaseTracker {
   private volatile Completion completion = new Completion("", 0, CopyStatus.NEVER);
   private volatile boolean bootWitnessed;
   private volatile boolean noWritableShard;
+  private long firstStateVersion;
   private long stateVersion;
 
   /** When this node first saw a completion id. Every lineage starts with the same one. */
@@ -74,6 +75,9 @@ public final class NodeLeaseTracker {
               state.cluster().getCatalog().getLineage(),
               completionId,
               isInitial ? CopyStatus.NEVER : nowNanos);
+    }
+    if (stateVersion == 0) {
+      firstStateVersion = state.version();
     }
     stateVersion = state.version();
     applyReachedVersions();
@@ -144,6 +148,8 @@ public final class NodeLeaseTracker {
   }
 
   private void applyReachedVersions() {
+    // An earlier state, which this node never saw, can have had another lineage.
+    freshAtNanosByVersion.headMap(firstStateVersion).clear();
     Collection<Long> reached = freshAtNanosByVersion.headMap(stateVersion, true).values();
     long newest = reached.stream().reduce(catalogFreshAtNanos, Math::max);
     catalogFreshAtNanos = newest;

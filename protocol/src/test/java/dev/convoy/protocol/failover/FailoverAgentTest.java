@@ -153,6 +153,16 @@ class FailoverAgentTest {
   }
 
   @Test
+  void simultaneousBootsOfAllRegionsKeepTheLeader() {
+    for (int seed = 0; seed < 20; seed++) {
+      startGroup(3, seed);
+      regions.values().forEach(region -> region.restartController(true));
+      runSeconds(25);
+      assertAllFollow("home", 1);
+    }
+  }
+
+  @Test
   void reportOfABootedMemberCountsOnlyAfterItsWait() {
     startGroup(3, 0);
     isolate("home");

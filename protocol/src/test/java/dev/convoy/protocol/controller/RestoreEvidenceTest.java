@@ -1,0 +1,42 @@
+package dev.convoy.protocol.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.Epochs;
+import dev.convoy.model.proto.BootStamp;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardReport;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestoreEvidenceTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerLeaderThatLacksItsOwnEpochWasRestoredUnlessTheIndexIsMerged(boolean isMerged) {
+    var home = new ControllerFixture("home", 1, "east");
+    var east = new ControllerFixture("east", 1, "home");
+    home.update(Completeness::trackLineage);
+    home.create("orders");
+    east.follow(home, "*");
+    ClusterInfo formerLeader = home.getState().cluster();
+    BootStamp boot = Boots.createStamp(formerLeader.getUuid(), formerLeader.getBoot());
+    east.update(transaction -> Members.recordBoot(transaction, "home", boot, false, false));
+    east.promote(2);
+    if (isMerged) {
+      IndexInfo merged = east.getIndex("orders").toBuilder().addMergedUuids(7).build();
+      east.update(transaction -> transaction.putIndex(merged));
+    }
+
+    east.report(
+        east.getShard("orders"),
+        ShardReport.newBuilder()
+            .setTailRecovered("home")
+            .addLackingEpochs(Epochs.FIRST)
+            .setReportRound(MemberReports.getRound(east.getState().cluster(), "home")));
+
+    BootStamp recorded = Members.getMember(east.getState().cluster(), "home").getBoot();
+    assertThat(Boots.isForgotten(formerLeader.getUuid(), formerLeader.getBoot(), recorded))
+        .isEqualTo(!isMerged);
+  }
+}
