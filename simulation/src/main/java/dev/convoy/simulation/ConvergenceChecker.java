@@ -10,6 +10,7 @@ import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.VoterCounts;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.ConflictErasure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -105,11 +106,19 @@ record ConvergenceChecker(World world) {
     var host =
         new SimulatedMergeHost(
             Objects.requireNonNull(world.findLeader().machines.getFirst().getProcess()));
-    host.runStep(
-        () ->
-            new ConflictErasure(host, List.copyOf(entries))
-                .findErasedEntries(erased -> erased.forEach(entries::remove)));
-    world.scheduler.runUntil(host::isIdle, 10 * Scheduler.SECOND);
+    var erasure = new ConflictErasure(host, List.copyOf(entries));
+    List<List<Conflict>> results = new ArrayList<>();
+    boolean isFinished =
+        world.scheduler.runUntil(
+            () -> {
+              if (results.isEmpty() && host.isIdle()) {
+                host.runStep(() -> erasure.findErasedEntries(results::add));
+              }
+              return !results.isEmpty();
+            },
+            30 * Scheduler.SECOND);
+    Invariant.LIVENESS.check(isFinished, () -> "the erasure of conflict entries does not finish");
+    results.getFirst().forEach(entries::remove);
   }
 
   private Optional<String> findShardDifference(
