@@ -28,6 +28,9 @@ final class Exemptions {
   /** The writes that a leader acknowledged after it had left its group by force. */
   private final Set<History> forcedWrites = new HashSet<>();
 
+  /** The epochs whose leaders have had no group, so that they need every member's read lease. */
+  private final Set<Long> ungroupedEpochs = new HashSet<>();
+
   private int replacementCount;
   private boolean hadManualLeader;
 
@@ -63,6 +66,12 @@ final class Exemptions {
   }
 
   void recordCommit(Region region, ClusterInfo before, ClusterInfo after) {
+    if (Leadership.isLeader(after) && Leadership.hasGroup(after)) {
+      ungroupedEpochs.remove(after.getEpoch());
+    } else if (Leadership.isLeader(after)
+        && after.getEpoch() > Math.max(Epochs.FIRST, before.getEpoch())) {
+      ungroupedEpochs.add(after.getEpoch());
+    }
     hadManualLeader |=
         !Leadership.hasGroup(after)
             && after.getEpoch() > Epochs.FIRST
@@ -122,13 +131,14 @@ final class Exemptions {
 
   /** Returns whether a complete read in {@code reader} may lack {@code write}. */
   boolean isWaived(History write, ClusterInfo reader) {
+    long readerEpoch =
+        Leadership.isLeader(reader) ? reader.getEpoch() : reader.getCatalog().getAppliedEpoch();
+    boolean mayReadFromGroup =
+        Leadership.hasGroup(reader) || !ungroupedEpochs.contains(readerEpoch);
     return waivedWrites.contains(write)
         || (forcedWrites.contains(write)
-            && Leadership.hasGroup(reader)
-            && write.branch.epoch()
-                != (Leadership.isLeader(reader)
-                    ? reader.getEpoch()
-                    : reader.getCatalog().getAppliedEpoch()));
+            && mayReadFromGroup
+            && write.branch.epoch() != readerEpoch);
   }
 
   private void waiveExcludedWrites(Region leader, List<Write> candidates) {
