@@ -9,6 +9,10 @@
   </parent>
   <artifactId>convoy-server</artifactId>
   <description>Node wiring, REST API, security and metrics</description>
+  <properties>
+    <!-- One JVM per eight cores, and at least one. These tests mostly wait for timers. -->
+    <tests.forkCount>0.125C</tests.forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.convoy</groupId>

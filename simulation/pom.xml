@@ -25,7 +25,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- Each mutant reloads every class and ends before the optimizing compiler pays off. -->
-          <argLine>--sun-misc-unsafe-memory-access=allow -XX:TieredStopAtLevel=1</argLine>
+          <argLine>--sun-misc-unsafe-memory-access=allow -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=512m -XX:+UseParallelGC</argLine>
         </configuration>
       </plugin>
       <plugin>
