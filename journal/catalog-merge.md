@@ -73,8 +73,9 @@ With whole regions restored, emptied and force-promoted, it found four faults in
 
 - A follower had skipped a stream because of a local one, and was promoted without a group. Its marks covered the stream, so it counted as deleted. A promoted follower now adopts what it would have followed.
 - A joining member vouched for its catalog while a local index still held one of the leader's names.
-- A rollover during the check of a pending deletion created a generation that was not pending, and the stream survived. This took 35,000 seeds to appear once.
-- A follower held the origins of settings of an index that it had skipped, without their values. The run that showed this lost the setting only because every holder had lost its disks.
+- A rollover during the check of a pending deletion created a generation that was not pending, and the stream survived. This appeared three times in 95,000 seeds.
+- A follower held the origins of settings of an index that it had skipped, without their values. Once promoted, it adopted the index from a restored member and ignored the newer value that another member had.
+  This appeared once in 95,000 seeds.
 
 Recorded clients on real processes found that a follower still stored a new template or policy locally and answered 200, also when the request had waited on the leader through a switchover. Group members and
 former leaders now refuse them.

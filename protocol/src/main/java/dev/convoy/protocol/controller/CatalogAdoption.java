@@ -99,10 +99,18 @@ public final class CatalogAdoption {
 
   private static void mergeMarks(Transaction transaction, ClusterInfo source) {
     Map<String, Long> marks = source.getCatalog().getSeenVersionsMap();
-    boolean hasGroup = Leadership.hasGroup(transaction.getCluster());
+    ClusterInfo current = transaction.getCluster();
+    // From such a member, a group's leader has adopted whatever it skipped as a follower.
+    boolean isWhole =
+        Leadership.hasGroup(current)
+            && !source.getCatalog().getPartial()
+            && CatalogMarks.coversEarlierEpochs(marks, current);
     transaction.updateCluster(
         cluster -> {
           CatalogInfo.Builder catalog = cluster.getCatalogBuilder();
+          if (isWhole) {
+            catalog.clearPartial();
+          }
           if (source.getCatalog().getPartial()) {
             // Its marks cover indices that it skipped, and that a later member may still have.
             catalog.putMergedPartialMarks(
@@ -110,10 +118,6 @@ public final class CatalogAdoption {
             return;
           }
           marks.forEach((key, version) -> CatalogMarks.raiseMark(catalog, key, version));
-          if (hasGroup && cluster.getFailover().getUnadoptedClustersCount() == 1) {
-            // A group's leader has now adopted whatever it skipped as a follower.
-            catalog.clearPartial();
-          }
         });
   }
 

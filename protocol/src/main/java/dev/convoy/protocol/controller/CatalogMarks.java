@@ -20,6 +20,9 @@ public final class CatalogMarks {
   public static final Comparator<IndexOrigin> ORIGIN_ORDER =
       BRANCH_ORDER.thenComparingLong(IndexOrigin::getVersion);
 
+  /** The only version of the mark under which a joining cluster offers its indices. */
+  static final long OFFER_VERSION = 1;
+
   private CatalogMarks() {}
 
   public static boolean covers(Map<String, Long> marks, IndexOrigin origin) {
@@ -38,6 +41,17 @@ public final class CatalogMarks {
                     <= Math.max(
                         catalog.getSeenVersionsOrDefault(mark.getKey(), 0),
                         merged.getVersionsOrDefault(mark.getKey(), 0)));
+  }
+
+  /**
+   * Returns whether {@code marks} cover every mark that {@code leader} took from earlier leaders.
+   */
+  static boolean coversEarlierEpochs(Map<String, Long> marks, ClusterInfo leader) {
+    String ownPrefix = Long.toHexString(leader.getEpoch()) + ".";
+    return leader.getCatalog().getSeenVersionsMap().entrySet().stream()
+        .filter(mark -> !mark.getKey().startsWith(ownPrefix))
+        .filter(mark -> mark.getKey().contains(".") || mark.getValue() != OFFER_VERSION)
+        .allMatch(mark -> marks.getOrDefault(mark.getKey(), 0L) >= mark.getValue());
   }
 
   static void raiseMark(CatalogInfo.Builder catalog, String key, long version) {

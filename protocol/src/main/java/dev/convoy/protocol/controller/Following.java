@@ -138,12 +138,19 @@ public final class Following {
           index.toBuilder()
               .setFromJoiner(true)
               .setRoleEpoch(transaction.getCluster().getEpoch())
-              .setOrigin(IndexOrigin.newBuilder().setClusterUuid(markKey).setVersion(1));
+              .setOrigin(
+                  IndexOrigin.newBuilder()
+                      .setClusterUuid(markKey)
+                      .setVersion(CatalogMarks.OFFER_VERSION));
       offered.getFollowBuilder().setRemoteCluster(transaction.getCluster().getLeader());
       changeRole(transaction, offered.build(), List.of());
     }
     transaction.updateCluster(
-        cluster -> cluster.getCatalogBuilder().putSeenVersions(markKey, 1).clearAppliedEpoch());
+        cluster ->
+            cluster
+                .getCatalogBuilder()
+                .putSeenVersions(markKey, CatalogMarks.OFFER_VERSION)
+                .clearAppliedEpoch());
   }
 
   /** Call it when a local index is deleted. Only a snapshot lists what its name had blocked. */

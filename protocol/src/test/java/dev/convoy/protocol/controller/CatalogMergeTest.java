@@ -354,6 +354,24 @@ class CatalogMergeTest {
   }
 
   @Test
+  void groupLeaderStaysPartialUntilAMemberHasAllThatItSkipped() {
+    home.create("invoices");
+    west.follow(home, "events-*");
+    west.execute(
+        Command.newBuilder()
+            .setSetFailoverGroup(
+                FailoverGroup.newBuilder().addAllClusters(List.of("home", "east", "west"))));
+    west.promote(2);
+
+    west.adopt(east);
+    assertThat(west.getState().cluster().getCatalog().getPartial()).isTrue();
+    west.adopt(home);
+
+    assertThat(west.getIndex("invoices")).isNotNull();
+    assertThat(west.getState().cluster().getCatalog().getPartial()).isFalse();
+  }
+
+  @Test
   void partialFollowerNeitherBlocksNorHidesAnAdoption() {
     home.create("invoices");
     home.putIndexSetting("invoices", WINDOW, "5");
