@@ -34,7 +34,8 @@ the causes, and reading the code near them found the rest.
 | A segment of 400 fields counted as 10 KB, like one of 20 | The estimate grows with the columns |
 | A mapping's `_meta` had no limit, and each shard held its tree. The node lasted six minutes | A limit on requests. The first version checked every merged mapping, which would have failed the rollovers of a stored template |
 | The template cache kept 10,000 replaced versions | It keeps four |
-| Results of writes cannot be refused, so they overfilled the shared budget, and 93 of 15,375 small searches got 429 | They overflow into a budget of their own |
+| The shared budget was overfilled, and 93 of 15,375 small searches got 429. The first guess was the results of writes, which cannot be refused; the refusals remained. The one validation that may always run overfills it too | Each has a budget of its own |
+| Wildcard searches over more segments than the budget holds unloaded each other's shards and mapped them again. With 1,929 files, the process reached the kernel's 65,530 mappings and died | A shard in use stays loaded, and a thread that maps a file first helps with a long queue of unmappings |
 | A writer refused for its dictionary answered a retry with 429, although the first attempt may have been stored | The coordinator retries instead |
 
 ## What remains

@@ -301,6 +301,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       boolean isIdle =
           !isRecentlyUsed
               && applyFailure == null
+              && !searchViews.isInUse()
               && (loadedShard == null || loadedShard.isFlushed());
       isRecentlyUsed = false;
       if (isIdle && loadedShard != null) {

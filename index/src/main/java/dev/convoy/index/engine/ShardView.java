@@ -89,6 +89,11 @@ final class ShardView {
         : new Snapshot();
   }
 
+  /** Returns whether anything but its creator holds this view. */
+  boolean isShared() {
+    return referenceCount.get() > 1;
+  }
+
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
       capture.segments().forEach(Segment::release);

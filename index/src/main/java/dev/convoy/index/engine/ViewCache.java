@@ -43,6 +43,15 @@ final class ViewCache {
     return null;
   }
 
+  /**
+   * Returns whether a search or a pin holds the view. Unloading would then free nothing, and the
+   * next search would map the files again.
+   */
+  boolean isInUse() {
+    ShardView current = view;
+    return current != null && current.isShared();
+  }
+
   boolean hasView() {
     return view != null;
   }

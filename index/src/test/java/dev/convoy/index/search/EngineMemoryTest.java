@@ -99,6 +99,18 @@ final class EngineMemoryTest {
   }
 
   @Test
+  void shardStaysLoadedWhileASearchHoldsItsSegments() throws IOException {
+    SearchableShard shard = openShard();
+    writeSources(shard, 1, () -> "{'count':1}");
+    var engine = (ShardEngine) shard.engine();
+    engine.flush();
+    try (var _ = engine.acquireSnapshot()) {
+      assertThat(List.of(engine.tryUnload(), engine.tryUnload())).containsOnly(false);
+    }
+    assertThat(engine.tryUnload()).isTrue();
+  }
+
+  @Test
   void pinsAreRefusedBeyondTheirBudget() throws IOException {
     var budget = new MemoryBudget("pins", 100_000);
     var memory = new RetainedMemory(budget);

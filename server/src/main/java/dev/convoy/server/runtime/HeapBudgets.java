@@ -14,7 +14,7 @@ public final class HeapBudgets {
   /** What a node needs whatever its heap. Small heaps take it from the share of the tails. */
   private static final long BASE_HEAP_BYTES = 192 << 20;
 
-  private static final int MAX_TOTAL_PERCENT = 88;
+  private static final int MAX_TOTAL_PERCENT = 91;
 
   public final long heapBytes;
 
@@ -53,6 +53,12 @@ public final class HeapBudgets {
    */
   public final MemoryBudget overflowResponses;
 
+  /**
+   * The validation of large writes. It lies outside {@link #requests}, which waiting writes can
+   * fill.
+   */
+  public final MemoryBudget preparedWrites;
+
   /** The ancestor of all the following budgets. */
   public final MemoryBudget requests;
 
@@ -60,9 +66,6 @@ public final class HeapBudgets {
   public final MemoryBudget writeBodies;
   public final MemoryBudget writeItems;
   public final MemoryBudget forwardedWrites;
-
-  /** What a primary allocates beyond the request's bytes, such as the merged sources of updates. */
-  public final MemoryBudget preparedWrites;
 
   public final MemoryBudget reads;
 
@@ -100,12 +103,13 @@ public final class HeapBudgets {
     maxDocumentBytes = heapBytes / 256;
 
     overflowResponses = new MemoryBudget("overflow_responses", percent);
-    requests = new MemoryBudget("requests", 30 * percent);
+    preparedWrites = new MemoryBudget("prepared_writes", 5 * percent);
+    requests = new MemoryBudget("requests", 28 * percent);
     writes = requests.createChild("writes", 22 * percent);
     writeBodies = writes.createChild("write_bodies", 12 * percent);
     writeItems = writes.createChild("write_items", 10 * percent);
     forwardedWrites = writes.createChild("forwarded_writes", 10 * percent);
-    preparedWrites = writes.createChild("prepared_writes", 10 * percent);
+
     reads = requests.createChild("reads", 24 * percent);
     readBodies = reads.createChild("read_bodies", percent);
     parsedBodies = reads.createChild("parsed_bodies", 12 * percent);
@@ -136,6 +140,7 @@ public final class HeapBudgets {
         + searchCacheBytes
         + storeTransferBytes
         + overflowResponses.getLimitBytes()
+        + preparedWrites.getLimitBytes()
         + requests.getLimitBytes();
   }
 

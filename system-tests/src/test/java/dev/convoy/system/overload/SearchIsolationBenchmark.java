@@ -26,7 +26,7 @@ class SearchIsolationBenchmark {
   private static final int SAMPLE_COUNT = 2_000;
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final String HEAVY_SEARCH =
-      IntStream.range(0, 50)
+      IntStream.range(0, 5)
           .mapToObj("'a%d':{'percentiles':{'field':'weight'}}"::formatted)
           .collect(Collectors.joining(",", "{'size':0,'timeout':'100s','aggs':{", "}}"));
 

@@ -18,8 +18,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,15 @@ import org.jspecify.annotations.Nullable;
 public final class Segment implements ColumnSet {
   /**
    * Unmapping takes a handshake with every thread, and the kernel then frees a deleted file's
-   * blocks. Neither may delay the search that drops the last reference. Mappings bound the queue.
+   * blocks. Neither may delay the search that drops the last reference. See {@link #open} for the
+   * bound.
    */
   private static final Executor UNMAPPER =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("segment-unmap").daemon().factory());
+
+  private static final BlockingQueue<SegmentInput> PENDING_UNMAPS = new LinkedBlockingQueue<>();
+  private static final int MAX_PENDING_UNMAPS = 4096;
 
   private final SegmentName name;
   private final SegmentInput input;
@@ -90,6 +96,8 @@ public final class Segment implements ColumnSet {
   }
 
   public static Segment open(Path directory, SegmentName name, ShardId shardId) throws IOException {
+    // Mapping is faster than unmapping, and the kernel limits the mappings of a process.
+    unmapReleasedFiles(MAX_PENDING_UNMAPS);
     var input = new SegmentInput(name.resolvePath(directory));
     try {
       return new Segment(name, input, shardId);
@@ -119,7 +127,15 @@ public final class Segment implements ColumnSet {
 
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      UNMAPPER.execute(input::close);
+      PENDING_UNMAPS.add(input);
+      UNMAPPER.execute(() -> unmapReleasedFiles(0));
+    }
+  }
+
+  private static void unmapReleasedFiles(int remainingCount) {
+    SegmentInput released;
+    while (PENDING_UNMAPS.size() > remainingCount && (released = PENDING_UNMAPS.poll()) != null) {
+      released.close();
     }
   }
 
