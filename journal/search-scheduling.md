@@ -21,6 +21,10 @@ With two levels, four long searches would still block one of 20 ms, or a cheap o
 three. A task is demoted by the thread that needs its slot, not by itself, because parsing and query compilation have few deadline
 checks. Ages are wall time: CPU time would not see a search that waits for the disk.
 
+`docs/threading.md` has the result, a p99 of 21 to 25 ms beside four heavy clients. Two runs were worse. The warm-up round, on a cold JVM,
+had 79 ms. An earlier run with ten times as many aggregations per heavy search had 58 ms, and then failed with 16 clients. The machine
+was overcommitted twofold throughout, so it is not known how much of that came from the heavier searches.
+
 ## Cancellation
 
 A cancellation is polled at the deadline checks. Listeners were rejected, because an `_msearch` would register 10,000 of them on one
