@@ -12,6 +12,7 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.merge.Conflict;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -125,7 +126,10 @@ final class DocumentChecker {
   private void checkId(
       ClusterState state, Function<ShardId, History> contents, String id, List<Write> writes) {
     // The sort is stable, so the writes of one branch stay in real-time order.
-    writes.sort(Comparator.comparing(write -> write.log.branch));
+    // A restored cluster can be promoted to an epoch below that of the log which it extends.
+    writes.sort(
+        Comparator.comparing(
+            write -> Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet())));
     List<ObjectNode> actual =
         writes.stream()
             .map(

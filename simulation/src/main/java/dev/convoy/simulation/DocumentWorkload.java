@@ -130,7 +130,11 @@ final class DocumentWorkload {
       SimulatedWriter writer = primary == null ? null : primary.getWriter();
       History log =
           writer == null || writer.term != placement.getTerm() ? null : writer.findWritableLog();
-      if (log == null || log.findRecord(id).isLive()) {
+      // A delete that has not committed may yet be truncated.
+      if (primary == null
+          || log == null
+          || log.findRecord(id).isLive()
+          || !log.findRecord(id).equals(primary.getApplied().findRecord(id))) {
         return true;
       }
     }
