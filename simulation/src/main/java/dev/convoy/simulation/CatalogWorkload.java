@@ -226,13 +226,14 @@ final class CatalogWorkload {
     SimulatedWriter writer =
         copy == null || copy.getIndex().hasPendingDeletion() ? null : copy.getWriter();
     SimulatedRecord record = writer == null ? null : writer.startRecord();
-    if (writer == null || record == null) {
+    if (copy == null || writer == null || record == null) {
       return;
     }
     String id = "deletable-" + ++lastValue;
     byte[] source = "{\"@timestamp\":1}".getBytes(StandardCharsets.UTF_8);
     record.addItem(new WriteItem(WriteItem.Type.CREATE, id, -1, -1, source, 0, source.length));
     for (History history : record.createRecords(RequestId.INTERNAL)) {
+      world.scheduler.trace(copy, () -> "writes " + id + " to " + name);
       writer.appendRecord(history);
       world.catalogs.changes.recordWrite(
           node.getState().cluster(),

@@ -164,7 +164,8 @@ public final class Following {
   static void addRemoteIndex(
       Transaction transaction, IndexInfo index, @Nullable IndexInfo neighbor) {
     Indices.add(transaction, index, neighbor);
-    if (PendingDeletions.findTombstone(transaction.getState(), index).isPresent()) {
+    if (index.hasPendingDeletion()
+        || PendingDeletions.findTombstone(transaction.getState(), index).isPresent()) {
       // It may have been deleted here before, and a node that missed that must see a higher term.
       for (ShardPlacement shard : transaction.listShards(index)) {
         transaction.putShard(shard.toBuilder().setTerm(transaction.getPendingVersion()));

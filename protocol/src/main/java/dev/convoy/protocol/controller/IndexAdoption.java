@@ -145,7 +145,8 @@ final class IndexAdoption {
       mergeMapping(target.getUuid(), remote);
       IndexAges.mergeAges(transaction, target.getUuid(), source.cluster(), remote);
     } else {
-      addIndex(index.setName(selectFreeName(remote.getName(), remote)), remote, null);
+      index.setName(selectFreeName(remote.getName(), remote));
+      addIndex(renewOriginIfRenamed(index, remote), remote, null);
       Aliases.addAdoptedTarget(transaction, index.getName(), remote.getName());
     }
   }
@@ -161,6 +162,7 @@ final class IndexAdoption {
           convertIndex(generation)
               .setStream(name)
               .setName(selectFreeName(generation.getName(), generation));
+      renewOriginIfRenamed(index, generation);
       int position = uuids.size();
       while (position > 0
           && CatalogMarks.ORIGIN_ORDER.compare(
@@ -232,6 +234,17 @@ final class IndexAdoption {
                   remote.getOrigin().getVersion()));
     }
     return index;
+  }
+
+  /**
+   * A later leader may have deleted the index under its former name. It finds no tombstone under
+   * the new one, and would take the old origin for that of an expired index, whatever was written
+   * since.
+   */
+  private IndexInfo.Builder renewOriginIfRenamed(IndexInfo.Builder index, IndexInfo remote) {
+    return ClusterState.getAccessName(index.build()).equals(ClusterState.getAccessName(remote))
+        ? index
+        : index.setOrigin(transaction.createOrigin()).clearStreamOrigin();
   }
 
   private String selectFreeName(String name, IndexInfo remote) {

@@ -184,6 +184,25 @@ class CatalogMergeTest {
   }
 
   @Test
+  void sparedIndexUnderANewNameSurvivesTheReturnOfTheLeaderThatDeletedIt() {
+    long sparedUuid = home.getIndex("orders").getUuid();
+    home.deleteIndex("orders");
+    home.create("orders");
+    west.follow(home, "*");
+    east.promote(2);
+    west.promote(3);
+    exchangeCatalogs(west, east);
+    recoverTails(west);
+    checkDeletions(west, _ -> true);
+    exchangeCatalogs(west, east);
+
+    home.promote(4);
+    exchangeCatalogs(home, east, west);
+
+    assertThat(home.getState().indices().get(sparedUuid).getName()).startsWith("orders-recovered-");
+  }
+
+  @Test
   void deletionWaitsForTheTailOfAMemberThatHasReported() {
     west.follow(home, "*");
     home.deleteIndex("orders");
