@@ -155,7 +155,8 @@ public final class PendingDeletions {
 
   /**
    * Returns whether a member that has listed the shard may hold later writes. It would mirror the
-   * deletion. A member that has yet to report offers the index again instead.
+   * deletion. A member that has yet to report offers the index again instead. An accepted loss does
+   * not end the wait, because a returning member is still excluded while its tails arrive.
    */
   private static boolean awaitsTail(ClusterState state, ShardPlacement shard) {
     IndexInfo index = requireNonNull(state.indices().get(shard.getKey().getIndexUuid()));
@@ -164,7 +165,6 @@ public final class PendingDeletions {
             uuid ->
                 requireNonNull(state.shards().get(new ShardId(uuid, shard.getKey().getShard()))))
         .flatMap(placement -> placement.getTailSourcesList().stream())
-        .filter(source -> !MemberReports.isExcluded(state.cluster(), source.getCluster()))
         .anyMatch(source -> !source.getTransportAddress().isEmpty() || source.getIndexUuid() != 0);
   }
 

@@ -172,6 +172,10 @@ class CatalogMergeTest {
     west.follow(home, "*");
     east.promote(2);
     west.promote(3);
+    west.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster -> cluster.getLeadershipBuilder().addExcludedMembers("east")));
 
     exchangeCatalogs(west, east);
     checkDeletions(west, _ -> false);
