@@ -13,6 +13,7 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -78,15 +79,10 @@ public final class CatalogMirror {
     }
     updatedIndices.values().forEach(this::updateExistingIndex);
     streamsToPrune.forEach(name -> Streams.pruneIndices(transaction, name));
-    for (IndexInfo index : updatedIndices.values()) {
-      if (index.getStream().isEmpty()
-          && isNew(index.getUuid())
-          && isSelected.test(index.getName())
-          && (!ClusterState.isVisible(index) || releaseName(index.getName()))) {
-        Following.addRemoteIndex(
-            transaction, toFollowedIndex(index, IndexInfo.getDefaultInstance()), null);
-      }
-    }
+    updatedIndices.values().stream()
+        .filter(index -> index.getStream().isEmpty() && isNew(index.getUuid()))
+        .sorted(Comparator.comparing(index -> !ClusterState.isVisible(index)))
+        .forEach(this::addPlainIndex);
     update.getStreamsList().forEach(this::mirrorStream);
     update.getShardsList().forEach(this::mirrorPrimary);
     // An origin without its value would later make this cluster ignore that value in a merge.
@@ -169,6 +165,16 @@ public final class CatalogMirror {
       if (!local.getStream().equals(remote.getStream())) {
         streamsToPrune.add(local.getStream());
       }
+    }
+  }
+
+  /** A hidden index is followed only together with the index that it is merged into. */
+  private void addPlainIndex(IndexInfo index) {
+    if (ClusterState.isVisible(index)
+        ? isSelected.test(index.getName()) && releaseName(index.getName())
+        : findFollowedIndex(index.getMergedInto()) != null) {
+      Following.addRemoteIndex(
+          transaction, toFollowedIndex(index, IndexInfo.getDefaultInstance()), null);
     }
   }
 

@@ -72,9 +72,11 @@ public final class PendingDeletions {
    * cluster has yet to learn of. A rollover alone must not revive a stream.
    */
   static void inheritStreamOrigin(ClusterState state, IndexInfo.Builder index, IndexInfo previous) {
-    if (previous.hasPendingDeletion() || findTombstone(state, previous).isEmpty()) {
-      index.setStreamOrigin(getFirstOrigin(previous));
-    }
+    // A stream that outlived a deletion counts as created by it, so that only later ones apply.
+    index.setStreamOrigin(
+        findTombstone(state, previous)
+            .filter(_ -> !previous.hasPendingDeletion())
+            .orElse(getFirstOrigin(previous)));
     if (previous.hasPendingDeletion()
         && requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList().stream()
             .allMatch(uuid -> requireNonNull(state.indices().get(uuid)).hasPendingDeletion())) {

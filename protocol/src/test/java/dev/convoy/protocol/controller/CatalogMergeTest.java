@@ -164,6 +164,13 @@ class CatalogMergeTest {
 
     assertThat(home.listBackingIndices("events-0")).containsExactly(writeIndex);
     assertThat(east.getIndex(writeIndex).hasPendingDeletion()).isFalse();
+
+    east.execute(Command.newBuilder().setDeleteStream("events-0"));
+    home.promote(3);
+    exchangeCatalogs(home, east);
+    checkDeletions(home, _ -> false);
+    exchangeCatalogs(home, east);
+    assertThat(home.getState().streams()).isEmpty();
   }
 
   @Test
@@ -277,6 +284,10 @@ class CatalogMergeTest {
     assertThat(home.getState().indicesByName().values())
         .map(IndexInfo::getUuid)
         .doesNotContain(hiddenUuid);
+
+    west.create("hourly");
+    west.follow(east, "*");
+    assertThat(west.getState().indices()).doesNotContainKey(hiddenUuid);
 
     east.deleteIndex("hourly");
     exchangeCatalogs(east, home);
