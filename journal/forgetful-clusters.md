@@ -59,6 +59,8 @@ member once it has answered there. Only one that the leader cannot reach still n
 
 **Switchover.** The leader releases its lease only to a successor that names the fence it has caught up with. Resuming a paused follower
 automatically would have let more calls succeed, but a failed call would then have changed something. It fails at once instead.
+The first version also stopped writes while the successor's own tail was unmerged. The fence stops merges too, so a failback directly after a
+failover paused all writes for 20 s and then failed. The leader now raises the fence only after that merge.
 
 ## What the simulator found in these rules
 

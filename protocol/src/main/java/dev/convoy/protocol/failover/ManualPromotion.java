@@ -98,7 +98,7 @@ public final class ManualPromotion {
           cluster.getLeader(),
           FailoverMessage.Kind.SWITCHOVER,
           nowNanos,
-          request -> request.setSwitchoverVersion(switchoverVersion));
+          request -> request.setSwitchoverVersion(switchoverVersion).setForced(forced));
     }
     if (!leaderSilent) {
       return advanceDrain(nowNanos);

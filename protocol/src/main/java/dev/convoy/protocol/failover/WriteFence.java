@@ -6,6 +6,7 @@ import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.TailSources;
 import dev.convoy.protocol.controller.Transaction;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,10 @@ final class WriteFence {
         || !LeaderDiscovery.hasSameMembers(current, request)) {
       return;
     }
+    // The successor can catch up only after its own tail is merged, and the fence stops merges.
+    if (TailSources.isPending(transaction, request.getCluster()) && !takesOverUndrained(request)) {
+      return;
+    }
     if (transaction.getCluster().getFailover().getSwitchoverTarget().isEmpty()) {
       transaction.updateCluster(
           cluster ->
@@ -83,11 +88,8 @@ final class WriteFence {
    */
   boolean mayReleaseLease(ClusterInfo cluster, FailoverMessage voteRequest, long nowNanos) {
     trackVersion(cluster, nowNanos);
-    // The first release does not say whether it has caught up.
     boolean isDrained =
-        voteRequest.getSwitchoverVersion() == version
-            || voteRequest.getForced()
-            || voteRequest.getClusterUuid().isEmpty();
+        voteRequest.getSwitchoverVersion() == version || takesOverUndrained(voteRequest);
     // Nodes get no lease while the fence stands, so a full lease duration confirms it too.
     return cluster.getFailover().getSwitchoverTarget().equals(voteRequest.getCluster())
         && isDrained
@@ -97,6 +99,11 @@ final class WriteFence {
   /** Returns the leader's completion id if the final ends were read under it, and otherwise 0. */
   long getUnchangedCompletionId(ClusterInfo cluster) {
     return completionId == Completeness.getCompletionId(cluster) ? completionId : 0;
+  }
+
+  /** The first release takes over after a timeout, as a forced successor does. */
+  private static boolean takesOverUndrained(FailoverMessage request) {
+    return request.getForced() || request.getClusterUuid().isEmpty();
   }
 
   private void trackVersion(ClusterInfo cluster, long nowNanos) {

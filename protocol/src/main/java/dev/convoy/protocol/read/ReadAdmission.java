@@ -63,8 +63,19 @@ public record ReadAdmission(
         copyStalenessNanos == Freshness.UNBOUNDED
             ? CopyStatus.NEVER
             : nowNanos - copyStalenessNanos;
+    // Until the new leader confirms it, a copy can still hold a tail whose duplicates were removed.
+    // A read with a bound waits for that confirmation instead.
+    boolean mayHoldMergedTail =
+        freshAtNanos == CopyStatus.NEVER
+            && !promise.limitsStaleness()
+            && index.hasFollow()
+            && index.getOrigin().getEpoch() < state.cluster().getEpoch()
+            && Completeness.getCompletionId(state.cluster()) != Completeness.INITIAL_COMPLETION_ID;
     return assess(
-        Math.min(freshAtNanos, catalogFreshAtNanos), stale, index.getIncomplete(), promise);
+        Math.min(freshAtNanos, catalogFreshAtNanos),
+        stale,
+        index.getIncomplete() || mayHoldMergedTail,
+        promise);
   }
 
   private Freshness assess(

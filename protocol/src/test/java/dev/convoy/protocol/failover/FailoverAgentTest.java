@@ -163,6 +163,23 @@ class FailoverAgentTest {
   }
 
   @Test
+  void switchoverStopsNoWritesWhileTheSuccessorsReportIsUnmerged() {
+    startGroup(3, 0);
+    Region home = regions.get("home");
+    home.mergesReports = false;
+    home.fixture
+        .getController()
+        .update(0, transaction -> MemberReports.requestReport(transaction, "west"));
+
+    regions.get("west").promote(false);
+    runSeconds(5);
+    assertThat(listWritable()).containsExactly("home");
+    home.mergesReports = true;
+    runSeconds(2);
+    assertThat(listWritable()).containsExactly("west");
+  }
+
+  @Test
   void reportOfABootedMemberCountsOnlyAfterItsWait() {
     startGroup(3, 0);
     isolate("home");
@@ -331,6 +348,7 @@ class FailoverAgentTest {
     final long clockOffsetNanos = random.nextLong(-1L << 50, 1L << 50);
     FailoverAgent agent;
     boolean isBehind;
+    boolean mergesReports = true;
     boolean crashesOnNextChange;
 
     /** The lease of a data node that hears of a fence only when the fence is confirmed. */
@@ -424,7 +442,7 @@ class FailoverAgentTest {
           || !source.getCatalog().getLineage().equals(own.getCatalog().getLineage())) {
         return;
       }
-      if (own.getFailover().getUnadoptedClustersList().contains(other.name)) {
+      if (mergesReports && own.getFailover().getUnadoptedClustersList().contains(other.name)) {
         MemberReports.onCatalogMerged(transaction, source);
       } else if (!Leadership.isLeader(own) && Leadership.isLeader(source)) {
         Completeness.copyFromLeader(transaction, source);

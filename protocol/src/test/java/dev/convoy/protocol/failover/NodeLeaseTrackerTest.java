@@ -2,10 +2,14 @@ package dev.convoy.protocol.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.FailoverGroup;
+import dev.convoy.model.proto.FollowInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
@@ -64,6 +68,25 @@ class NodeLeaseTrackerTest {
     tracker.recordState(home.getState(), 0);
 
     assertThat(getCatalogStalenessNanos()).isEqualTo(SECOND);
+  }
+
+  @Test
+  void unconfirmedCopyFromBeforeAFailoverStaysIncomplete() {
+    var cluster = ClusterInfo.newBuilder().setEpoch(2);
+    cluster.getLeadershipBuilder().setLineage("lineage").setCompletionId(7);
+    ClusterState state =
+        ClusterState.EMPTY.apply(
+            MetadataDelta.newBuilder().setVersion(1).setCluster(cluster).build());
+    tracker.recordState(state, 0);
+    IndexInfo index = IndexInfo.newBuilder().setFollow(FollowInfo.getDefaultInstance()).build();
+    ReadAdmission admission = ReadAdmission.create(tracker, () -> state, () -> SECOND);
+
+    assertThat(
+            admission
+                .assessCopy(index, Freshness.UNBOUNDED, true, FreshnessPromise.NONE)
+                .incomplete())
+        .isTrue();
+    assertThat(admission.assessCopy(index, 0, false, FreshnessPromise.NONE).incomplete()).isFalse();
   }
 
   private WriteObstacle findObstacle(long nowNanos) {
