@@ -160,6 +160,13 @@ public final class Following {
     }
   }
 
+  /** Returns whether this follower may have to follow more names than it has mirrored so far. */
+  public static boolean awaitsSkippedNames(ClusterInfo cluster) {
+    return cluster.getCatalog().getPartial()
+        && cluster.getCatalog().getAppliedEpoch() == 0
+        && !Leadership.isLeader(cluster);
+  }
+
   /** Adds an index of another cluster, with its shards next to those of {@code neighbor}. */
   static void addRemoteIndex(
       Transaction transaction, IndexInfo index, @Nullable IndexInfo neighbor) {

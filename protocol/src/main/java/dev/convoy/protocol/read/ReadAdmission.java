@@ -3,6 +3,7 @@ package dev.convoy.protocol.read;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.failover.NodeLeaseTracker;
 import dev.convoy.protocol.replication.CopyStatus;
 import java.util.function.LongSupplier;
@@ -50,7 +51,9 @@ public record ReadAdmission(
    *     may also hold indices that are unknown here.
    */
   public Freshness assessCatalog(boolean hasIncompleteIndex, FreshnessPromise promise) {
-    return assess(catalogFreshAtNanos, false, hasIncompleteIndex, promise);
+    long freshAtNanos =
+        Following.awaitsSkippedNames(state.cluster()) ? CopyStatus.NEVER : catalogFreshAtNanos;
+    return assess(freshAtNanos, false, hasIncompleteIndex, promise);
   }
 
   /**

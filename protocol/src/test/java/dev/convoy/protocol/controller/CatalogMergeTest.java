@@ -366,7 +366,9 @@ class CatalogMergeTest {
     assertThat(west.getState().streams()).isNotEqualTo(home.getState().streams());
 
     west.execute(Command.newBuilder().setDeleteStream("events-0"));
+    assertThat(Following.awaitsSkippedNames(west.getState().cluster())).isTrue();
     west.mirror(home);
+    assertThat(Following.awaitsSkippedNames(west.getState().cluster())).isFalse();
 
     assertThat(west.getState().streams()).isEqualTo(home.getState().streams());
   }
