@@ -68,6 +68,10 @@ final class ClockMonitor {
     this.metadata = metadata;
     this.monitor = monitor;
     monitor.addGauge("convoy.clock.offset.seconds", this::getNodeOffsetSeconds);
+    // The series of the own cluster lets a dashboard find the metric before any remote exists.
+    clustersWithGauge.add(config.clusterName());
+    monitor.addGauge(
+        "convoy.remote.clock.offset.seconds", () -> 0, "remote_cluster", config.clusterName());
     transport.registerRequestHandler(
         Action.CLOCK_READ,
         (_, _) ->
