@@ -3,6 +3,7 @@ package dev.convoy.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.Branch;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
@@ -98,6 +99,28 @@ final class EventShipper {
 
   void recordLogged(WriteItem item, ShardId shardId, History log) {
     getEvent(item).copies.add(new LoggedCopy(shardId, log));
+  }
+
+  /**
+   * Returns whether the event lies beyond the retry window in a generation of the first feature
+   * level that has yet to get its time ranges. Nothing is promised for its replay until then.
+   */
+  boolean isReplayUnprotected(ClusterState state, WriteItem item) {
+    Event event = getEvent(item);
+    List<Long> uuids =
+        state
+            .streams()
+            .getOrDefault(event.stream, StreamInfo.getDefaultInstance())
+            .getIndexUuidsList();
+    return event.copies.stream()
+        .map(copy -> state.indices().get(copy.shardId.indexUuid()))
+        .anyMatch(
+            index ->
+                index != null
+                    && !index.hasRetryWindow()
+                    && !RetryWindow.isFinished(index)
+                    && uuids.size() - 1 - uuids.indexOf(index.getUuid())
+                        > RetryWindow.MAX_ROLLOVER_COUNT);
   }
 
   /** Copies in different branches are left to the merge, and to the {@link DocumentChecker}. */

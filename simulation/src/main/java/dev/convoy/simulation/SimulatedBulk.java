@@ -3,6 +3,7 @@ package dev.convoy.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
@@ -32,12 +33,14 @@ final class SimulatedBulk implements WriteHost {
 
   private final NodeProcess node;
   private final World world;
+  private final List<BulkItem> items;
   private final BulkWrite bulk;
   private boolean finished;
 
   SimulatedBulk(
       NodeProcess node, CoordinatorState coordinator, List<BulkItem> items, Runnable completion) {
     this.node = node;
+    this.items = items;
     world = node.world;
     var timeout =
         Duration.ofNanos(
@@ -59,8 +62,15 @@ final class SimulatedBulk implements WriteHost {
     scheduleProgressCheck();
   }
 
+  /** Every step is planned under a state from this method. */
   @Override
   public ClusterState getState() {
+    for (BulkItem item : items) {
+      if (item.getResult() == null
+          && world.shipper.isReplayUnprotected(node.getState(), item.getWrite())) {
+        item.fail(ConvoyException.shardUnavailable("the client withdrew its replay"));
+      }
+    }
     return node.getState();
   }
 
