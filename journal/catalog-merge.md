@@ -69,12 +69,14 @@ names can collide with them, and get the suffix of any other collision at adopti
 ## What the simulator and recorded clients found
 
 The simulator now runs the production poller. Its workload changes credentials, settings and aliases, and creates, writes to and deletes a stream and an index on every cluster that takes itself for the leader.
-With whole regions restored, emptied and force-promoted, it found six faults in the first implementation:
+With whole regions restored, emptied and force-promoted, it found these faults in the first implementation:
 
 - A follower had skipped a stream because of a local one, and was promoted without a group. Its marks covered the stream, so it counted as deleted. A promoted follower now adopts what it would have followed.
 - An index that a later write had spared was adopted under a `-recovered-` name. The cluster that had deleted it was then promoted, found no tombstone under that name, and took it for an expired index because its marks
   covered the origin. The later writes were lost. A renamed index now gets a new origin. The first workload missed this in 95,000 seeds, and the one described below found it in 200.
 - A pending deletion did not wait for members that `accept_loss` had excluded. A returning member stays excluded until its tails are in, so its later writes were deleted with the index.
+- A promoted follower kept its leader's finished checks of a pending deletion, and deleted the later writes that only it held.
+- A stream that had outlived one deletion was immune to the next, and a follower could follow a hidden index without its target.
 - A joining member vouched for its catalog while a local index still held one of the leader's names.
 - A rollover during the check of a pending deletion created a generation that was not pending, and the stream survived. This appeared three times in 95,000 seeds.
 - A follower held the origins of settings of an index that it had skipped, without their values. Once promoted, it adopted the index from a restored member and ignored the newer value that another member had.

@@ -237,7 +237,8 @@ public final class Following {
   /** Stores an index whose source of writes changed. Its shards switch in a new term. */
   static void changeRole(Transaction transaction, IndexInfo index, List<RemoteShard> tailSources) {
     transaction.putIndex(
-        LocalSettings.keepAcrossRoles(transaction.getIndex(index.getUuid()), index));
+        LocalSettings.keepAcrossRoles(
+            transaction.getIndex(index.getUuid()), PendingDeletions.clearChecks(index)));
     for (ShardPlacement shard : transaction.listShards(index)) {
       transaction.putShard(
           ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary())

@@ -100,7 +100,10 @@ final class IndexAdoption {
             ? Optional.empty()
             : PendingDeletions.findTombstone(transaction.getState(), remote);
     if (tombstone.isEmpty()) {
-      return isKnown(remote) ? Optional.empty() : Optional.of(remote);
+      // A renamed index has no tombstone, so only its pending deletion asks for another check.
+      return isKnown(remote) && !remote.hasPendingDeletion()
+          ? Optional.empty()
+          : Optional.of(PendingDeletions.clearChecks(remote));
     }
     if (PendingDeletions.findTombstone(source, remote).equals(tombstone)
         && !remote.hasPendingDeletion()) {

@@ -84,6 +84,15 @@ public final class PendingDeletions {
     }
   }
 
+  /** A check describes one leader's copies, and another cluster's may hold later writes. */
+  static IndexInfo clearChecks(IndexInfo index) {
+    return index.hasPendingDeletion()
+        ? index.toBuilder()
+            .setPendingDeletion(index.getPendingDeletion().toBuilder().clearCheckedShards())
+            .build()
+        : index;
+  }
+
   static void applyReport(Transaction transaction, ShardPlacement shard, boolean isWritten) {
     if (!isCheckDue(transaction.getState(), shard)
         || !Leadership.isLeader(transaction.getCluster())) {
@@ -150,7 +159,8 @@ public final class PendingDeletions {
   }
 
   private static boolean isChecked(Transaction transaction, IndexInfo index) {
-    return index.getPendingDeletion().getCheckedShardsCount() == index.getShardCount()
+    return !index.hasFollow()
+        && index.getPendingDeletion().getCheckedShardsCount() == index.getShardCount()
         && transaction.listShards(index).stream()
             .noneMatch(shard -> awaitsTail(transaction.getState(), shard));
   }

@@ -214,6 +214,23 @@ class CatalogMergeTest {
   }
 
   @Test
+  void promotedMemberChecksAPendingDeletionAgain() {
+    home.deleteIndex("orders");
+    west.follow(home, "*");
+    east.promote(2);
+    west.promote(3);
+    exchangeCatalogs(west, east);
+    checkDeletions(west, _ -> false);
+    exchangeCatalogs(west, east);
+
+    east.promote(4);
+    exchangeCatalogs(east);
+    checkDeletions(east, _ -> true);
+
+    assertThat(east.getIndex("orders").hasPendingDeletion()).isFalse();
+  }
+
+  @Test
   void deletionWaitsForTheTailOfAMemberThatHasReported() {
     west.follow(home, "*");
     home.deleteIndex("orders");
