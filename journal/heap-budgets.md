@@ -38,9 +38,15 @@ the causes, and reading the code near them found the rest.
 | Wildcard searches over more segments than the budget holds unloaded each other's shards and mapped them again. With 1,929 files, the process reached the kernel's 65,530 mappings and died | A shard in use stays loaded, and a thread that maps a file first helps with a long queue of unmappings |
 | A writer refused for its dictionary answered a retry with 429, although the first attempt may have been stored | The coordinator retries instead |
 
+The first estimate charged every tail for all the fields that its shard had ever seen, which refused small bulks to 400 streams of sparse
+fields. The number of columns is now bounded by the sampled documents.
+
 ## What remains
 
 - A search learns its size while it runs, so it is refused when it outgrows the budget, which can be many seconds after it arrived.
   Extrapolating from the first items or shards was rejected: a wrong guess would refuse a valid request at every retry.
 - Bodies of 60 MB are single arrays. On a 1 GiB heap G1 often needs a full collection to place one, which pauses every request.
 - The catalog is in no budget. Templates may total 128 MiB, and the number of indices and distinct mappings has no limit by heap size.
+- The last ten-minute run (seed 2, load average near 100, before the change of the column estimate) did not pass. The node stayed up, gave no
+  500 and answered all 13,825 probe searches, but a `_forcemerge` of all indices exceeded the test's 120 s. It refused 22% of the probe writes.
+  Refusals took 7 ms at the median and 8.9 s at p99.

@@ -55,7 +55,7 @@ final class DictionaryAccount {
 
   /** Returns the bytes that count toward the share of the memory tails. */
   synchronized long getTailBytes() {
-    return hasTail ? Math.max(0, heldBytes - SMALL_DICTIONARY_BYTES) : 0;
+    return hasTail ? Math.max(0, decoderBytes - SMALL_DICTIONARY_BYTES) : 0;
   }
 
   private void updateBudget() {

@@ -112,7 +112,7 @@ final class Tail {
   /** Counts columns that are not built yet, because one search may build those of every tail. */
   long getHeapBytes() {
     return history.getHeapBytes()
-        + (long) EMPTY_COLUMN_BYTES * columnCount
+        + EMPTY_COLUMN_BYTES * Math.min(columnCount, columnSize.estimateMaxColumnCount())
         + Math.max(columnSize.getEstimatedBytes(), indexer.getHeapBytes())
         + idIndexer.getHeapBytes();
   }

@@ -35,6 +35,8 @@ public final class ColumnSizeEstimator implements FieldVisitor {
   private static final int FINGERPRINT_COUNT = 2048;
 
   private long estimatedBytes;
+  private int documentCount;
+  private int maxValueCount = TYPICAL_NEW_TERM_COUNT;
 
   /** Recently sampled terms of documents with more than the typical number. */
   private short @Nullable [] termFingerprints;
@@ -42,6 +44,7 @@ public final class ColumnSizeEstimator implements FieldVisitor {
   // The current sample.
   private long sampleBytes;
   private int termCount;
+  private int valueCount;
 
   /** Adds the document of {@code operation}, which {@code decoder} has scanned. */
   public void addDocument(Operation operation, RecordDecoder decoder) {
@@ -51,14 +54,26 @@ public final class ColumnSizeEstimator implements FieldVisitor {
             1, SAMPLE_INTERVAL_BYTES / Math.max(SMALL_SOURCE_BYTES, operation.largeSourceLength()));
     estimatedBytes += minBytes;
     // Unlike a counter, the hash does not coincide with a period in the input.
-    if ((Integer.toUnsignedLong((int) BitMixer.mix64(operation.seqNo() + 1)) * interval)
-            >>> Integer.SIZE
-        == 0) {
+    boolean isSample =
+        (Integer.toUnsignedLong((int) BitMixer.mix64(operation.seqNo() + 1)) * interval)
+                >>> Integer.SIZE
+            == 0;
+    boolean isFirst = documentCount++ == 0;
+    if (isSample || isFirst) {
+      valueCount = 0;
       sampleBytes = 0;
       termCount = 0;
       decoder.visitValues(operation, this);
-      estimatedBytes += interval * Math.max(0, sampleBytes - minBytes);
+      maxValueCount = Math.max(maxValueCount, valueCount);
+      estimatedBytes += isSample ? interval * Math.max(0, sampleBytes - minBytes) : 0;
     }
+  }
+
+  /**
+   * Returns how many columns the documents have if each is like the largest sample and shares none.
+   */
+  public long estimateMaxColumnCount() {
+    return (long) maxValueCount * documentCount;
   }
 
   public long getEstimatedBytes() {
@@ -95,6 +110,7 @@ public final class ColumnSizeEstimator implements FieldVisitor {
     for (int index = 0; index < words.getWordCount(); index++) {
       if (words.getId(index) >= 0) {
         sampleBytes += TOKEN_BYTES;
+        valueCount++;
       } else {
         BytesRef word = words.readWord(index);
         visitText(field, word.bytes, word.offset, word.length);
@@ -106,15 +122,18 @@ public final class ColumnSizeEstimator implements FieldVisitor {
   @Override
   public void visitLong(MappedField field, long value) {
     sampleBytes += VALUE_BYTES;
+    valueCount++;
   }
 
   @Override
   public void visitGeoPoint(MappedField field, int latitude, int longitude) {
     sampleBytes += VALUE_BYTES;
+    valueCount++;
   }
 
   private void addTerm(MappedField field, byte[] bytes, int offset, int length) {
     sampleBytes += TOKEN_BYTES;
+    valueCount++;
     if (++termCount > TYPICAL_NEW_TERM_COUNT) {
       if (termFingerprints == null) {
         termFingerprints = new short[FINGERPRINT_COUNT];
