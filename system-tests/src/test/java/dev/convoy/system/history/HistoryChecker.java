@@ -99,19 +99,27 @@ public final class HistoryChecker {
 
   private void checkWriteSurvived(Write write) {
     Document stored = storedEvents.get(write.event().number());
-    if (stored == null
-        || (write.position() != null && !isSameDocument(write.position(), stored.position()))) {
+    if (stored == null || (write.position() != null && !isSameDocument(write, stored.position()))) {
       violations.add(Promise.ACKNOWLEDGED_WRITES_SURVIVE, write + " is stored as " + stored);
     }
   }
 
   /** A join after a region failover logs a document again, later in the same index. */
-  private boolean isSameDocument(Position acknowledged, Position stored) {
+  private boolean isSameDocument(Write write, Position stored) {
+    Position acknowledged = write.position();
     return acknowledged.equals(stored)
-        || (leaderChanged
-            && acknowledged.index().equals(stored.index())
+        || (acknowledged.index().equals(stored.index())
             && acknowledged.id().equals(stored.id())
-            && acknowledged.seqNo() < stored.seqNo());
+            && acknowledged.seqNo() < stored.seqNo()
+            && isFollowedByAnotherLeader(write));
+  }
+
+  private boolean isFollowedByAnotherLeader(Write write) {
+    return acknowledgedWrites.reversed().stream()
+        .anyMatch(
+            other ->
+                !other.region().equals(write.region())
+                    && other.answeredNanos() > write.sentNanos());
   }
 
   private void checkRead(Read read) {
