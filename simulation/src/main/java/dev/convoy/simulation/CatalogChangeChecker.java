@@ -97,7 +97,6 @@ final class CatalogChangeChecker {
     ClusterInfo previous = latestClusters.put(region, cluster);
     if (previous != null && !previous.equals(cluster)) {
       mayLeaderLackChanges = true;
-      writes.clear();
       acknowledgedChanges
           .values()
           .removeIf(

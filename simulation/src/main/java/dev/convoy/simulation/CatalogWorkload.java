@@ -239,7 +239,10 @@ final class CatalogWorkload {
           node.getState().cluster(),
           createTargetChange(node.getState(), name, true),
           id,
-          () -> world.histories.isCommitted(shardId, history));
+          () ->
+              world.histories.isCommitted(shardId, history)
+                  && !world.exemptions.isDestroyed(history));
+      world.exemptions.recordLogged(copy, history);
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.merge.Conflict;
@@ -99,6 +100,17 @@ final class DocumentChecker {
         regions.size() > 1,
         () ->
             "%s removes id %s, whose other copies are only in %s".formatted(shardId, id, regions));
+  }
+
+  /** Requires a record for each id of {@code write}, which the marks of {@code contents} cover. */
+  void checkHoldsRecords(Invariant invariant, Object holder, History contents, History write) {
+    write.changes.forEach(
+        (id, record) ->
+            invariant.check(
+                !record.isLive()
+                    || rejectedIds.contains(id)
+                    || !contents.findRecord(id).origins().equals(DocumentOrigins.NONE),
+                () -> "the marks of %s cover %s, but it lacks id %s".formatted(holder, write, id)));
   }
 
   /** Call it once all copies are equal. {@code contents} returns a shard of {@code state}. */

@@ -45,6 +45,11 @@ final class Exemptions {
     this.world = world;
   }
 
+  /** Tracks a write that no client waits for, so that {@link #isDestroyed} covers it. */
+  void recordLogged(SimulatedCopy copy, History history) {
+    writes.add(new Write(copy.shardId, history, copy.node.machine.region));
+  }
+
   void recordAcknowledged(SimulatedCopy copy, History history) {
     var write = new Write(copy.shardId, history, copy.node.machine.region);
     writes.add(write);

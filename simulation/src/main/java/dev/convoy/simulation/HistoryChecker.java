@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Knows every record and acknowledgement in true time, and checks the copies against them. */
 final class HistoryChecker {
   private final Scheduler scheduler;
+  private final DocumentChecker documents;
   private final List<History> allHistories = new ArrayList<>();
 
   private final Map<Position, History> committedRecords = new HashMap<>();
@@ -42,7 +43,8 @@ final class HistoryChecker {
 
   private record Position(ShardId shardId, Branch branch, long seqNo) {}
 
-  HistoryChecker(Scheduler scheduler) {
+  HistoryChecker(Scheduler scheduler, DocumentChecker documents) {
+    this.documents = documents;
     this.scheduler = scheduler;
   }
 
@@ -124,6 +126,7 @@ final class HistoryChecker {
       for (Map.Entry<Long, History> write :
           byTime.headMap(beforeNanos, false).reversed().entrySet()) {
         if (contents.containsWrites(write.getValue())) {
+          documents.checkHoldsRecords(invariant, holder, contents, write.getValue());
           break;
         }
         invariant.check(

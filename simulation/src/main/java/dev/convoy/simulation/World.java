@@ -44,7 +44,7 @@ final class World {
     this.scenario = scenario;
     this.network = new Network(scheduler);
     this.shipper = new EventShipper(this);
-    this.histories = new HistoryChecker(scheduler);
+    this.histories = new HistoryChecker(scheduler, documents);
     this.workload = new DocumentWorkload(this);
     for (String name : REGION_NAMES) {
       var region = new Region(this, name, scenario.nodeCounts().get(regions.size()));
