@@ -4,6 +4,7 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ final class Scheduler {
   void runFor(long durationNanos) {
     long endNanos = nowNanos + durationNanos;
     while (!events.isEmpty() && events.element().dueNanos <= endNanos) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new CancellationException("the simulation was interrupted");
+      }
       Event event = events.remove();
       nowNanos = event.dueNanos;
       event.task.run();

@@ -6,7 +6,11 @@ import java.io.PrintStream;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 abstract class MutationTestCase {
   private static final int MAX_SEED = 5000;
-  private static final int BATCH_SIZE = 8;
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 12);
 
   private record Detection(long seed, String failure) {}
 
@@ -35,23 +40,30 @@ abstract class MutationTestCase {
           mutant
               .loadClass(Simulation.class.getName())
               .getMethod("runSeed", long.class, int.class, PrintStream.class);
-      Optional<Detection> detection = Optional.empty();
-      for (long firstSeed = 1;
-          firstSeed < MAX_SEED && detection.isEmpty();
-          firstSeed += BATCH_SIZE) {
-        detection =
-            LongStream.range(firstSeed, firstSeed + BATCH_SIZE)
-                .map(index -> index * getSeedStep())
-                .parallel()
-                .mapToObj(seed -> new Detection(seed, findFailure(runSeed, seed)))
-                .filter(candidate -> isSafetyViolation(candidate.failure))
-                .findFirst();
-      }
-      assertThat(detection).as("a safety violation within %d seeds", MAX_SEED).isPresent();
-      assertThat(Simulation.runSeed(detection.get().seed, 0, null).failure())
-          .as("the same seed without the mutation")
+      Detection detection = searchSeeds(runSeed);
+      assertThat(Simulation.runSeed(detection.seed, 0, null).failure())
+          .as("seed %d without the mutation", detection.seed)
           .isNull();
-      System.out.println(mutation + ": " + detection.get());
+      System.out.println(mutation + ": " + detection);
+    }
+  }
+
+  /** Takes the first violation to be found, because a mutant can make one seed run for minutes. */
+  private Detection searchSeeds(Method runSeed) throws InterruptedException {
+    List<Callable<Detection>> attempts =
+        LongStream.range(1, MAX_SEED)
+            .map(index -> index * getSeedStep())
+            .<Callable<Detection>>mapToObj(
+                seed ->
+                    () ->
+                        Optional.of(new Detection(seed, findFailure(runSeed, seed)))
+                            .filter(candidate -> isSafetyViolation(candidate.failure))
+                            .orElseThrow())
+            .toList();
+    try (var executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      return executor.invokeAny(attempts);
+    } catch (ExecutionException lastAttempt) {
+      throw new AssertionError("no safety violation within " + MAX_SEED + " seeds", lastAttempt);
     }
   }
 
