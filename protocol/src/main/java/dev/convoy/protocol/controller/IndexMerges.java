@@ -18,7 +18,9 @@ final class IndexMerges {
   /** Returns whether {@code adopted} can be merged into {@code target}, which has its name. */
   static boolean isMergeable(ClusterState state, IndexInfo target, IndexInfo adopted) {
     // An index that outlived its deletion and its replacement can share a branch, and so origins.
+    // Two such indices can also be given one recovered name, which has no tombstone.
     return target.getStream().isEmpty()
+        && !Names.isRecoveredName(target.getName())
         && target.getShardCount() == adopted.getShardCount()
         && PendingDeletions.findTombstone(state, target).isEmpty()
         && PendingDeletions.findTombstone(state, adopted).isEmpty();

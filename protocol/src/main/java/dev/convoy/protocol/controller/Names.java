@@ -48,6 +48,10 @@ final class Names {
     return "%s-recovered-%s-e%d".formatted(name, origin.getClusterUuid(), origin.getEpoch());
   }
 
+  static boolean isRecoveredName(String name) {
+    return name.matches(".+-recovered-[0-9a-f]{16}-e[0-9]+");
+  }
+
   static boolean matchesAny(List<String> patterns, String name) {
     return patterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, name));
   }
