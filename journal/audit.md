@@ -143,3 +143,84 @@ They also hold 867,523 refused events, 336,120 stream samples, 35,015 conditiona
 Power loss, clock faults, Amazon S3, TLS under faults, a download on a really full disk, and the paced rollovers of a lifecycle
 policy. The simulator was not run again for this check. A promoted cluster that has no index at all marks nothing `incomplete`, and a
 name that it does not know still gets 404.
+
+## Third check: region failover, merging, replays and forwarding
+
+A model that wrote none of this code took the promises from the requirements, the design and the manual, and wrote its own
+recorder and checker. They use only `convoy local` and the REST API, and are not part of the repository. No person reviewed this check.
+
+### Promises and their checks
+
+Clients in every region, followers included, recorded their requests and responses on one monotonic clock.
+
+| Promise | Check |
+|---|---|
+| No acknowledged write is lost, and a refused one is not stored | Every event in every node's final state. One with a conflicting mapping may be in the conflict stream |
+| A retried or replayed create is stored once | No duplicate at the end or in a read that is not `incomplete` |
+| Puts, updates and deletes join in origin order | Each field is a register, whose value must come from a write that no required write follows |
+| Deleted events, indices and streams stay deleted | Every read that must reflect the deletion |
+| Conditional writes lose no update, and identities never repeat | Acknowledged `_primary_term`, `_seq_no` and generated ids |
+| A displaced version reaches the conflict stream, and a delete erases it | The final conflict stream |
+| `max_staleness`, `staleness_ms`, `incomplete` and `min_checkpoint` hold | Every search, count and get, also a 404 and through an alias or a pattern |
+| A follower shows a gap-free prefix | Sequence numbers of the hits in one-shard indices |
+| Acknowledged templates, policies, aliases, settings and rollovers survive | Catalog reads during and after the faults |
+| A stream has one write index and one order | Every listing against every other |
+| Copies agree | Digests at equal checkpoints in a region; final hits, versions, catalogs and digests on all nodes |
+| A group has one leader, and `/_failover/writable` is true | Order of terms and epochs; no 12 probes with 200, about 4 s, while every stream bulk fails |
+| A dark region costs under 30 s of writes; the others keep searching and deleting, also after a restart | Gaps between acknowledgements, and a stream with 8 s of retention |
+| Recovery ends | Complete reads on every node within 130 s, no node exit and no ERROR line |
+
+The checker flagged 29 kinds of doctored history. Four were each missed on one history, and flagged on others. Their rules did not apply
+there: no version was provably displaced, a deleted event could be replayed, two leaders were permitted, or a retention lease had expired.
+
+Each run chains up to five seeded episodes: node kills, pauses, partitions and lost disks; failovers with tails, also in chains,
+over slow links and without a store; crashes during a merge; planned, interrupted and concurrent switchovers; forced promotions;
+restarts of all regions; restores from old disks; an empty boot before the intact disks return; writes before a join; a dark region
+with `accept_loss`; and expired retention leases. In four runs, wall clocks also jumped by up to two years.
+
+### Runs
+
+| | 1123058 to 6a05a8c | Repeated with new seeds on 8e73073 and 96a2d9f |
+|---|---|---|
+| Runs of regions x nodes 3x1, 3x3, and 2x1 without a group | 36, 13, 19 | 10, 4, 5 |
+| Episodes | 208 | 50 |
+| Creates answered with 201 or 409; with an unknown outcome | 261,717; 45,375 | 59,746; 9,222 |
+| Acknowledged puts, updates and deletes of keyed documents | 64,826 | 14,869 |
+| Acknowledged changes to templates, policies, aliases and settings | 10,035 | 1,878 |
+| Answered reads | 183,475 | 43,886 |
+| Longest write outage after a region went dark | 23.7 s | 19.4 s |
+| Kinds of violation | 6 | 0 |
+
+No run lost an acknowledged document outside the manual's limits, or ended with a duplicate. Three of the earlier runs never reached
+their final comparison: two because of the fourth violation, and one because the script omitted a manual promotion.
+
+### Violations
+
+| Violation | Seen in | Later runs |
+|---|---|---|
+| A following group member acknowledged a new template or policy and kept it to itself | Every group run up to b492d35 | Fixed by 772b16b; not seen again |
+| A template or policy request that was in flight while its leader stepped down got 200 and stayed on that cluster | Seeds 100 and 151 | Not seen since 772b16b |
+| A follower that had entered a forced leader's epoch, but lacked its catalog, answered `min_checkpoint` without the write | Seeds 4 and 150 | Fixed by ee8c303; not seen again |
+| After outages or switchovers alone, a cluster concluded that it had been restored, and `incomplete` never cleared | Seeds 102 and 15 | Fixed by fced753; both seeds pass |
+| A returned leader briefly showed a retried event twice with `incomplete: false` | Seeds 105 and 210 | Both pass on 6a05a8c |
+| A switchover to a cluster with an unmerged tail stopped writes for 20 s and failed, because the drain blocked the merge. Retries failed for 147 s | Seeds 16, 207 and six more | Fixed by 6a05a8c; seeds 15 and 16 pass |
+
+A seed fixes the faults but not the timing. The second to fifth violations are races, so a later pass is weak evidence for their fixes.
+
+### Checks that were wrong
+
+| First version | Why it was changed |
+|---|---|
+| Every acknowledged template or policy reaches all regions | A follower outside a group may keep its own. The rule still binds group members |
+| A complete read never shows an id twice | After a delete and a new create in another generation, a lagging shard may still show the first copy, since prefixes are per shard. This passes only while the read need not reflect the delete |
+| An event exists if its replay got 409 after a delete | A new leader answers from what had reached it, and the delete can be in a tail. The rule still applies once the leader must hold the delete |
+
+### Not checked
+
+The load was about 100 requests a second, so tails were small. Nothing here covers upgrades, credentials, TLS, power loss, damaged
+files, search replicas, `_delete_by_query`, scrolls, updates in backing indices, two clusters that lose their disks at once, or a restore with a
+wrong clock. Every dark region returned in the end.
+
+When a leader's disks were destroyed, its last seconds of writes counted as unknown unless a read had shown them in another region.
+Writes of different leaders in an episode with `force` or a manual promotion could take either order, and an index deletion in such an episode or
+around a restore could be voided by any write to that name.
