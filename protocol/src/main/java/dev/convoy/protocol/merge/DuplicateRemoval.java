@@ -149,7 +149,7 @@ final class DuplicateRemoval {
   }
 
   /**
-   * * A create that checked this shard before the tail arrived may still be on its way to the write
+   * A create that checked this shard before the tail arrived may still be on its way to the write
    * index. After a rollover it is either visible there, or refused and checked again.
    */
   private void fenceCreates(long end, MergeHost.Continuation next) {

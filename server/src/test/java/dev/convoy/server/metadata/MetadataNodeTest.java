@@ -11,6 +11,7 @@ import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.Completeness;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,10 +91,14 @@ class MetadataNodeTest {
       cluster.stop(wiped);
       Files.move(cluster.getDataDirectory(wiped), directory.resolve("discarded"));
       InProcessCluster.register(cluster.start(wiped), 0);
-      waitUntilAsserted(
-          () ->
-              assertThat(cluster.getDataDirectory(wiped))
-                  .isDirectoryRecursivelyContaining("glob:**/snapshot.*"));
+      // The walk fails if Ratis renames a temporary file meanwhile.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreException(UncheckedIOException.class)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.getDataDirectory(wiped))
+                      .isDirectoryRecursivelyContaining("glob:**/snapshot.*"));
 
       cluster.stop((leader + 2) % 3);
       cluster.execute(createIndex("committed-with-the-wiped-controller"));
