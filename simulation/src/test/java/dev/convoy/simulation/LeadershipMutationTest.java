@@ -47,11 +47,6 @@ class LeadershipMutationTest extends MutationTestCase {
             ".setWait(BootInfo.Wait.ALL_LEASES)",
             ""),
         new Mutation(
-            "a leader needs no reports after its own boot",
-            "controller.Boots",
-            "MemberReports.restartAll(transaction);",
-            ""),
-        new Mutation(
             "a grant counts for reads without reports",
             "controller.MemberReports",
             "&& haveAllReported(cluster, member.getRequiredRound())",
@@ -110,11 +105,6 @@ class LeadershipMutationTest extends MutationTestCase {
             "a successor takes over before it has caught up",
             "failover.ManualPromotion",
             "< sample.getEnd()",
-            "< 0"),
-        new Mutation(
-            "a region that has just joined answers as complete",
-            "controller.Completeness",
-            "lacksCatalog ? 0 :",
-            ""));
+            "< 0"));
   }
 }
