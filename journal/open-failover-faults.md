@@ -35,6 +35,8 @@ one with `bin/simulate --trace --seed N`.
 - In earlier traces of a duplicate, a tail on intact disks that returned reached the leader's log without an import, so no removal
   was scheduled. A sweep of all backing indices at a promotion that follows a restore might close this. It is untried.
 - In two earlier seeds that stayed incomplete, the first leader took a new UUID although its region had not been restored.
+- In seed 1088044 the group was confirmed and no disk was restored. Manual promotions overlapped, and the late acknowledgement came
+  from a primary that its controller had just replaced.
 - In seed 563950 at 902763c, a restored cluster was promoted to an epoch below that of its own log, and its later writes lost.
 
 ## Found by reading, and not yet tested
