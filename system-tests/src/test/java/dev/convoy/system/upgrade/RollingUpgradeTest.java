@@ -31,6 +31,9 @@ class RollingUpgradeTest {
 
   private final UpgradeLoad load = new UpgradeLoad();
 
+  /** Receives the rollovers, because a follower forwards only document writes. */
+  private String leaderRegion = "east";
+
   @BeforeEach
   void createFlushedDataAndUnmergedTail() {
     RestClient home = cluster.getClient("home");
@@ -93,6 +96,7 @@ class RollingUpgradeTest {
     sendBulks(cluster.getClient("east"), 5);
     cluster.waitUntilConverged("*");
     cluster.getClient("home").post("/_failover/promote", null);
+    leaderRegion = "home";
     sendBulks(cluster.getClient("home"), 5);
     cluster.waitUntilConverged("*");
     for (String region : cluster.listRegions()) {
@@ -125,12 +129,11 @@ class RollingUpgradeTest {
     var completion = CompletableFuture.runAsync(action, Thread::startVirtualThread);
     try {
       for (int round = 0; !completion.isDone(); round++) {
-        RestClient writer = selectClient("east", excludedNode, round);
-        load.sendBulk(writer);
+        load.sendBulk(selectClient("east", excludedNode, round));
         for (String region : List.of("east", "west")) {
           load.assertLastBulkVisible(selectClient(region, excludedNode, round));
         }
-        load.sendMaintenanceRequest(writer);
+        load.sendMaintenanceRequest(selectClient(leaderRegion, excludedNode, round));
       }
     } finally {
       completion.join();
