@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
@@ -99,6 +100,54 @@ final class GenerationIndependenceTest {
           .hasSize(documentCount)
           .isEqualTo(reference.search("{'size':99," + search + "}").findValuesAsString("_id"));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "absent,integer",
+    "absent,float",
+    "integer,long",
+    "integer,double",
+    "long,float",
+    "float,long"
+  })
+  void pagesContinueAfterTheFieldGainsAType(String oldType, String newType) throws IOException {
+    SearchableShard oldGeneration = openShard(oldType);
+    List<String> values = new ArrayList<>(List.of("null", "null", "null"));
+    if (!oldType.equals("absent")) {
+      values.addAll(List.of("1", "-1"));
+    }
+    for (int number = 0; number < values.size(); number++) {
+      writeDocument(oldGeneration, number, values.get(number));
+    }
+    var bothGenerations = List.of(List.of(oldGeneration, openShard(newType)));
+
+    for (String options : List.of("'order':'asc'", "'order':'desc'", "'missing':'_first'")) {
+      String sort = "'sort':[{'v':{'unmapped_type':'long',%s}},'n']".formatted(options);
+      JsonNode hits = oldGeneration.search("{" + sort + "}").at("/hits/hits");
+      List<String> ids = hits.findValuesAsString("_id");
+      assertThat(ids).hasSameSizeAs(values);
+      for (int position = 0; position < ids.size(); position++) {
+        String nextPage = "{%s,'search_after':%s}".formatted(sort, hits.get(position).get("sort"));
+        assertThat(SearchableShard.searchNodes(bothGenerations, nextPage).findValuesAsString("_id"))
+            .as(nextPage)
+            .isEqualTo(ids.subList(position + 1, ids.size()));
+      }
+    }
+  }
+
+  @Test
+  void realValuesThatEqualMissingMarkersSkipNoHits() throws IOException {
+    List<SearchableShard> generations =
+        List.of(openShard("integer"), openShard("long"), openShard("double"));
+    writeDocument(generations.get(0), 0, "2147483647");
+    writeDocument(generations.get(2), 1, "2147483647");
+    writeDocument(generations.get(1), 2, "9223372036854775807");
+    writeDocument(generations.get(2), 3, "1e30");
+    writeDocument(generations.get(0), 4, "null");
+
+    assertThat(readPages(List.of(generations), "'sort':['v','n']", 5))
+        .containsExactly("0", "1", "2", "3", "4");
   }
 
   @Test

@@ -56,6 +56,9 @@ final class SortSource {
 
   private final boolean hasSeveralTypes;
 
+  /** Null if {@code missing} names a substitute value. */
+  private final @Nullable MissingMarkers markers;
+
   @FunctionalInterface
   interface ValueReader {
     @Nullable Object read(int doc) throws IOException;
@@ -74,12 +77,17 @@ final class SortSource {
     if (!supportsType(key, field.type())) {
       throw Fields.createTypeError(field, "this sort");
     }
-    this.missingValue = computeMissingValue();
+    this.markers =
+        key.missing().equals(SortKey.FIRST) || key.missing().equals(SortKey.LAST)
+            ? new MissingMarkers(
+                key, commonType, definitions.stream().map(MappedField::type).toList())
+            : null;
+    this.missingValue = markers == null ? parseText(key.missing()) : markers.getMarker();
   }
 
   /** Converts an element of {@code search_after}. */
   @Nullable Object parseValue(JsonNode node) {
-    if (node.isNull()) {
+    if (node.isNull() || (markers != null && markers.isOtherMarker(node))) {
       return missingValue;
     }
     // Hits show dates and booleans as integers, whatever the field's format is.
@@ -195,7 +203,11 @@ final class SortSource {
 
   private ValueReader openNumericReader(LeafReader reader) throws IOException {
     SortedNumericDocValues values = DocValues.getSortedNumeric(reader, field.name());
-    return doc -> values.advanceExact(doc) ? reduceValues(values) : missingValue;
+    return doc -> values.advanceExact(doc) ? escapeValue(reduceValues(values)) : missingValue;
+  }
+
+  private Object escapeValue(Object value) {
+    return markers == null ? value : markers.escapeValue(value);
   }
 
   private Object reduceValues(SortedNumericDocValues values) throws IOException {
@@ -257,24 +269,6 @@ final class SortSource {
     double longitude = GeoEncodingUtils.decodeLongitude((int) storedValue);
     return SloppyMath.haversinMeters(origin.latitude(), origin.longitude(), latitude, longitude)
         / key.unitMeters();
-  }
-
-  /** A missing number sorts as the extreme value of its type, which is also what hits show. */
-  private @Nullable Object computeMissingValue() {
-    if (!key.missing().equals(SortKey.FIRST) && !key.missing().equals(SortKey.LAST)) {
-      return parseText(key.missing());
-    }
-    boolean isLargest = key.missing().equals(SortKey.LAST) != key.descending();
-    // A sum of 32-bit integers can exceed their range.
-    return switch (commonType.isIntegral() && key.mode() == SortKey.Mode.SUM
-        ? FieldType.LONG
-        : commonType) {
-      case KEYWORD, TEXT, IP -> null;
-      case GEO_POINT -> Double.POSITIVE_INFINITY;
-      case FLOAT, DOUBLE -> isLargest ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
-      case LONG, DATE -> isLargest ? Long.MAX_VALUE : Long.MIN_VALUE;
-      default -> (long) (isLargest ? Integer.MAX_VALUE : Integer.MIN_VALUE);
-    };
   }
 
   private Object parseText(String text) {

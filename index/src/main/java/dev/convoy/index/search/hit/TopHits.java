@@ -87,7 +87,7 @@ public record TopHits(List<Hit> hits, float maxScore) {
     if (request.showsSortValues()) {
       json.writeArrayPropertyStart("sort");
       for (Object value : hit.sortValues()) {
-        Values.render(json, value);
+        MissingMarkers.renderValue(json, value);
       }
       json.writeEndArray();
     }

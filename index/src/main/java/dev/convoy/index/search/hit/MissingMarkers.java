@@ -1,0 +1,93 @@
+package dev.convoy.index.search.hit;
+
+import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.search.common.Values;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The sort values of documents that lack a field: the extremes of the field's type.
+ *
+ * <p>A stream's field can gain a type between two pages, so {@code search_after} also recognizes
+ * the markers of the other types. A real value that equals one of those is shown as a string.
+ */
+final class MissingMarkers {
+  private final FieldType type;
+  private final boolean isLargest;
+  private final boolean acceptsIntegerMarker;
+
+  /**
+   * @param commonType holds the values of all of {@code targetTypes}
+   */
+  MissingMarkers(SortKey key, FieldType commonType, Collection<FieldType> targetTypes) {
+    boolean isSum = key.mode() == SortKey.Mode.SUM;
+    // A sum of 32-bit integers can exceed their range.
+    this.type = commonType.isIntegral() && isSum ? FieldType.LONG : commonType;
+    this.isLargest = key.missing().equals(SortKey.LAST) != key.descending();
+    this.acceptsIntegerMarker =
+        !isSum
+            && !hasIntegerMarker(type)
+            && (hasIntegerMarker(key.unmappedType())
+                || targetTypes.stream().anyMatch(MissingMarkers::hasIntegerMarker));
+  }
+
+  /** Returns the value by which a document without the field sorts, and which its hit shows. */
+  @Nullable Object getMarker() {
+    return switch (type) {
+      case KEYWORD, TEXT, IP -> null;
+      case GEO_POINT -> Double.POSITIVE_INFINITY;
+      case FLOAT, DOUBLE -> isLargest ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+      case LONG, DATE -> getLongMarker();
+      default -> getIntegerMarker();
+    };
+  }
+
+  /** Returns whether an element of {@code search_after} is the marker of another type. */
+  boolean isOtherMarker(JsonNode node) {
+    if (node.isString()) {
+      return type.isStoredAsLong() && node.asString().equals(isLargest ? "Infinity" : "-Infinity");
+    }
+    // JavaScript clients return the marker of a long rounded to a double.
+    return node.isIntegralNumber() && equalsOtherMarker(node.bigIntegerValue().doubleValue());
+  }
+
+  /** Returns a real value in a form that {@link #renderValue} does not show as a marker. */
+  Object escapeValue(Object value) {
+    return value instanceof Long number
+            && (number == getIntegerMarker() || number == getLongMarker())
+            && equalsOtherMarker(number.doubleValue())
+        ? (Object) number.doubleValue()
+        : value;
+  }
+
+  static void renderValue(JsonGenerator json, @Nullable Object value) {
+    if (value instanceof Double number
+        && (number == Integer.MAX_VALUE
+            || number == Integer.MIN_VALUE
+            || Math.abs(number) == 0x1p63)) {
+      json.writeString(number.toString());
+    } else {
+      Values.render(json, value);
+    }
+  }
+
+  private boolean equalsOtherMarker(double value) {
+    return (acceptsIntegerMarker && value == (double) getIntegerMarker())
+        || (type != FieldType.LONG && type != FieldType.DATE && value == (double) getLongMarker());
+  }
+
+  private long getIntegerMarker() {
+    return isLargest ? Integer.MAX_VALUE : Integer.MIN_VALUE;
+  }
+
+  private long getLongMarker() {
+    return isLargest ? Long.MAX_VALUE : Long.MIN_VALUE;
+  }
+
+  private static boolean hasIntegerMarker(@Nullable FieldType type) {
+    return type == FieldType.BOOLEAN
+        || (type != null && type.isIntegral() && type != FieldType.LONG);
+  }
+}
