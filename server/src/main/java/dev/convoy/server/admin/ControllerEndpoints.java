@@ -86,7 +86,7 @@ public final class ControllerEndpoints {
                               .addAllRaftMembers(leader.getMembersList()))
                       .build());
             })
-        .thenApply(_ -> createAcknowledgement());
+        .thenApply(_ -> RestResponse.ofAcknowledgement());
   }
 
   private RestResponse trustLocalLog(RestRequest request) {
@@ -96,7 +96,7 @@ public final class ControllerEndpoints {
               + "confirm with [accept_data_loss=true]");
     }
     controllers.trustLocalLog();
-    return createAcknowledgement();
+    return RestResponse.ofAcknowledgement();
   }
 
   private RestResponse formatUpgrade(List<ControllerReport> reports) {
@@ -139,9 +139,5 @@ public final class ControllerEndpoints {
         .map(report -> report.status().getMember())
         .filter(RaftMemberStatus::getIsLeader)
         .findFirst();
-  }
-
-  private static RestResponse createAcknowledgement() {
-    return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("acknowledged", true));
   }
 }

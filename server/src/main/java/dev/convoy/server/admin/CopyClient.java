@@ -13,6 +13,7 @@ import dev.convoy.server.admin.CopyReport.Role;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
+import dev.convoy.server.runtime.Futures;
 import dev.convoy.transport.Action;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,7 +79,7 @@ public final class CopyClient {
                 CopyRequest.Target.newBuilder().setKey(shardId.toKey()).setArgument(argument));
           }
         });
-    return NodeClient.collectResults(
+    return Futures.collectResults(
             requests.values().stream().map(request -> sendRequest(operation, request)).toList())
         .thenApply(reports -> reports.stream().flatMap(List::stream).sorted(REPORT_ORDER).toList());
   }

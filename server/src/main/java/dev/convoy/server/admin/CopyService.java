@@ -13,6 +13,7 @@ import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.runtime.Futures;
 import dev.convoy.transport.Peer;
 import dev.convoy.transport.Transport;
 import java.io.IOException;
@@ -62,7 +63,7 @@ final class CopyService implements Transport.RequestHandler {
   }
 
   private CompletableFuture<List<CopyStatus>> runOnCopies(CopyRequest request) {
-    return NodeClient.collectResults(
+    return Futures.collectResults(
         request.getTargetsList().stream()
             .map(
                 target ->

@@ -10,7 +10,6 @@ import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,11 +51,6 @@ final class NodeClient {
     } catch (InvalidProtocolBufferException malformed) {
       throw new CorruptDataException("malformed administration message: " + malformed.getMessage());
     }
-  }
-
-  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }
 
   private record PendingRequest(String nodeName, CompletableFuture<?> result) {

@@ -6,6 +6,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.NodeStatistics;
 import dev.convoy.model.proto.RecoveryStatus;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.runtime.Futures;
 import dev.convoy.server.store.RecoveryProgress;
 import dev.convoy.transport.Action;
 import java.lang.management.ManagementFactory;
@@ -31,17 +32,14 @@ public final class NodeStatisticsService {
 
   /** Never fails: a node that did not answer has default statistics. */
   CompletableFuture<List<NodeReport>> collectReports() {
-    return NodeClient.collectResults(
+    return Futures.collectResults(
         metadata.getState().nodes().values().stream().map(this::requestReport).toList());
   }
 
   CompletableFuture<List<HealthProblem>> collectProblems() {
     return collectReports()
         .thenApply(
-            reports ->
-                reports.stream()
-                    .flatMap(report -> report.statistics.getProblemsList().stream())
-                    .toList());
+            reports -> reports.stream().flatMap(report -> report.listProblems().stream()).toList());
   }
 
   NodeStatistics readLocalStatistics() {
@@ -91,6 +89,19 @@ public final class NodeStatisticsService {
   record NodeReport(NodeInfo node, NodeStatistics statistics) {
     boolean hasAnswered() {
       return statistics.getHeapMaxBytes() > 0;
+    }
+
+    /** A live node that did not answer may have any problem, so that is itself one. */
+    List<HealthProblem> listProblems() {
+      if (hasAnswered() || !node.getAlive()) {
+        return statistics.getProblemsList();
+      }
+      return List.of(
+          HealthProblem.newBuilder()
+              .setNode(node.getName())
+              .setCheck("unreachable")
+              .setReason("the node counts as alive but did not answer the health request")
+              .build());
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.RaftMemberStatus;
+import dev.convoy.server.runtime.Futures;
 import dev.convoy.transport.Transport;
 import java.util.List;
 import java.util.Objects;
@@ -27,12 +28,10 @@ public final class ControllerAdministration {
 
   /** Asks every known controller for its state. A failure becomes that controller's problem. */
   public CompletableFuture<List<ControllerReport>> collectReports() {
-    List<CompletableFuture<ControllerReport>> reports =
+    return Futures.collectResults(
         controllers.getAddresses().entrySet().stream()
             .map(entry -> requestReport(entry.getKey(), entry.getValue()))
-            .toList();
-    return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> reports.stream().map(CompletableFuture::join).toList());
+            .toList());
   }
 
   /** Returns the problem that this node's controller sees, or null. */
