@@ -87,3 +87,13 @@ committed the record, a switchover drained it to both followers and released the
 answered. Waiting for every node would make each switchover with a dead node take 15 s. A limit on a write's age would
 satisfy the simulator but not real processes, which can pause between any check and the send. A client sees only a delayed
 response to a write that every region holds, so the invariant now dates an acknowledgement by its record's commit.
+
+## A leader that succeeds itself
+
+A leader elects itself again after an abandoned vote, or when an operator promotes it during a switchover. The grants name the
+cluster, so that election waited for nothing. In seed 1088044 at 68f96b46, two voters of a shard were cut off from their controller
+and still held the old epoch's lease. They acknowledged a write after the new epoch had, so origin order differed from real time.
+
+The first guess was a fault of the checker, since only one cluster wrote and the shard's next election keeps the write. But a create
+in the old generation is then removed in favour of an earlier delete in the new one. The leader therefore sets the switchover fence
+for itself, and promotes once a survey confirms it or its own lease has ended.

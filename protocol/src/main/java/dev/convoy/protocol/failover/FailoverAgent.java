@@ -408,7 +408,11 @@ public final class FailoverAgent {
             request ->
                 (manual == null ? request : manual.describeProgress(request))
                     .setReleasedGrant(releasedGrant));
-    if (isElected && !ownGrant.isHeldByOther(cluster, cluster.getName(), nowNanos)) {
+    if (isElected
+        && !ownGrant.isHeldByOther(cluster, cluster.getName(), nowNanos)
+        && (!Leadership.isLeader(cluster)
+            || timer.hasLeaseEnded(nowNanos)
+            || fence.tryStopWrites(transaction, nowNanos))) {
       promote(
           transaction,
           election.getProposedEpoch(),

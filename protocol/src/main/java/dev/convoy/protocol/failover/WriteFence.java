@@ -57,14 +57,7 @@ final class WriteFence {
     if (TailSources.isPending(transaction, request.getCluster()) && !takesOverUndrained(request)) {
       return;
     }
-    if (transaction.getCluster().getFailover().getSwitchoverTarget().isEmpty()) {
-      transaction.updateCluster(
-          cluster ->
-              cluster
-                  .getFailoverBuilder()
-                  .setSwitchoverTarget(request.getCluster())
-                  .setSwitchoverVersion(transaction.getPendingVersion()));
-    }
+    beginIfAbsent(transaction, request.getCluster());
     FailoverInfo failover = transaction.getCluster().getFailover();
     if (failover.getSwitchoverTarget().equals(request.getCluster())) {
       trackVersion(transaction.getCluster(), nowNanos);
@@ -73,6 +66,19 @@ final class WriteFence {
         response.setFinalEnds(finalEnds);
       }
     }
+  }
+
+  /**
+   * Stops writes before this leader succeeds itself, and returns whether they have stopped. A node
+   * that is cut off from its controller would otherwise acknowledge in the old epoch after the new
+   * one has begun, and that write would order before earlier ones. Repeat the call to keep the
+   * fence.
+   */
+  boolean tryStopWrites(Transaction transaction, long nowNanos) {
+    beginIfAbsent(transaction, transaction.getCluster().getName());
+    trackVersion(transaction.getCluster(), nowNanos);
+    requestedAtNanos = nowNanos;
+    return haveWritesStopped(nowNanos);
   }
 
   void tick(Transaction transaction, long nowNanos) {
@@ -90,15 +96,30 @@ final class WriteFence {
     trackVersion(cluster, nowNanos);
     boolean isDrained =
         voteRequest.getSwitchoverVersion() == version || takesOverUndrained(voteRequest);
-    // Nodes get no lease while the fence stands, so a full lease duration confirms it too.
     return cluster.getFailover().getSwitchoverTarget().equals(voteRequest.getCluster())
         && isDrained
-        && (confirmed || nowNanos - startNanos >= WriteLease.DURATION_NANOS);
+        && haveWritesStopped(nowNanos);
   }
 
   /** Returns the leader's completion id if the final ends were read under it, and otherwise 0. */
   long getUnchangedCompletionId(ClusterInfo cluster) {
     return completionId == Completeness.getCompletionId(cluster) ? completionId : 0;
+  }
+
+  private static void beginIfAbsent(Transaction transaction, String successor) {
+    if (transaction.getCluster().getFailover().getSwitchoverTarget().isEmpty()) {
+      transaction.updateCluster(
+          cluster ->
+              cluster
+                  .getFailoverBuilder()
+                  .setSwitchoverTarget(successor)
+                  .setSwitchoverVersion(transaction.getPendingVersion()));
+    }
+  }
+
+  /** Nodes get no lease while the fence stands, so a full lease duration confirms it too. */
+  private boolean haveWritesStopped(long nowNanos) {
+    return confirmed || nowNanos - startNanos >= WriteLease.DURATION_NANOS;
   }
 
   /** The first release takes over after a timeout, as a forced successor does. */

@@ -111,6 +111,25 @@ class FailoverAgentTest {
     assertThat(listWritable()).containsExactly("home");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void leaderSucceedsItselfOnlyOnceItsNodesHaveStoppedWrites(boolean nodeReconnects) {
+    startGroup(3, 0);
+    Region home = regions.get("home");
+    home.nodeAnswersSurveys = false;
+    regions.get("west").promote(false);
+    runSeconds(1);
+    regions.get("west").restartController(false);
+    home.promote(false);
+    runSeconds(8);
+    assertAllFollow("home", 1);
+
+    home.nodeAnswersSurveys = nodeReconnects;
+    runSeconds(nodeReconnects ? 1 : 10);
+    assertThat(listWritable()).hasSize(1);
+    assertThat(Epochs.getNumber(home.getCluster().getEpoch())).isGreaterThan(1);
+  }
+
   @Test
   void onlyAForcedPromotionSucceedsWithoutAMajority() {
     startGroup(3, 0);
@@ -349,6 +368,7 @@ class FailoverAgentTest {
     FailoverAgent agent;
     boolean isBehind;
     boolean mergesReports = true;
+    boolean nodeAnswersSurveys = true;
     boolean crashesOnNextChange;
 
     /** The lease of a data node that hears of a fence only when the fence is confirmed. */
@@ -420,7 +440,9 @@ class FailoverAgentTest {
                 agent.getAuthority().writeLease().getExpiryNanos(getCluster()));
       }
       EndSurvey survey = agent.planEndSurvey(fixture.getState());
-      if (survey != null && random.nextInt(maxDelaySteps * maxDelaySteps) < 4) {
+      if (survey != null
+          && nodeAnswersSurveys
+          && random.nextInt(maxDelaySteps * maxDelaySteps) < 4) {
         if (Leadership.isFenced(getCluster())) {
           nodeLeaseExpiryNanos = Long.MIN_VALUE;
         }
