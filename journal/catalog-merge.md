@@ -88,3 +88,18 @@ former leaders now refuse them.
 The first workload toggled two names at random, and some mutants took 340 to 820 seeds to detect: a later deletion explains a lost write, and a later write explains a stream that returned. Later leaders now mostly
 only write or only delete, and the twelve catalog mutants were each found within 80 seeds. The mutant in which generations do not carry their stream's origin went from 135 to 555 seeds, so `CatalogMergeTest`
 covers that rule instead. Counting a grant too early took 2,020 seeds until transfers of whole catalogs were made to fail more often than small ones, and 25 afterwards.
+
+## Deletions that were undone
+
+Three of 100,000 seeds ended with a deleted index in place. A primary answered "written after the deletion" from the branch of its last log record. A join is logged in the branch of the leader that
+merges, so merging a hidden index, or a forked tail, from before the deletion spared the index.
+
+| Option | Outcome |
+|---|---|
+| Stop merging into an index whose deletion is pending | Rejected. In one seed the merge preceded the tombstone's arrival, and the tail may hold the later write that must spare the index. |
+| Compare the shard's marks | Rejected. They include the branch of every record, a join's too. |
+| Log the latest client branch with each join | Rejected. It changes the record format for a rare case. |
+| Read the origins of the documents that later branches logged | Chosen. It reads nothing if no later branch logged, and stops at the first later write. |
+
+One of those traces showed a second fault. East deleted the index while it was cut off, and was replaced. Its successor merged the deletion after it had begun to write, and then polled east with marks
+that covered it. East counted that poll as a majority and acknowledged, 15 s after the request, although any write of the successor would have voided the deletion. Only polls of the change's own epoch count now.

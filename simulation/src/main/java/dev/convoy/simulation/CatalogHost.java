@@ -11,9 +11,12 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.catalog.CatalogPoll;
 import dev.convoy.protocol.catalog.CatalogPoller;
+import dev.convoy.protocol.catalog.DeletionCheck;
 import dev.convoy.protocol.catalog.FollowerCatalogs;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.PendingDeletions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -109,9 +112,12 @@ final class CatalogHost implements CatalogPoller.Effects {
       ShardPlacement shard = copy.getPlacement();
       if (PendingDeletions.isCheckDue(node.getState(), shard)
           && copy.getStatus().isSettledPrimary(shard.getTerm(), copy.getAppliedEnd())) {
-        node.report(
-            List.of(
-                PendingDeletions.createReport(copy.getIndex(), shard, copy.getApplied().branch)));
+        try {
+          node.report(
+              List.of(DeletionCheck.createReport(copy.getIndex(), shard, copy.getApplied())));
+        } catch (IOException failure) {
+          throw new UncheckedIOException(failure);
+        }
       }
     }
   }

@@ -114,6 +114,10 @@ public final class FollowerCatalogs {
     return true;
   }
 
+  /**
+   * Counts only polls of the change's epoch, so that every successor merges the change before it
+   * takes writes. One that merges it afterwards may already have voided a deletion by a write.
+   */
   private boolean isHeldByMajority(ClusterInfo cluster, IndexOrigin origin) {
     List<String> group = cluster.getFailover().getGroupList();
     long otherHolderCount =
@@ -122,7 +126,8 @@ public final class FollowerCatalogs {
                 poll ->
                     group.contains(poll.reader())
                         && !poll.reader().equals(cluster.getName())
-                        && !poll.scope().isLimited())
+                        && !poll.scope().isLimited()
+                        && poll.request().getEpoch() == origin.getEpoch())
             .filter(poll -> CatalogMarks.covers(poll.request().getSeenVersionsMap(), origin))
             .count();
     return otherHolderCount >= group.size() / 2;

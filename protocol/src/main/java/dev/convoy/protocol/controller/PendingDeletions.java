@@ -2,14 +2,12 @@ package dev.convoy.protocol.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
 import java.util.Optional;
@@ -23,28 +21,13 @@ import java.util.stream.Stream;
 public final class PendingDeletions {
   private PendingDeletions() {}
 
-  /** Returns whether the primary of {@code shard} must send a {@link #createReport report}. */
+  /** Returns whether the primary of {@code shard} must report whether it was written later. */
   public static boolean isCheckDue(ClusterState state, ShardPlacement shard) {
     IndexInfo index = state.indices().get(shard.getKey().getIndexUuid());
     return index != null
         && index.hasPendingDeletion()
         && !index.hasFollow()
         && !index.getPendingDeletion().getCheckedShardsList().contains(shard.getKey().getShard());
-  }
-
-  /**
-   * Returns the report of a primary that has applied everything it inherited in the shard's term.
-   *
-   * @param lastBranch the latest branch that has logged an operation in the shard
-   */
-  public static ShardReport createReport(IndexInfo index, ShardPlacement shard, Branch lastBranch) {
-    IndexOrigin origin = index.getPendingDeletion().getOrigin();
-    return ShardReport.newBuilder()
-        .setKey(shard.getKey())
-        .setTerm(shard.getTerm())
-        .setWrittenAfterDeletion(
-            lastBranch.compareTo(new Branch(origin.getEpoch(), origin.getIncarnation())) > 0)
-        .build();
   }
 
   /** Returns the origin of the latest tombstone in {@code state} that follows {@code index}. */

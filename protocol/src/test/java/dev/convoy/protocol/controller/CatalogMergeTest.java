@@ -6,13 +6,12 @@ import static dev.convoy.model.proto.Resource.Kind.INDEX_TEMPLATE;
 import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.FollowScope;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.CatalogRequest;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.FailoverGroup;
@@ -410,10 +409,7 @@ class CatalogMergeTest {
   void groupLeaderStaysPartialUntilAMemberHasAllThatItSkipped() {
     home.create("invoices");
     west.follow(home, "events-*");
-    west.execute(
-        Command.newBuilder()
-            .setSetFailoverGroup(
-                FailoverGroup.newBuilder().addAllClusters(List.of("home", "east", "west"))));
+    setGroup(west);
     west.promote(2);
 
     west.adopt(east);
@@ -473,10 +469,7 @@ class CatalogMergeTest {
   @Test
   void followerStoresResourcesOfItsOwnOnlyOutsideAGroup() {
     east.putResource(CREDENTIAL, "local", "1");
-    east.execute(
-        Command.newBuilder()
-            .setSetFailoverGroup(
-                FailoverGroup.newBuilder().addAllClusters(List.of("home", "east", "west"))));
+    setGroup(east);
 
     CatalogTest.assertFails(
         "status_exception",
@@ -507,10 +500,7 @@ class CatalogMergeTest {
     CommandResult held = home.execute(Command.newBuilder().setDeleteStream("events-0"));
     east.mirror(home);
     CommandResult unheld = home.execute(Command.newBuilder().setDeleteStream("events-1"));
-    home.execute(
-        Command.newBuilder()
-            .setSetFailoverGroup(
-                FailoverGroup.newBuilder().addAllClusters(List.of("home", "east", "west"))));
+    setGroup(home);
     var followers = new FollowerCatalogs();
     List<Object> outcomes = new ArrayList<>();
     for (CommandResult result : List.of(held, unheld)) {
@@ -532,25 +522,57 @@ class CatalogMergeTest {
     assertThat(outcomes).containsExactly(held, 503);
   }
 
+  @Test
+  void deposedLeaderDoesNotAcknowledgeADeletionThatItsSuccessorVoided() {
+    CommandResult deletion = home.execute(Command.newBuilder().setDeleteStream("events-0"));
+    east.promote(2);
+    exchangeCatalogs(east, home);
+    checkDeletions(east, _ -> true);
+    setGroup(home);
+    var followers = new FollowerCatalogs();
+    List<Integer> statuses = new ArrayList<>();
+    followers.waitForMajority(
+        home.getState().cluster(),
+        deletion,
+        0,
+        () -> statuses.add(200),
+        failure -> statuses.add(failure.getStatus()));
+    CatalogPoll poll = createPoll("east", east);
+    assertThat(
+            CatalogMarks.covers(poll.request().getSeenVersionsMap(), deletion.getCatalogOrigin()))
+        .isTrue();
+
+    followers.recordPoll(poll);
+    home.update(transaction -> followers.tick(transaction, TimeUnit.MINUTES.toNanos(1)));
+
+    assertThat(statuses).containsExactly(503);
+  }
+
+  private static void setGroup(ControllerFixture cluster) {
+    cluster.execute(
+        Command.newBuilder()
+            .setSetFailoverGroup(
+                FailoverGroup.newBuilder().addAllClusters(List.of("home", "east", "west"))));
+  }
+
   private static CatalogPoll createPoll(String reader, ControllerFixture holder) {
-    CatalogInfo catalog = holder.getState().cluster().getCatalog();
+    ClusterInfo cluster = holder.getState().cluster();
     return new CatalogPoll(
         reader,
         FollowScope.UNLIMITED,
-        CatalogRequest.newBuilder().putAllSeenVersions(catalog.getSeenVersionsMap()).build(),
+        CatalogRequest.newBuilder()
+            .setEpoch(cluster.getEpoch())
+            .putAllSeenVersions(cluster.getCatalog().getSeenVersionsMap())
+            .build(),
         0);
   }
 
   private static void checkDeletions(ControllerFixture leader, Predicate<IndexInfo> isWritten) {
     ClusterState state = leader.getState();
-    var currentBranch = new Branch(state.cluster().getEpoch(), state.cluster().getIncarnation());
+
     for (ShardPlacement shard : state.shards().values()) {
       IndexInfo index = state.indices().get(shard.getKey().getIndexUuid());
-      leader.report(
-          shard,
-          PendingDeletions.createReport(
-              index, shard, isWritten.test(index) ? currentBranch : Branch.NONE)
-              .toBuilder());
+      leader.report(shard, ShardReport.newBuilder().setWrittenAfterDeletion(isWritten.test(index)));
     }
   }
 

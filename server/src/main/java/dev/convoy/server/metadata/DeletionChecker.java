@@ -9,6 +9,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReports;
+import dev.convoy.protocol.catalog.DeletionCheck;
 import dev.convoy.protocol.controller.PendingDeletions;
 import dev.convoy.server.copy.ShardService;
 import java.io.IOException;
@@ -83,9 +84,7 @@ final class DeletionChecker implements MetadataService.Listener {
     ShardService.LocalCopy copy = shards.findCopy(ShardId.fromKey(shard.getKey()));
     try {
       if (copy != null && copy.isSettledPrimary(shard.getTerm())) {
-        reports.addReports(
-            PendingDeletions.createReport(
-                index, shard, copy.getIndex().getLineage().getLastBranch()));
+        reports.addReports(DeletionCheck.createReport(index, shard, copy.getIndex()));
       }
     } catch (IOException | RuntimeException failure) {
       LOGGER.debug("cannot check deleted index [{}] yet: {}", index.getName(), failure.toString());

@@ -47,6 +47,10 @@ public final class MetadataNode implements MetadataService, Closeable {
   private final Transport transport;
   private final Async timer;
   private final Async samplerThread;
+
+  /** A check can read a whole merged index, which must not delay a survey. */
+  private final Async deletionCheckThread;
+
   private final @Nullable ControllerNode controller;
   private final LeaderClient client;
   private final StateReplica replica;
@@ -61,6 +65,7 @@ public final class MetadataNode implements MetadataService, Closeable {
       throws IOException {
     timer = new Async(executors, "metadata-timer");
     samplerThread = new Async(executors, "shard-sampler");
+    deletionCheckThread = new Async(executors, "deletion-check");
     this.config = config;
     this.transport = transport;
     controller =
@@ -93,7 +98,7 @@ public final class MetadataNode implements MetadataService, Closeable {
 
   /** Lets the controller survey this node's shards, for lifecycle policies and switchovers. */
   public void attachShards(ShardService shards) {
-    addListener(new DeletionChecker(config.nodeName(), this, shards, samplerThread));
+    addListener(new DeletionChecker(config.nodeName(), this, shards, deletionCheckThread));
     var sampler = new ShardSampler(config.nodeName(), shards, this);
     transport.registerRequestHandler(
         Action.SHARD_SURVEY,
@@ -193,6 +198,7 @@ public final class MetadataNode implements MetadataService, Closeable {
   public void close() throws IOException {
     timer.close();
     samplerThread.close();
+    deletionCheckThread.close();
     replica.close();
     if (controller != null) {
       controller.close();

@@ -1,0 +1,63 @@
+package dev.convoy.protocol.catalog;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.merge.RecordSnapshot;
+import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardReport;
+import dev.convoy.protocol.controller.PendingDeletions;
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * Finds out for {@link PendingDeletions} whether a shard was written after its index's deletion.
+ * The origins of the documents decide, because a merge logs earlier writes in a later branch.
+ */
+public final class DeletionCheck {
+  private static final int PAGE_BYTES = 128 << 10;
+
+  private DeletionCheck() {}
+
+  /** Returns the report of a primary that has applied everything it inherited in its term. */
+  public static ShardReport createReport(
+      IndexInfo index, ShardPlacement shard, ShardContents primary) throws IOException {
+    IndexOrigin origin = index.getPendingDeletion().getOrigin();
+    return ShardReport.newBuilder()
+        .setKey(shard.getKey())
+        .setTerm(shard.getTerm())
+        .setWrittenAfterDeletion(
+            hasWriteAfter(primary, new Branch(origin.getEpoch(), origin.getIncarnation())))
+        .build();
+  }
+
+  /** Reads only what later branches logged, up to the first page with a write of their own. */
+  private static boolean hasWriteAfter(ShardContents contents, Branch branch) throws IOException {
+    LogLineage lineage = contents.getLineage();
+    for (long seqNo = findFirstSeqNoAfter(lineage, branch); seqNo < lineage.getEnd(); ) {
+      RecordBatch page = contents.readPage(seqNo, PAGE_BYTES).batch();
+      try (RecordSnapshot snapshot = contents.acquireRecords()) {
+        if (snapshot.listIds(page).stream()
+            .flatMap(id -> snapshot.findRecord(id).origins().streamOrigins())
+            .anyMatch(origin -> origin.branch().compareTo(branch) > 0)) {
+          return true;
+        }
+      }
+      seqNo = page.end();
+    }
+    return false;
+  }
+
+  /** Returns the log's end if no branch after {@code branch} has a record. */
+  private static long findFirstSeqNoAfter(LogLineage lineage, Branch branch) {
+    return lineage.getRecordEnds().getEnds().entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .takeWhile(entry -> entry.getKey().compareTo(branch) <= 0)
+        .mapToLong(Map.Entry::getValue)
+        .max()
+        .orElse(0);
+  }
+}
