@@ -77,3 +77,20 @@ declined read goes to the other copies, and if all decline, the next attempt tak
 
 A follower outside a failover group still reports no bound for the first half second of a new stream. It cannot tell a new index
 from an old one that a new pattern revealed. One run of the main job on the new code and a quiet machine counted none.
+
+## A vouch from a restored leader
+
+A read's bound is the older of the copy's freshness and the catalog's, and `incomplete` comes from the catalog. That assumes that a
+vouch for a later time includes one for an earlier time, which a restore breaks. In seed 1003380 at 68f96b46, a follower's node was
+paused from 71 s to 97 s and missed 67 operations. Its catalog was complete and fresh as of 93.6 s. The leader was restored at 93.8 s,
+and at 99.4 s its empty primary vouched for the equally empty copy. The leader knew that it was incomplete, but the follower's catalog
+did not yet, so the copy claimed every write before 93.6 s. One seed in 100,000 showed it.
+
+| Option | Verdict |
+|---|---|
+| An incomplete leader vouches for nothing | Followers would refuse `allow_incomplete` with a bound for as long as a region is dark |
+| A vouch names the source's incarnation | The first idea, and wrong: a follower also learns incarnations from lease messages, without the catalog that says `incomplete` |
+| A vouch names the source's completion id | Chosen. A session sends the id only when it changes, so steady traffic is the same, and feature level 1 never sends it |
+
+The rule holds inside a cluster too, because a backup's state can lag its primary's. A node that is incomplete accepts any vouch, so
+once it becomes complete it must not pass those on under the new id. `VouchCompletionTest` has one case for each of these hops.

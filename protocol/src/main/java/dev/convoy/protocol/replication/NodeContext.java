@@ -24,6 +24,9 @@ final class NodeContext {
   boolean shuttingDown;
   long removedCopyCount;
 
+  /** When {@link #state} last changed to another period of completeness. */
+  long completeSinceNanos = CopyStatus.NEVER;
+
   // A subscription can arrive before the placement that creates its copy, and outlive the copy.
   private final Map<ShardId, List<Feed>> feedsByShard = new HashMap<>();
   private long lastSessionId;

@@ -4,6 +4,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.controller.Completeness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -33,6 +34,7 @@ final class ReceiverSession {
   private long unreportedBytes;
   private boolean isWindowRevoked;
   private long lastVouchNanos = CopyStatus.NEVER;
+  private long sourceCompletionId = Completeness.INITIAL_COMPLETION_ID;
 
   private record PulledBatch(long handle, long end, int byteCount, long receivedNanos) {}
 
@@ -220,11 +222,24 @@ final class ReceiverSession {
       case VOUCH -> {
         long freshAtNanos = input.readLong();
         lastVouchNanos = input.readLong();
-        for (Subscription covered : activeSubscriptions) {
-          covered.onVouch(freshAtNanos);
+        if (acceptsVouch()) {
+          for (Subscription covered : activeSubscriptions) {
+            covered.onVouch(freshAtNanos);
+          }
+          node.activity.onVouch(this, freshAtNanos);
         }
-        node.activity.onVouch(this, freshAtNanos);
       }
+      case COMPLETION -> sourceCompletionId = input.readLong();
     }
+  }
+
+  /**
+   * Reads combine a copy's freshness with the completeness in this node's state. A source with
+   * another completion id may have been restored since, and then lacks writes that the state
+   * covers.
+   */
+  private boolean acceptsVouch() {
+    return Completeness.mayLackWrites(node.state.cluster())
+        || sourceCompletionId == Completeness.getCompletionId(node.state.cluster());
   }
 }

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.protocol.controller.CatalogMirror;
+import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Leadership;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,6 +79,11 @@ public final class ReplicationNode {
       ClusterState state, MetadataDelta delta, long previousStateFreshAtNanos) {
     ClusterState previous = node.state;
     node.state = state;
+    if (!Completeness.mayLackWrites(state.cluster())
+        && Completeness.getCompletionId(state.cluster())
+            != Completeness.getCompletionId(previous.cluster())) {
+      node.completeSinceNanos = node.host.getNanoTime();
+    }
     for (ShardId shardId : listAffectedShards(previous, delta)) {
       node.runGuarded(() -> updateShard(shardId, previous, previousStateFreshAtNanos));
     }

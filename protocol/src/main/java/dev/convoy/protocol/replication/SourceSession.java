@@ -4,6 +4,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.controller.Completeness;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -49,6 +50,7 @@ final class SourceSession {
   private long confirmedAtNanos = CopyStatus.NEVER;
   private long unsentConfirmationNumber;
   private long confirmedNumber;
+  private long sentCompletionId = Completeness.INITIAL_COMPLETION_ID;
 
   /** The send time of the newest unanswered probe. Its answer supersedes those of earlier ones. */
   private @Nullable Long pendingProbeNanos;
@@ -278,13 +280,25 @@ final class SourceSession {
         oldestNanos = Math.min(oldestNanos, freshAtNanos);
       }
     }
+    sendCompletionId();
     // The age is subtracted from the probe's send time, so the clocks need not be synchronized.
     Wire.writeTag(output, Wire.SourceMessage.VOUCH, 0);
     output.writeLong(probeNanos - (lastFrameNanos - oldestNanos));
     output.writeLong(lastFrameNanos);
   }
 
-  private static boolean canVouch(long freshAtNanos, long newestNanos) {
-    return freshAtNanos != CopyStatus.NEVER && newestNanos - freshAtNanos <= MAX_VOUCH_SPREAD_NANOS;
+  private void sendCompletionId() {
+    long completionId = Completeness.getCompletionId(node.state.cluster());
+    if (completionId != sentCompletionId) {
+      sentCompletionId = completionId;
+      Wire.writeTag(output, Wire.SourceMessage.COMPLETION, 0);
+      output.writeLong(completionId);
+    }
+  }
+
+  /** Freshness from before this node had its completion id may stem from a source with another. */
+  private boolean canVouch(long freshAtNanos, long newestNanos) {
+    return freshAtNanos > node.completeSinceNanos
+        && newestNanos - freshAtNanos <= MAX_VOUCH_SPREAD_NANOS;
   }
 }

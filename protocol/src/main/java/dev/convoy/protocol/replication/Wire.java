@@ -55,7 +55,12 @@ final class Wire {
     /** Dates the committed ends sent so far, for every subscription that is VOUCHED. */
     VOUCH,
     /** Asks for an immediate CONFIRMED. */
-    CONFIRM
+    CONFIRM,
+    /**
+     * The source's completion id for each later VOUCH. A session starts with the initial id, which
+     * is the only one below the feature level {@code BRANCHES}.
+     */
+    COMPLETION
   }
 
   enum Mode {

@@ -69,6 +69,11 @@ final class TestNetwork {
 
     HighWaterMarks stagedMarks = HighWaterMarks.EMPTY;
     int appliedCount;
+
+    /** The status of the copy that was created last. */
+    CopyStatus copyStatus = new CopyStatus();
+
+    private ClusterState state = ClusterState.EMPTY;
     private int lastFrameBytes;
     private long lastTicket;
 
@@ -90,13 +95,24 @@ final class TestNetwork {
       for (String voter : placement.getVotersList()) {
         registration.addNodes(NodeInfo.newBuilder().setName(voter).setTransportAddress(voter));
       }
-      ClusterState state = ClusterState.EMPTY.apply(registration.build());
-      replication.onStateChanged(state, registration.build(), CopyStatus.NEVER);
+      state = ClusterState.EMPTY;
+      applyDelta(registration);
       var creation = MetadataDelta.newBuilder().setVersion(2).addIndices(index);
       placement.setTerm(1).setPrimary(placement.getVoters(0));
       IntStream.range(0, index.getShardCount())
           .forEach(shard -> creation.addShards(placement.setKey(new ShardId(1, shard).toKey())));
-      replication.onStateChanged(state.apply(creation.build()), creation.build(), CopyStatus.NEVER);
+      applyDelta(creation);
+    }
+
+    void setCompletionId(long completionId) {
+      ClusterInfo.Builder cluster = state.cluster().toBuilder();
+      cluster.getLeadershipBuilder().setLineage("lineage").setCompletionId(completionId);
+      applyDelta(MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(cluster));
+    }
+
+    private void applyDelta(MetadataDelta.Builder delta) {
+      state = state.apply(delta.build());
+      replication.onStateChanged(state, delta.build(), CopyStatus.NEVER);
     }
 
     void flushAndSync() {
@@ -147,7 +163,10 @@ final class TestNetwork {
                     new RecoveredCopy(new ShardId(1, 0), 0, 0, 0), stagedMarks));
         case "readReplacedMarks" -> completeStep(arguments, ownMarks);
         case "install" -> completeStep(arguments, createHost(CopyHost.class));
-        case "getStatus" -> status;
+        case "getStatus" -> {
+          copyStatus = status;
+          yield status;
+        }
         case "createCopy" -> createHost(CopyHost.class);
         case "apply" -> appliedCount += ((RecordBatch) arguments[0]).operationCount();
         case "writeLog" -> {
