@@ -86,3 +86,10 @@ The simulator does not run the repair by import.
 
 A minimum transfer rate did not end slow responses at first. The traffic counter wrapped the body in a stream that could
 not be aborted, so the SDK's `abort` closed it, and closing reads the rest of the body.
+
+## Shards with few writes
+
+An idle shard uploaded after every event, with one listing, two puts and one deletion. For 400 streams with one event a
+minute that is up to 72,000 billed requests an hour (computed), ten times as many as for busy streams. Such uploads are
+now 15 minutes apart. Skipping small uploads altogether was rejected, because the last events of a generation would never
+reach the store. The price is that a primary with a postponed upload stays active until it is due.

@@ -34,15 +34,11 @@ final class CopyMaintenance {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration EXPLICIT_UPLOAD_TIMEOUT = Duration.ofSeconds(20);
 
-  // An upload is due once the copy has grown by a quarter, within these bounds. They also bound
-  // the history that a new copy takes from a peer after its download.
-  private static final long MIN_UPLOAD_OPERATIONS = 100_000;
-  private static final long MAX_UPLOAD_OPERATIONS = 1_000_000;
-
   private static final long MAX_INITIAL_LAG = 20_000;
 
   private final ShardContext context;
   private final HostedCopy copy;
+  private final UploadPolicy uploadPolicy = new UploadPolicy();
   // Randomized, because a rollover makes hundreds of shards idle at once.
   private final long idleNanos =
       ThreadLocalRandom.current().nextLong(MAX_IDLE_NANOS / 4, MAX_IDLE_NANOS);
@@ -51,7 +47,6 @@ final class CopyMaintenance {
   private final AtomicBoolean merging = new AtomicBoolean();
   private final AtomicBoolean uploading = new AtomicBoolean();
   private volatile @Nullable Long mergeAtNanos;
-  private volatile long requestedUploadEnd;
   private volatile boolean isSearchExpected = true;
   private volatile boolean isWarmingUp;
   private volatile boolean isPreloaded;
@@ -106,7 +101,7 @@ final class CopyMaintenance {
       // Randomized: uploads that start in the same tick take every core and delay acknowledgements.
       uploadCheckAtNanos = nowNanos + ThreadLocalRandom.current().nextLong(MAX_UPLOAD_CHECK_NANOS);
       if (copy.isActivePrimary() && isUploadDue(idle)) {
-        startExclusively(uploading, this::upload);
+        startExclusively(uploading, () -> upload(idle));
       }
     }
   }
@@ -224,24 +219,20 @@ final class CopyMaintenance {
     if (placement == null || hasCorruptFile || (idle && (merging.get() || mergeAtNanos != null))) {
       return false;
     }
-    long storedEnd = placement.getCommit().getEnd();
-    long threshold =
-        idle || requestedUploadEnd > storedEnd
-            ? 1
-            : Math.clamp(storedEnd / 4, MIN_UPLOAD_OPERATIONS, MAX_UPLOAD_OPERATIONS);
-    return copy.getIndex().getFlushedEnd() - storedEnd >= threshold;
+    return uploadPolicy.isUploadDue(
+        placement.getCommit().getEnd(), copy.getIndex().getFlushedEnd(), idle, System.nanoTime());
   }
 
   /** A store outage does not fail the request: the upload is retried in the background. */
   private CompletableFuture<@Nullable Void> uploadOnRequest() {
-    requestedUploadEnd = copy.getIndex().getFlushedEnd();
-    return upload()
+    uploadPolicy.requestUpload(copy.getIndex().getFlushedEnd());
+    return upload(/* isIdle= */ false)
         .copy()
         .orTimeout(EXPLICIT_UPLOAD_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
         .<@Nullable Void>handle((_, _) -> null);
   }
 
-  private CompletableFuture<?> upload() {
+  private CompletableFuture<?> upload(boolean isIdle) {
     ShardPlacement placement = findPlacement();
     // A stale primary is adopting its upstream's commit, which an upload would overwrite.
     if (context.commitStore == null
@@ -259,6 +250,8 @@ final class CopyMaintenance {
             (_, failure) -> {
               if (failure != null) {
                 handleUploadFailure(failure);
+              } else if (isIdle) {
+                uploadPolicy.recordIdleUpload(System.nanoTime());
               }
             });
   }
