@@ -8,7 +8,9 @@ import static org.awaitility.Awaitility.await;
 import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class NettyTransportTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -106,6 +110,23 @@ class NettyTransportTest {
     await().atMost(TIMEOUT).until(() -> disconnected.contains(address));
     startServer(Integer.parseInt(address.substring(address.indexOf(':') + 1)));
     assertThat(client.request(address, Action.SEARCH, PAYLOAD, TIMEOUT).join()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void reachesAHostWhoseFirstAddressRefusesConnections() throws IOException {
+    int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
+    String target = TestResolverProvider.HOST + ":" + port;
+    try (var refusingSocket = new Socket()) {
+      refusingSocket.bind(new InetSocketAddress(TestResolverProvider.FIRST_ADDRESS, port));
+      assertTransportFailure(client.request(target, Action.SEARCH, PAYLOAD, TIMEOUT), false);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(client.request(target, Action.SEARCH, PAYLOAD, TIMEOUT))
+                      .succeedsWithin(TIMEOUT));
+    }
   }
 
   @Test

@@ -50,8 +50,8 @@ final class DataDirectory implements Closeable {
     for (String name : FSDirectory.listAll(getScratchDirectory())) {
       IOUtils.rm(getScratchDirectory().resolve(name));
     }
-    DurableFiles.syncDirectory(root);
     checkHardLinks();
+    DurableFiles.syncDirectory(root);
   }
 
   static List<ShardId> listShards(Path directory) throws IOException {

@@ -24,11 +24,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 
 /** Writes a stored commit into a directory, fetching only the chunks that differ on disk. */
-record CommitDownloader(CommitRepository repository, TransferPool pool, DownloadSpace space) {
+record CommitDownloader(
+    CommitRepository repository,
+    TransferPool pool,
+    DownloadSpace space,
+    IOConsumer<Path> fileSync) {
+  CommitDownloader(CommitRepository repository, TransferPool pool, DownloadSpace space) {
+    this(repository, pool, space, path -> IOUtils.fsync(path, false));
+  }
 
   void download(StoredCommit commit, Path directory, Recovery recovery)
       throws IOException, InterruptedException {
@@ -53,8 +60,7 @@ record CommitDownloader(CommitRepository repository, TransferPool pool, Download
       space.release(unwrittenBytes.get());
     }
     for (StoredFile file : manifest.getFilesList()) {
-      Path path = directory.resolve(file.getName());
-      deleteOnFailure(path, () -> IOUtils.fsync(path, false));
+      syncOrDelete(directory.resolve(file.getName()));
     }
     pool.runForEach(
         Chunk.splitFiles(manifest).stream().filter(chunk -> chunk.index() == 0).toList(),
@@ -116,21 +122,21 @@ record CommitDownloader(CommitRepository repository, TransferPool pool, Download
     }
   }
 
-  private static void writeChunk(Path directory, Chunk chunk, byte[] content) throws IOException {
+  private void writeChunk(Path directory, Chunk chunk, byte[] content) throws IOException {
     Path path = directory.resolve(chunk.file().getName());
     try (FileChannel channel = FileChannel.open(path, WRITE)) {
       DurableFiles.writeFully(channel, ByteBuffer.wrap(content), chunk.offset());
-      // Bounds the dirty pages, whose write-back would otherwise delay the write-ahead log's syncs.
-      deleteOnFailure(path, () -> channel.force(false));
     }
+    // Bounds the dirty pages, whose write-back would otherwise delay the write-ahead log's syncs.
+    syncOrDelete(path);
   }
 
   /**
    * After a failed sync the page cache holds data that the disk lacks, and a retry would keep it.
    */
-  private static void deleteOnFailure(Path path, IORunnable sync) throws IOException {
+  private void syncOrDelete(Path path) throws IOException {
     try {
-      sync.run();
+      fileSync.accept(path);
     } catch (ClosedByInterruptException cancellation) {
       throw cancellation;
     } catch (IOException failure) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +36,14 @@ final class StoreMaintenance implements MetadataService.Listener {
   private final StoreControl control;
   private final ObjectCommitStore store;
   private final MonitoredStore localStore;
-  private final BootMarker bootMarker;
   private final ShardService shards;
   private final MaintenancePlanner planner;
   private final Set<ShardId> unpinnedShards = new LinkedHashSet<>();
   private final Map<ShardId, Future<?>> repairImports = new HashMap<>();
   private final Map<ShardId, Future<?>> repairFlushes = new HashMap<>();
-  private long nextSweepNanos = System.nanoTime();
+  private final LongSupplier nanoClock;
+  private final List<RetriedTask> tasks;
+  private long nextSweepNanos;
 
   StoreMaintenance(
       String nodeName,
@@ -49,13 +51,22 @@ final class StoreMaintenance implements MetadataService.Listener {
       ObjectCommitStore store,
       MonitoredStore localStore,
       BootMarker bootMarker,
-      ShardService shards) {
-    this.bootMarker = bootMarker;
+      ShardService shards,
+      LongSupplier nanoClock) {
     this.control = control;
     this.store = store;
     this.localStore = localStore;
     this.shards = shards;
+    this.nanoClock = nanoClock;
     planner = new MaintenancePlanner(nodeName);
+    nextSweepNanos = nanoClock.getAsLong();
+    tasks =
+        List.of(
+            new RetriedTask(this::probeStore, Duration.ofSeconds(4)),
+            new RetriedTask(bootMarker::recordBoot, Duration.ofSeconds(4)),
+            new RetriedTask(this::repairDamagedShards, Duration.ofSeconds(10)),
+            new RetriedTask(this::sweepDeletedShards, SWEEP_INTERVAL),
+            new RetriedTask(this::collectUnpinnedCommits, SWEEP_INTERVAL));
   }
 
   @Override
@@ -65,22 +76,19 @@ final class StoreMaintenance implements MetadataService.Listener {
 
   void runUntilInterrupted() {
     trackInitialState();
-    List<RetriedTask> tasks =
-        List.of(
-            new RetriedTask(this::probeStore, Duration.ofSeconds(4)),
-            new RetriedTask(bootMarker::recordBoot, Duration.ofSeconds(4)),
-            new RetriedTask(this::repairDamagedShards, Duration.ofSeconds(10)),
-            new RetriedTask(this::sweepDeletedShards, SWEEP_INTERVAL),
-            new RetriedTask(this::collectUnpinnedCommits, SWEEP_INTERVAL));
     try {
       while (true) {
         Thread.sleep(INTERVAL);
-        for (RetriedTask task : tasks) {
-          task.runIfDue();
-        }
+        runDueTasks();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  void runDueTasks() throws InterruptedException {
+    for (RetriedTask task : tasks) {
+      task.runIfDue();
     }
   }
 
@@ -150,13 +158,13 @@ final class StoreMaintenance implements MetadataService.Listener {
     List<ShardId> removedShards = planner.takeRemovedShards();
     long scheduledNanos = nextSweepNanos;
     // After a failure, or once this node is the sweeper again, a full listing finds what it missed.
-    nextSweepNanos = System.nanoTime();
+    nextSweepNanos = nanoClock.getAsLong();
     if (!planner.isSweeper(control.getState())) {
       return;
     }
     if (nextSweepNanos - scheduledNanos >= 0) {
       store.getCollector().collectDeletedShards();
-      nextSweepNanos = System.nanoTime() + SWEEP_INTERVAL.toNanos();
+      nextSweepNanos = nanoClock.getAsLong() + SWEEP_INTERVAL.toNanos();
     } else {
       store.getCollector().collectDeletedShards(removedShards);
       nextSweepNanos = scheduledNanos;
@@ -169,11 +177,11 @@ final class StoreMaintenance implements MetadataService.Listener {
   }
 
   /** A task whose delay doubles with each failure, independently of the other tasks. */
-  private static final class RetriedTask {
+  private final class RetriedTask {
     private final BlockingTask task;
     private final long maxDelayNanos;
     private long delayNanos;
-    private long dueAtNanos = System.nanoTime();
+    private long dueAtNanos = nanoClock.getAsLong();
 
     RetriedTask(BlockingTask task, Duration maxDelay) {
       this.task = task;
@@ -181,7 +189,7 @@ final class StoreMaintenance implements MetadataService.Listener {
     }
 
     void runIfDue() throws InterruptedException {
-      if (System.nanoTime() - dueAtNanos < 0) {
+      if (nanoClock.getAsLong() - dueAtNanos < 0) {
         return;
       }
       try {
@@ -193,7 +201,7 @@ final class StoreMaintenance implements MetadataService.Listener {
         }
         delayNanos = Math.clamp(2 * delayNanos, INTERVAL.toNanos(), maxDelayNanos);
       }
-      dueAtNanos = System.nanoTime() + delayNanos;
+      dueAtNanos = nanoClock.getAsLong() + delayNanos;
     }
   }
 }

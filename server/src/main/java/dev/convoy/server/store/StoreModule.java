@@ -100,7 +100,8 @@ public final class StoreModule implements Closeable {
               commitStore,
               localStore,
               new BootMarker(metadata, localStore),
-              shards);
+              shards,
+              System::nanoTime);
       metadata.addListener(maintenance);
       maintenanceThread =
           Thread.ofVirtual().name("store-maintenance").start(maintenance::runUntilInterrupted);

@@ -68,6 +68,14 @@ class HttpServerTest {
         request -> RestResponse.ofJson(Json.MAPPER.valueToTree(request.parameters())));
     router.add(
         "POST",
+        "/_thread",
+        Privilege.WRITE,
+        Set.of(),
+        _ ->
+            CompletableFuture.completedFuture(
+                RestResponse.ofText(RestResponse.TEXT_TYPE, Thread.currentThread().getName())));
+    router.add(
+        "POST",
         "/_deferred",
         Privilege.WRITE,
         Set.of(),
@@ -213,6 +221,20 @@ class HttpServerTest {
     String truncated = compressed.substring(0, compressed.length() - 4);
     assertThat(exchange(formatRequest("POST /_echo", truncated, "Content-Encoding: gzip", CLOSE)))
         .contains("not valid gzip");
+  }
+
+  @Test
+  void handlesACompressedBodyOffTheIoThreadIfItMayExpandPastTheInlineLimit() throws IOException {
+    byte[] content = new byte[2000];
+    new Random(1).nextBytes(content);
+    String body = new String(content, ISO_8859_1);
+
+    assertThat(exchange(formatRequest("POST /_thread", body, CLOSE))).contains("\r\n\r\nhttp-");
+    assertThat(
+            exchange(
+                formatRequest(
+                    "POST /_thread", compressText(body), "Content-Encoding: gzip", CLOSE)))
+        .contains("\r\n\r\nrequest-worker-");
   }
 
   @Test

@@ -6,8 +6,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /** An object store whose operations a test can record, delay and fail. */
@@ -19,6 +21,8 @@ final class InMemoryObjectStore implements ObjectStore {
   final Map<String, byte[]> objects = new ConcurrentHashMap<>();
   final Queue<String> writtenKeys = new ConcurrentLinkedQueue<>();
   final Queue<String> readKeys = new ConcurrentLinkedQueue<>();
+  final AtomicInteger directoryListingCount = new AtomicInteger();
+  final Set<String> undeletableKeys = ConcurrentHashMap.newKeySet();
   volatile Hook beforePut = () -> {};
   volatile Hook beforeGet = () -> {};
   volatile Hook beforeDelete = () -> {};
@@ -46,6 +50,7 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public List<String> listDirectories(String prefix) {
+    directoryListingCount.incrementAndGet();
     return listObjects(prefix).keySet().stream()
         .map(key -> key.substring(0, key.indexOf('/', prefix.length()) + 1))
         .distinct()
@@ -55,6 +60,9 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public void deleteObjects(Collection<String> keys) throws IOException {
     beforeDelete.run();
-    keys.forEach(objects::remove);
+    keys.stream().filter(key -> !undeletableKeys.contains(key)).forEach(objects::remove);
+    if (keys.stream().anyMatch(undeletableKeys::contains)) {
+      throw new IOException("cannot delete " + undeletableKeys);
+    }
   }
 }

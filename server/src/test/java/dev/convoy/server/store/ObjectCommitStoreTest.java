@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -145,6 +146,37 @@ class ObjectCommitStoreTest {
     assertThat(home.store.writtenKeys).hasSize(2).hasSameElementsAs(home.store.readKeys);
     assertThat(home.store.objects).hasSize(5);
     assertThat(backup.listRecoveries().getLast().recoveredBytes()).isEqualTo(stored.getSizeBytes());
+  }
+
+  /** A download of one chunk syncs the chunk and then the file. */
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void retryFetchesAFileAgainAfterItsSyncFailed(int failingSyncNumber) throws Exception {
+    TestCommit commit = createCommit(1);
+    StoredCommit stored = uploadCommit(primary, commit);
+    var syncCount = new AtomicInteger();
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      var downloader =
+          new CommitDownloader(
+              new CommitRepository(home.store),
+              new TransferPool(executor, new ByteSemaphore(CHUNK_BYTES, 1, 1)),
+              space,
+              _ -> {
+                if (syncCount.incrementAndGet() == failingSyncNumber) {
+                  throw new IOException("fsync failed");
+                }
+              });
+      var recovery = new Recovery(SHARD, "home");
+      assertThatThrownBy(() -> downloader.download(stored, target, recovery))
+          .hasMessage("fsync failed");
+      home.store.readKeys.clear();
+      downloader.download(stored, target, recovery);
+    }
+
+    assertThat(home.store.readKeys)
+        .filteredOn(key -> !key.equals(stored.getManifestKey()))
+        .hasSize(1);
+    commit.assertCopiedTo(target);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.convoy.storage.object;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
@@ -27,13 +28,7 @@ class S3ObjectStoreTest {
   void startServer() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.start();
-    store =
-        new S3ObjectStore(
-            URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
-            "us-east-1",
-            "bucket",
-            "access",
-            "secret");
+    store = createStore();
   }
 
   @AfterEach
@@ -74,5 +69,33 @@ class S3ObjectStoreTest {
         });
 
     assertThatThrownBy(() -> store.getObject("key", length)).hasMessageContaining("sent only");
+  }
+
+  /** The SDK reads these properties and their environment variables through the same setting. */
+  @ParameterizedTest
+  @CsvSource({"aws.useDualstackEndpoint", "aws.useFipsEndpoint"})
+  void ignoresTheEndpointVariantsOfTheEnvironment(String property) throws IOException {
+    server.createContext(
+        "/bucket/key",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 1);
+          exchange.getResponseBody().write(7);
+          exchange.close();
+        });
+    System.setProperty(property, "true");
+    try (S3ObjectStore configuredStore = createStore()) {
+      assertThat(configuredStore.getObject("key", 100)).containsExactly(7);
+    } finally {
+      System.clearProperty(property);
+    }
+  }
+
+  private S3ObjectStore createStore() {
+    return new S3ObjectStore(
+        URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
+        "us-east-1",
+        "bucket",
+        "access",
+        "secret");
   }
 }
