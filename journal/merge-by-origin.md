@@ -77,6 +77,10 @@ taken over.
 A joiner's documents become new writes, which are not idempotent: repeating a page after a crash would undo a client's delete. Each page therefore
 logs its progress as a mark of a synthetic branch, in the same record.
 
+Seeds 1004320 and 1041940 at 68f96b46 reported marks that cover a write without its record. The first guess was a skipped page. In both, the joiner
+had deleted the id again before it joined, and a joiner's tombstone is not stored, so the checker was wrong. It now accepts a missing record only if
+the marks also cover such a delete, later in the same log.
+
 ## Erasing conflict entries
 
 A hook in the delete path would have to know whether an id has entries, and would lose the erasure in a crash. The primary of the conflict stream

@@ -109,8 +109,22 @@ final class DocumentChecker {
             invariant.check(
                 !record.isLive()
                     || rejectedIds.contains(id)
-                    || !contents.findRecord(id).origins().equals(DocumentOrigins.NONE),
+                    || !contents.findRecord(id).origins().equals(DocumentOrigins.NONE)
+                    || isDeletedBeforeJoin(id, contents, write),
                 () -> "the marks of %s cover %s, but it lacks id %s".formatted(holder, write, id)));
+  }
+
+  /** A leader stores no tombstone of a joiner, so an id that the joiner deleted has no record. */
+  private boolean isDeletedBeforeJoin(String id, History contents, History put) {
+    return writesByKey.entrySet().stream()
+        .filter(entry -> entry.getKey().id.equals(id))
+        .flatMap(entry -> entry.getValue().stream())
+        .anyMatch(
+            write ->
+                write.isDelete()
+                    && write.operation.precedesJoin
+                    && contents.containsWrites(write.log)
+                    && write.log.listRecordsFrom(0).contains(put));
   }
 
   /** Call it once all copies are equal. {@code contents} returns a shard of {@code state}. */
