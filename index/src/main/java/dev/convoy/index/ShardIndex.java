@@ -3,6 +3,7 @@ package dev.convoy.index;
 import dev.convoy.model.Branch;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.TimeRangeSet;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ public interface ShardIndex extends ShardContents, Closeable {
   void releaseWriter();
 
   ShardSnapshot acquireSnapshot() throws IOException;
+
+  @Override
+  default TimeRangeSet scanTimeRanges(TimeRangeSet excluded) throws IOException {
+    return TimeRangeScan.scanShard(this, excluded);
+  }
 
   /** Returns the live document with this id. Unlike a snapshot, it does not count as a search. */
   ShardSnapshot.@Nullable StoredDocument findDocument(String id) throws IOException;

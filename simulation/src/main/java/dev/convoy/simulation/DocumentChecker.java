@@ -11,6 +11,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.merge.Conflict;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -134,11 +135,15 @@ final class DocumentChecker {
           Map<String, List<Write>> writesByTarget = new TreeMap<>();
           for (Write write : logged) {
             IndexInfo index = findVisibleIndex(state, write.shardId);
-
-            if (index != null && world.histories.isCommitted(write.shardId, write.log)) {
+            if (!world.histories.isCommitted(write.shardId, write.log)) {
+              continue;
+            }
+            // A write that was lost with its whole generation may have removed an earlier copy.
+            if (index != null
+                || (removedIds.contains(key.id) && world.exemptions.isDestroyed(write.log))) {
               writesByTarget
                   .computeIfAbsent(
-                      index.getStream().isEmpty() ? index.getName() : index.getStream(),
+                      index == null ? key.target : ClusterState.getAccessName(index),
                       _ -> new ArrayList<>())
                   .add(write);
             }
@@ -151,13 +156,17 @@ final class DocumentChecker {
 
   private void checkId(
       ClusterState state, Function<ShardId, History> contents, String id, List<Write> writes) {
-    // The sort is stable, so the writes of one branch stay in real-time order.
+    // The sort is stable, so the writes of one branch and generation stay in real-time order.
     // A restored cluster can be promoted to an epoch below that of the log which it extends.
     writes.sort(
         Comparator.comparing(
-            write -> Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet())));
+                (Write write) ->
+                    Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet()))
+            .thenComparingInt(write -> findGeneration(state, write.shardId)));
+    Predicate<Write> hasIndex = write -> findVisibleIndex(state, write.shardId) != null;
     List<ObjectNode> actual =
         writes.stream()
+            .filter(hasIndex)
             .map(
                 write ->
                     new ShardId(
@@ -170,17 +179,19 @@ final class DocumentChecker {
             .toList();
     // ACKNOWLEDGED_WRITES_SURVIVE requires the marks to cover each write that some disk still
     // holds.
-    Predicate<Write> isCovered = write -> contents.apply(write.shardId).containsWrites(write.log);
+    Predicate<Write> isCovered =
+        hasIndex.and(write -> contents.apply(write.shardId).containsWrites(write.log));
     // A joiner's tombstone has no effect, unless the joiner's own index becomes the visible one.
     List<Write> joinerWrites =
         writes.stream().filter(write -> write.operation.precedesJoin).toList();
     if (!joinerWrites.isEmpty() && joinerWrites.getLast().isDelete()) {
       isCovered = isCovered.and(write -> !write.operation.precedesJoin);
     }
-    Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
+    Set<List<ObjectNode>> expected = listOutcomes(writes, hasIndex, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
         expected.contains(actual),
         () -> "id %s has %s, expected one of %s after %s".formatted(id, actual, expected, writes));
+    writes.removeIf(hasIndex.negate());
     if (writes.stream().allMatch(isCovered)) {
       checkConflicts(id, writes);
     }
@@ -190,11 +201,14 @@ final class DocumentChecker {
    * Returns the documents that an id may have. A write that was lost with its disks may still have
    * had an effect, through an interrupted merge or by removing an earlier copy of its event.
    */
-  private Set<List<ObjectNode>> listOutcomes(List<Write> writes, Predicate<Write> isCovered) {
+  private Set<List<ObjectNode>> listOutcomes(
+      List<Write> writes, Predicate<Write> hasIndex, Predicate<Write> isCovered) {
     Set<List<ObjectNode>> outcomes = Set.of(List.of());
     for (Write write : writes) {
       Set<List<ObjectNode>> next = new HashSet<>();
-      outcomes.forEach(documents -> next.add(applyWrite(documents, write)));
+      if (hasIndex.test(write)) {
+        outcomes.forEach(documents -> next.add(applyWrite(documents, write)));
+      }
       if (!isCovered.test(write)) {
         next.addAll(outcomes);
         if (removedIds.contains(write.operation.id)) {
@@ -272,6 +286,18 @@ final class DocumentChecker {
 
   private static boolean hasValue(ByteString source, Map.Entry<String, JsonNode> field) {
     return field.getValue().equals(Json.MAPPER.readTree(source.toByteArray()).get(field.getKey()));
+  }
+
+  /** Returns -1 for a plain index. A lost generation follows the retained ones of its branch. */
+  private static int findGeneration(ClusterState state, ShardId shardId) {
+    IndexInfo index = state.indices().get(shardId.indexUuid());
+    return index == null
+        ? Integer.MAX_VALUE
+        : state
+            .streams()
+            .getOrDefault(index.getStream(), StreamInfo.getDefaultInstance())
+            .getIndexUuidsList()
+            .indexOf(index.getUuid());
   }
 
   /** Returns the index that shows the shard's documents, or null if it was deleted. */

@@ -10,10 +10,12 @@ import dev.convoy.model.HistorySlice;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
+import dev.convoy.model.TimeRanges;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.TimeRangeSet;
 import dev.convoy.protocol.merge.Rollback;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -154,6 +156,18 @@ final class History implements ShardContents, RecordSnapshot {
       byteCount += batches.getLast().bytes().length;
     }
     return new HistorySlice(prefix.digest, RecordBatch.concatenate(batches));
+  }
+
+  @Override
+  public TimeRangeSet scanTimeRanges(TimeRangeSet excluded) {
+    var ranges = new TimeRanges.Builder();
+    listRecordsFrom(0).stream()
+        .flatMap(prefix -> prefix.changes.values().stream())
+        .map(record -> record.origins().event())
+        .filter(
+            event -> event.isPresent() && !TimeRanges.contains(excluded, event.timestampMillis()))
+        .forEach(event -> ranges.add(event.timestampMillis()));
+    return ranges.build();
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
+import dev.convoy.model.proto.TimeRangeSet;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.MergeHost;
 import dev.convoy.protocol.merge.RecordLookup;
@@ -186,6 +187,11 @@ final class SimulatedMergeHost implements MergeHost {
     @Override
     public @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) {
       return history.readHistory(fromSeqNo, Math.min(maxBytes, MAX_PAGE_BYTES));
+    }
+
+    @Override
+    public TimeRangeSet scanTimeRanges(TimeRangeSet excluded) {
+      return history.scanTimeRanges(excluded);
     }
 
     @Override

@@ -6,16 +6,15 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RetryWindow;
-import dev.convoy.model.RunningTime;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.merge.DocumentRecord;
-import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.TimeRangeSet;
+import dev.convoy.protocol.controller.Generations;
 import dev.convoy.protocol.write.AcknowledgementQueue;
 import dev.convoy.protocol.write.RetryDetector;
 import dev.convoy.protocol.write.ShardWrite;
@@ -114,8 +113,7 @@ final class SimulatedPrimary
     IndexInfo index = copy.getIndex();
     // Some generations stay unfinished for longer than they would be in the window.
     double reportProbability = index.getUuid() % 3 == 0 ? 0.002 : 0.3;
-    if (RunningTime.isRolledOver(index)
-        && !index.getFinishedShardsList().contains(copy.shardId.shard())
+    if (Generations.isReportDue(node.getState().cluster(), index, copy.shardId.shard())
         && world.scheduler.sampleBoolean(reportProbability)) {
       History log = writer.findWritableLog();
       submitWrite(
@@ -213,19 +211,13 @@ final class SimulatedPrimary
   }
 
   private void reportTimeRanges(History log) {
-    var ranges = new TimeRanges.Builder();
-    log.listRecordsFrom(0).stream()
-        .flatMap(prefix -> prefix.changes.values().stream())
-        .map(record -> record.origins().event())
-        .filter(EventVersion::isPresent)
-        .forEach(event -> ranges.add(event.timestampMillis()));
     Command.Builder command = Command.newBuilder();
     command
         .getRecordTimeRangesBuilder()
         .addEntriesBuilder()
         .setIndexUuid(copy.shardId.indexUuid())
         .setFinishedShard(copy.shardId.shard())
-        .setRanges(ranges.build());
+        .setRanges(log.scanTimeRanges(TimeRangeSet.getDefaultInstance()));
     node.metadata.submitCommand(command.build(), () -> {});
   }
 }

@@ -53,7 +53,7 @@ class MergeMutationTest extends MutationTestCase {
         new Mutation(
             "duplicates across generations stay",
             "merge.DuplicateRemoval",
-            "pendingDuplicates = matchCopies(state, responses);",
+            "pendingDuplicates.addAll(matchCopies(state, responses));",
             ""),
         new Mutation(
             "a duplicate is removed before a follower holds the later copy",

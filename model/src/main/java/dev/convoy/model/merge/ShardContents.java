@@ -2,6 +2,7 @@ package dev.convoy.model.merge;
 
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.LogLineage;
+import dev.convoy.model.proto.TimeRangeSet;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,12 @@ public interface ShardContents {
 
   /** Returns the current records. Indexes no field but the id. */
   RecordSnapshot acquireRecords() throws IOException;
+
+  /**
+   * Summarizes the timestamps that {@code excluded} does not contain. Deleted events count too,
+   * because a tombstone must be found when a tail brings another copy of its event.
+   */
+  TimeRangeSet scanTimeRanges(TimeRangeSet excluded) throws IOException;
 
   /** Returns whether the log has a prefix with this {@code end} and {@code digest}. */
   default boolean hasPrefix(long end, long digest) throws IOException {

@@ -6,6 +6,7 @@ import dev.convoy.model.RetryWindow;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RecordTimeRanges;
@@ -31,6 +32,16 @@ public final class Generations {
   private final Interval shrinkInterval = new Interval(SHRINK_INTERVAL_MILLIS);
 
   Generations() {}
+
+  /**
+   * Returns whether the primary of {@code shard} must report its time ranges. Below {@link
+   * FeatureLevel#BRANCHES}, a later write or tail would not widen them.
+   */
+  public static boolean isReportDue(ClusterInfo cluster, IndexInfo index, int shard) {
+    return FeatureLevel.BRANCHES.isActive(cluster)
+        && RunningTime.isRolledOver(index)
+        && !index.getFinishedShardsList().contains(shard);
+  }
 
   /** Returns the command that must commit before {@code ranges} are written to a generation. */
   public static Command createWideningCommand(long indexUuid, TimeRangeSet ranges) {

@@ -73,6 +73,7 @@ final class IndexAdoption {
         mergeMapping(remote.getUuid(), remote);
         IndexAges.mergeAges(transaction, remote.getUuid(), source.cluster(), remote);
         Generations.mergeTimeRanges(transaction, remote);
+        TailSources.inheritDuplicateCheck(transaction, remote);
       }
     }
   }

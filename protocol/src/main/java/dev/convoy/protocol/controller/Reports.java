@@ -36,7 +36,7 @@ final class Reports {
           PendingDeletions.applyReport(transaction, current, report.getWrittenAfterDeletion());
       case TAIL_RECOVERED -> {
         if (report.getReportRound()
-            == MemberReports.getRound(transaction.getCluster(), report.getTailRecovered())) {
+            == TailSources.getRound(transaction.getCluster(), current, report.getTailRecovered())) {
           TailSources.recordRecovered(
               transaction, current, report.getTailRecovered(), report.getLackingEpochsList());
         }

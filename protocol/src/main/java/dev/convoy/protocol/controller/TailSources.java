@@ -1,10 +1,11 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** Tracks, on a new leader, the clusters that may hold operations which its shards lack. */
 public final class TailSources {
@@ -32,20 +33,69 @@ public final class TailSources {
   static ShardPlacement.Builder scheduleDuplicateRemoval(
       Transaction transaction, ShardPlacement shard) {
     String localCluster = transaction.getCluster().getName();
-    OptionalLong start =
+    if (shard.getTailSourcesList().stream().noneMatch(RemoteShard::hasRecoveryStart)) {
+      return shard.toBuilder();
+    }
+    long start =
         shard.getTailSourcesList().stream()
             .filter(source -> source.hasRecoveryStart() || source.getCluster().equals(localCluster))
             .mapToLong(RemoteShard::getRecoveryStart)
-            .min();
-    if (start.isEmpty()) {
-      return shard.toBuilder();
+            .min()
+            .orElseThrow();
+    return putLocalSource(transaction, shard, RemoteShard.newBuilder().setRecoveryStart(start));
+  }
+
+  /**
+   * Makes the primaries of a backing index derive from their logs whether a former leader left
+   * duplicates. Call it whenever that leader's removals are not known to have finished.
+   */
+  private static void scheduleDuplicateCheck(Transaction transaction, long indexUuid) {
+    IndexInfo index = transaction.getIndex(indexUuid);
+    if (index.getStream().isEmpty() || !FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
+      return;
     }
-    var local =
-        RemoteShard.newBuilder().setCluster(localCluster).setRecoveryStart(start.getAsLong());
-    int position = findSource(shard, localCluster);
+    transaction.putIndex(index.toBuilder().setMayHaveDuplicates(true).build());
+    for (ShardPlacement shard : transaction.listShards(index)) {
+      int position = findSource(shard, transaction.getCluster().getName());
+      RemoteShard.Builder local = RemoteShard.newBuilder();
+      if (position >= 0 && shard.getTailSources(position).hasRecoveryStart()) {
+        local.setRecoveryStart(0);
+      }
+      transaction.putShard(putLocalSource(transaction, shard, local));
+    }
+  }
+
+  /**
+   * Takes over the removals that were pending in a member's catalog. A follower can receive a
+   * merged tail before the catalog change that announces it, and then imports nothing as the next
+   * leader.
+   */
+  static void inheritDuplicateCheck(Transaction transaction, IndexInfo remote) {
+    if (remote.getMayHaveDuplicates()
+        && remote.getFollow().getListedEpoch() != transaction.getCluster().getEpoch()) {
+      scheduleDuplicateCheck(transaction, remote.getUuid());
+    }
+  }
+
+  /** Outdates a removal that is in progress. */
+  private static ShardPlacement.Builder putLocalSource(
+      Transaction transaction, ShardPlacement shard, RemoteShard.Builder local) {
+    local.setCluster(transaction.getCluster().getName());
+    if (FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
+      local.setRemovalRound(transaction.getPendingVersion());
+    }
+    int position = findSource(shard, local.getCluster());
     return position < 0
         ? shard.toBuilder().addTailSources(local)
         : shard.toBuilder().setTailSources(position, local);
+  }
+
+  /** Returns the round that a report needs to remove {@code source} from the shard's sources. */
+  public static long getRound(ClusterInfo cluster, ShardPlacement shard, String source) {
+    int position = findSource(shard, source);
+    return position >= 0 && source.equals(cluster.getName())
+        ? shard.getTailSources(position).getRemovalRound()
+        : MemberReports.getRound(cluster, source);
   }
 
   /** Returns the index of {@code cluster} in the shard's tail sources, or -1. */
@@ -154,6 +204,8 @@ public final class TailSources {
           transaction.putShard(scheduleDuplicateRemoval(transaction, shard));
         }
       }
+      // A lost leader will report neither its pending removals nor those that it had logged.
+      scheduleDuplicateCheck(transaction, index.getUuid());
     }
   }
 }

@@ -20,6 +20,7 @@ import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.Rollover;
+import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.TimeRangeSet;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one copy of an event that a merged tail holds and that its client also sent to another
@@ -37,15 +39,34 @@ import java.util.TreeMap;
 final class DuplicateRemoval {
   private final MergeHost host;
   private final TailTask task;
-  private final RemoteShard source;
+  private RemoteShard source;
+  private @Nullable Scope scope;
+
+  /** The operations before this position have no duplicates. */
   private long checkedEnd;
+
+  /** The duplicates of the operations before this position are in {@link #pendingDuplicates}. */
+  private long scannedEnd;
+
   private long fencedEnd;
 
   /** Kept across attempts, because no follower would reach the current end of a busy shard. */
-  private List<Duplicate> pendingDuplicates = List.of();
+  private final List<Duplicate> pendingDuplicates = new ArrayList<>();
+
+  /** Whose creates may have missed an event of this shard. */
+  private enum Scope {
+    NO_LEADER,
+    FORMER_LEADERS,
+    ALL_LEADERS
+  }
 
   /** {@code laterEnd} is an end of the log that holds {@code later}. */
-  private record Duplicate(EventCopy earlier, EventCopy later, long laterEnd) {}
+  private record Duplicate(EventCopy earlier, EventCopy later, long laterEnd) {
+    int computeSize() {
+      return earlier.record().toMessage().getSerializedSize()
+          + later.record().toMessage().getSerializedSize();
+    }
+  }
 
   /** Checks the operations from the recovery start of {@code source} on. */
   DuplicateRemoval(MergeHost host, TailTask task, RemoteShard source) {
@@ -53,6 +74,7 @@ final class DuplicateRemoval {
     this.task = task;
     this.source = source;
     this.checkedEnd = source.getRecoveryStart();
+    this.scannedEnd = checkedEnd;
   }
 
   RemoteShard getSource() {
@@ -62,20 +84,26 @@ final class DuplicateRemoval {
   /** Continues where an earlier attempt failed. */
   void removeDuplicates(MergeHost.Continuation next) throws IOException {
     MergeHost.Continuation repeat = () -> removeDuplicates(next);
-    if (!pendingDuplicates.isEmpty()) {
-      removeOnceReplicated(repeat);
+    ShardContents contents = host.openPrimary(task.shardId(), task.term());
+    if (scope == null) {
+      scope = source.hasRecoveryStart() ? Scope.ALL_LEADERS : deriveScope(contents);
+    }
+    if (scope == Scope.ALL_LEADERS && !source.hasRecoveryStart()) {
+      recordRecoveryStart(repeat);
       return;
     }
-    ShardContents contents = host.openPrimary(task.shardId(), task.term());
-    long end = mayHoldTail(host.getState()) ? contents.getLineage().getEnd() : 0;
-    while (checkedEnd < end) {
-      RecordBatch page = contents.readPage(checkedEnd, TailExport.DECODED_PAGE_BYTES).batch();
+    long end = scope == Scope.NO_LEADER ? 0 : contents.getLineage().getEnd();
+    // Many pages share one wait for a follower.
+    while (scannedEnd < end
+        && pendingDuplicates.stream().mapToLong(Duplicate::computeSize).sum()
+            < TailExport.DECODED_PAGE_BYTES) {
+      RecordBatch page = contents.readPage(scannedEnd, TailExport.DECODED_PAGE_BYTES).batch();
       List<DocumentRecord> events = listClientEvents(contents, page);
       if (events.isEmpty()) {
-        checkedEnd = page.end();
+        finishPage(page.end());
       } else if (!FeatureLevel.BRANCHES.isActive(host.getState().cluster())) {
         throw TailImport.createUpgradeError();
-      } else if (fencedEnd < page.end()) {
+      } else if (scope == Scope.ALL_LEADERS && fencedEnd < page.end()) {
         widenAndFence(contents, end, repeat);
         return;
       } else {
@@ -83,22 +111,57 @@ final class DuplicateRemoval {
         return;
       }
     }
-    next.run();
+    if (pendingDuplicates.isEmpty()) {
+      next.run();
+    } else {
+      removeOnceReplicated(repeat);
+    }
+  }
+
+  private void finishPage(long pageEnd) {
+    scannedEnd = pageEnd;
+    checkedEnd = pendingDuplicates.isEmpty() ? pageEnd : checkedEnd;
   }
 
   /**
-   * Without a recovery start, an earlier leader may have merged a tail and left its duplicates.
-   * Their other copies are in a generation that another earlier leader created.
+   * Decides from the log and the catalog alone, because it is unknown what former leaders merged.
+   *
+   * <p>Two copies of an event have different branches, and a joiner's documents leave the mark of a
+   * branch of their own. No operation precedes its generation, so one of the two shards has a
+   * branch other than the one that created the other generation.
    */
-  private boolean mayHoldTail(ClusterState state) {
+  private Scope deriveScope(ShardContents contents) throws IOException {
+    ClusterState state = host.getState();
     IndexInfo index = task.getIndex(state);
-    return source.hasRecoveryStart()
-        || EventCopy.listOtherGenerations(state, index).stream()
-            .anyMatch(
-                other ->
-                    other.getOrigin().getEpoch() != task.epoch()
-                        && !getOriginBranch(other).equals(getOriginBranch(index))
-                        && mayShareEvents(state, index, other));
+    List<Branch> formerBranches =
+        contents.getLineage().getMarks().getEnds().keySet().stream()
+            .filter(branch -> branch.epoch() != task.epoch())
+            .toList();
+    List<IndexInfo> candidates =
+        EventCopy.listOtherGenerations(state, index).stream()
+            .filter(other -> other.getOrigin().getEpoch() != task.epoch())
+            .filter(other -> !formerBranches.stream().allMatch(getOriginBranch(other)::equals))
+            .toList();
+    if (!candidates.isEmpty()
+        && index.getFinishedShardsList().contains(task.shardId().shard())
+        && contents.scanTimeRanges(index.getTimeRanges()).getBoundsCount() > 0) {
+      // A former leader recorded the ranges without a tail that this cluster held.
+      return Scope.ALL_LEADERS;
+    }
+    return candidates.stream().anyMatch(other -> mayShareEvents(state, index, other))
+        ? Scope.FORMER_LEADERS
+        : Scope.NO_LEADER;
+  }
+
+  /** Once the ranges are widened, a later primary could not derive the same scope. */
+  private void recordRecoveryStart(MergeHost.Continuation next) {
+    RemoteShard started = source.toBuilder().setRecoveryStart(0).build();
+    host.submitCommand(
+        task.createReport(ShardReport.newBuilder().setTailRecoveryStarted(started)),
+        () -> {
+          source = started;
+          next.run();
+        });
   }
 
   private static Branch getOriginBranch(IndexInfo index) {
@@ -127,7 +190,7 @@ final class DuplicateRemoval {
   private void widenAndFence(ShardContents contents, long end, MergeHost.Continuation next)
       throws IOException {
     var builder = new TimeRanges.Builder();
-    for (long seqNo = checkedEnd; seqNo < end; ) {
+    for (long seqNo = scannedEnd; seqNo < end; ) {
       RecordBatch page = contents.readPage(seqNo, TailExport.DECODED_PAGE_BYTES).batch();
       listClientEvents(contents, page)
           .forEach(record -> builder.add(record.origins().event().timestampMillis()));
@@ -135,16 +198,12 @@ final class DuplicateRemoval {
     }
     TimeRangeSet ranges = builder.build();
     IndexInfo index = task.getIndex(host.getState());
-    if (index.getFinishedShardsList().contains(task.shardId().shard())
-        && !TimeRanges.covers(index.getTimeRanges(), ranges)) {
+    if (!TimeRanges.covers(index.getTimeRanges(), ranges)) {
       host.submitCommand(
           Generations.createWideningCommand(index.getUuid(), ranges),
           () -> fenceCreates(end, next));
-    } else if (source.hasRecoveryStart()) {
-      fenceCreates(end, next);
     } else {
-      fencedEnd = end;
-      next.run();
+      fenceCreates(end, next);
     }
   }
 
@@ -202,8 +261,8 @@ final class DuplicateRemoval {
         host,
         requests,
         responses -> {
-          pendingDuplicates = matchCopies(state, responses);
-          checkedEnd = pendingDuplicates.isEmpty() ? pageEnd : checkedEnd;
+          pendingDuplicates.addAll(matchCopies(state, responses));
+          finishPage(pageEnd);
           next.run();
         });
   }
@@ -231,10 +290,8 @@ final class DuplicateRemoval {
         host,
         requests,
         responses -> {
-          pendingDuplicates =
-              pendingDuplicates.stream()
-                  .filter(duplicate -> responses.containsKey(duplicate.later.shardId()))
-                  .toList();
+          pendingDuplicates.removeIf(
+              duplicate -> !responses.containsKey(duplicate.later.shardId()));
           for (Duplicate duplicate : pendingDuplicates) {
             if (requireNonNull(responses.get(duplicate.later.shardId())).getFollowerEnd()
                 < duplicate.laterEnd) {
@@ -280,7 +337,8 @@ final class DuplicateRemoval {
         host,
         requests,
         _ -> {
-          pendingDuplicates = List.of();
+          pendingDuplicates.clear();
+          scannedEnd = checkedEnd;
           next.run();
         });
   }

@@ -9,7 +9,7 @@ import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
-import dev.convoy.protocol.controller.MemberReports;
+import dev.convoy.protocol.controller.TailSources;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,7 +19,7 @@ import java.util.List;
  * @param sourceShardId the shard to read, which is another index's if both had one name
  * @param address the primary of {@code sourceShardId}, or empty if the task only removes duplicates
  * @param isFromJoiner whether the source wrote its documents before it joined this cluster
- * @param round see {@link MemberReports#getRound}
+ * @param round see {@link TailSources#getRound}
  */
 public record TailTask(
     ShardId shardId,
@@ -56,7 +56,7 @@ public record TailTask(
                 sourceShardId,
                 address,
                 source.getJoined(),
-                MemberReports.getRound(state.cluster(), source.getCluster())));
+                TailSources.getRound(state.cluster(), placement, source.getCluster())));
       }
     }
     return tasks;

@@ -265,7 +265,7 @@ class CatalogFollowingTest {
         .containsExactly("home", "west", "east");
     for (String source : List.of("east", "home", "west", "east")) {
       assertThat(east.getIndex(index).getMayHaveDuplicates()).isTrue();
-      east.report(east.getShard(index), ShardReport.newBuilder().setTailRecovered(source));
+      east.reportTailRecovered(index, source);
     }
     assertThat(east.getIndex(index).getMayHaveDuplicates()).isFalse();
   }
@@ -283,7 +283,7 @@ class CatalogFollowingTest {
     assertThat(east.getIndex(index).getIncomplete()).isTrue();
 
     east.report(east.getShard(index), ShardReport.newBuilder().setTailRecovered("home"));
-    east.report(east.getShard(index), ShardReport.newBuilder().setTailRecovered("east"));
+    east.reportTailRecovered(index, "east");
     assertThat(east.getIndex(index).getIncomplete()).isFalse();
   }
 

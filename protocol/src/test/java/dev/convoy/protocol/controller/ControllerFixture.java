@@ -192,6 +192,12 @@ public final class ControllerFixture {
                     .addReports(report.setKey(shard.getKey()).setTerm(shard.getTerm()))));
   }
 
+  void reportTailRecovered(String index, String source) {
+    ShardPlacement shard = getShard(index);
+    long round = TailSources.getRound(getState().cluster(), shard, source);
+    report(shard, ShardReport.newBuilder().setTailRecovered(source).setReportRound(round));
+  }
+
   void recordSample(String index, long operationCount) {
     recordSamples(
         List.of(

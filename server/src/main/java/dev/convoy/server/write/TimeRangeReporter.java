@@ -14,6 +14,7 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordTimeRanges;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.TimeRangeSet;
+import dev.convoy.protocol.controller.Generations;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.protocol.write.WriteAdmission;
 import dev.convoy.server.copy.ShardService;
@@ -127,7 +128,7 @@ final class TimeRangeReporter implements Closeable {
       for (int shard = 0; index != null && shard < index.getShardCount(); shard++) {
         ShardPlacement placement = requireNonNull(state.shards().get(new ShardId(uuid, shard)));
         if (placement.getPrimary().equals(nodeName)
-            && !index.getFinishedShardsList().contains(shard)) {
+            && Generations.isReportDue(state.cluster(), index, shard)) {
           due.add(placement);
         }
       }
@@ -179,7 +180,7 @@ final class TimeRangeReporter implements Closeable {
 
   private static void addEntry(RecordTimeRanges.Builder report, ShardService.LocalCopy copy) {
     try {
-      TimeRangeSet ranges = TimeRangeScan.scanShard(copy.getIndex());
+      TimeRangeSet ranges = copy.getIndex().scanTimeRanges(TimeRangeSet.getDefaultInstance());
       ShardId shardId = copy.getShardId();
       report
           .addEntriesBuilder()

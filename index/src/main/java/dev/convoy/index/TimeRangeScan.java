@@ -1,7 +1,5 @@
-package dev.convoy.server.write;
+package dev.convoy.index;
 
-import dev.convoy.index.ShardIndex;
-import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
@@ -17,27 +15,26 @@ import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.LongBitSet;
 
-/**
- * Summarizes the timestamps of a shard. Deleted events count too, because a tombstone must be found
- * when a former leader's tail brings another copy of its event.
- */
+/** Implements {@link ShardIndex#scanTimeRanges} on the timestamp column. */
 final class TimeRangeScan {
   private static final int PAGE_BYTES = 1 << 20;
 
   private final TimeRanges.Builder ranges = new TimeRanges.Builder();
+  private final TimeRangeSet excluded;
 
   /** The operations whose timestamp the column does not have. There are usually none. */
   private final LongBitSet unreadSeqNos;
 
-  private TimeRangeScan(long end) {
+  private TimeRangeScan(long end, TimeRangeSet excluded) {
+    this.excluded = excluded;
     unreadSeqNos = new LongBitSet(end + 1);
     // The bit at the end stops every search.
     unreadSeqNos.set(0, end + 1);
   }
 
-  static TimeRangeSet scanShard(ShardIndex index) throws IOException {
+  static TimeRangeSet scanShard(ShardIndex index, TimeRangeSet excluded) throws IOException {
     try (ShardSnapshot snapshot = index.acquireSnapshot()) {
-      var scan = new TimeRangeScan(snapshot.getEnd());
+      var scan = new TimeRangeScan(snapshot.getEnd(), excluded);
       for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
         scan.readColumn(leaf.reader());
       }
@@ -48,12 +45,18 @@ final class TimeRangeScan {
     }
   }
 
+  private void addTimestamp(long millis) {
+    if (!TimeRanges.contains(excluded, millis)) {
+      ranges.add(millis);
+    }
+  }
+
   private void readColumn(LeafReader reader) throws IOException {
     SortedNumericDocValues timestamps = DocValues.getSortedNumeric(reader, Mapping.TIMESTAMP_FIELD);
     NumericDocValues seqNos = DocValues.getNumeric(reader, ShardSnapshot.SEQ_NO_FIELD);
     for (int document = 0; document < reader.maxDoc(); document++) {
       if (timestamps.advanceExact(document) && seqNos.advanceExact(document)) {
-        ranges.add(timestamps.nextValue());
+        addTimestamp(timestamps.nextValue());
         unreadSeqNos.clear(seqNos.longValue());
       }
     }
@@ -69,7 +72,7 @@ final class TimeRangeScan {
             records.listIds(cursor.copyRecord()).stream()
                 .map(id -> records.findRecord(id).origins().event())
                 .filter(EventVersion::isPresent)
-                .forEach(event -> ranges.add(event.timestampMillis()));
+                .forEach(event -> addTimestamp(event.timestampMillis()));
             unreadSeqNo = unreadSeqNos.nextSetBit(cursor.end());
           }
         }

@@ -1,0 +1,45 @@
+# Which generations a new leader checks for duplicates
+
+## Problem
+
+A leader that imports a tail knows where it starts, and [removes its duplicates](merge-by-origin.md#duplicates-that-stayed). If it is
+replaced first, its successor must find them without that position. At 68f96b46, four of 100,000 seeds ended with an event
+missing or stored twice. The lead, a tail on intact disks that reached the leader without an import, was wrong for all four.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 1088105 | The successor skipped two generations that one branch had created. One was a joiner's, which that branch had adopted | The rule below |
+| 1043750 | The simulated primary reported time ranges at the first feature level, where a fast-forward does not widen them. The successor trusted the empty ranges. The server never reported at that level | Both ask `Generations.isReportDue`, and the check verifies the ranges |
+| 1076935 | A joiner's event was replayed into a later generation and deleted there before it was merged. The checker expected the merge to revive it | The checker orders by branch and then generation, as the design does |
+| 1097550 | All three regions were restored. The removal survived, and the generation with the later copy did not | The checker's limit for two restores now also covers a lost generation |
+
+## The rule
+
+Two copies of an event have different branches, or one came from a joiner, whose import leaves a mark of a branch of its own. A primary
+therefore compares the branches in its *log* with the branch that created each other generation. The former rule compared two creators,
+which also missed a restored leader that went on writing to its old write index. If a branch differs, the primary first scans its timestamp
+column against the recorded ranges, which a leader without this cluster's tail may have reported. It reads its history only if the ranges were
+wrong, overlap the other generation's, or one generation is in the other's retry window.
+
+Reading the code showed three more ways to lose a pending removal. No seed had failed for them; `TailSourcesTest` covers each.
+
+| Counterexample | Rule |
+|---|---|
+| A follower receives an imported tail before the catalog's flag, and is promoted | A member's report hands over its flags |
+| A follower receives the cleared flag before the removal's record, and the leader loses its disks | `accept_loss` checks every backing index |
+| The delayed report of one removal ends the next | Each request has a round, which the report must name |
+
+Every earlier epoch ends in a proof or an accepted loss, so one of the first two rules applies to it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Check every backing index at every promotion | It needs no flag. But reads are `incomplete` until the removals end, and each promotion within the retention of an earlier one would read two hours of every stream, 2 billion events at full scale (calculated) |
+| Keep each tail's start in the catalog for good | Cheap, but the catalog can lag behind the data, and a cluster's own tail has no recorded start |
+| Record the digest up to which each shard is checked | A removal is logged in another shard than the one that is checked, so several digests would have to change together |
+
+## Waiting for the follower
+
+A removal waits until a follower holds the later copy. It used to wait once per page. In seed 1046826 each wait took a rebuild of the
+follower, about 5 s, and the run ended first. Pages now share a wait until their duplicates take 128 KiB.

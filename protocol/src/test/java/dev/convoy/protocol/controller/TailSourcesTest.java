@@ -1,0 +1,81 @@
+package dev.convoy.protocol.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.ShardReport;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** West succeeds east without having mirrored the catalog in which east awaited a tail. */
+class TailSourcesTest {
+  private static final String INDEX = ".ds-events-0-000001";
+
+  private final ControllerFixture home = new ControllerFixture("home", 3, "east", "west");
+  private final ControllerFixture east = new ControllerFixture("east", 3, "home", "west");
+  private final ControllerFixture west = new ControllerFixture("west", 3, "home", "east");
+
+  @BeforeEach
+  void promoteTwice() {
+    home.putStreamTemplate("{}");
+    home.createStreams(1);
+    east.follow(home, "*");
+    west.follow(home, "*");
+    east.promote(2);
+    west.promote(3);
+    assertThat(isCheckScheduled()).isFalse();
+  }
+
+  @Test
+  void reportOfAFormerLeaderHandsOverItsPendingRemovals() {
+    west.adopt(east);
+
+    assertThat(isCheckScheduled()).isTrue();
+  }
+
+  @Test
+  void memberThatMirrorsThisLeaderHandsOverNoRemovals() {
+    west.adopt(home);
+    home.mirror(west);
+    assertThat(home.getIndex(INDEX).getMayHaveDuplicates()).isTrue();
+
+    west.update(transaction -> MemberReports.requestReport(transaction, "home"));
+    west.adopt(home);
+
+    assertThat(isCheckScheduled()).isFalse();
+  }
+
+  @Test
+  void acceptedLossSchedulesACheckThatDelaysNoRead() {
+    west.execute(Command.newBuilder().setAcceptLoss(true));
+
+    assertThat(isCheckScheduled()).isTrue();
+    assertThat(west.getIndex(INDEX).getIncomplete()).isFalse();
+  }
+
+  @Test
+  void delayedReportOfAnEarlierCheckDoesNotEndALaterOne() {
+    west.adopt(east);
+    long earlierRound = getRound();
+    west.execute(Command.newBuilder().setAcceptLoss(true));
+
+    reportCheck(earlierRound);
+    assertThat(isCheckScheduled()).isTrue();
+    reportCheck(getRound());
+    assertThat(isCheckScheduled()).isFalse();
+  }
+
+  private long getRound() {
+    return TailSources.getRound(west.getState().cluster(), west.getShard(INDEX), "west");
+  }
+
+  private void reportCheck(long round) {
+    west.report(
+        west.getShard(INDEX),
+        ShardReport.newBuilder().setTailRecovered("west").setReportRound(round));
+  }
+
+  private boolean isCheckScheduled() {
+    return TailSources.findSource(west.getShard(INDEX), "west") >= 0;
+  }
+}

@@ -1,0 +1,273 @@
+package dev.convoy.protocol.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.HistorySlice;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.Origin;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.TimeRanges;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.merge.RecordSnapshot;
+import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.RecordRequest;
+import dev.convoy.model.proto.RecordResponse;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.RetryWindowInfo;
+import dev.convoy.model.proto.TailRequest;
+import dev.convoy.model.proto.TailResponse;
+import dev.convoy.model.proto.TimeRangeSet;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The leader of epoch 3 checks a generation without knowing what its predecessors merged. */
+class DuplicateRemovalTest implements MergeHost {
+  private static final Branch FIRST = new Branch(1, 1L << 50);
+  private static final Branch RESTORED = new Branch(1, 2L << 50);
+  private static final Branch SECOND = new Branch(2, 3L << 50);
+  private static final Branch CURRENT = new Branch(3, 4L << 50);
+  private static final List<String> IDS = List.of("a", "b", "c");
+  private static final long MILLIS = 60_000;
+
+  private final MetadataDelta.Builder snapshot = MetadataDelta.newBuilder().setVersion(1);
+  private final List<Generation> generations = new ArrayList<>();
+  private final Queue<Continuation> steps = new ArrayDeque<>();
+  private final List<Command> commands = new ArrayList<>();
+  private int followerWaitCount;
+  private int pageCount;
+
+  @BeforeEach
+  void createStream() {
+    snapshot
+        .getClusterBuilder()
+        .setName("west")
+        .setEpoch(CURRENT.epoch())
+        .setFeatureLevel(FeatureLevel.BRANCHES.getNumber());
+    snapshot.addNodesBuilder().setName("node").setTransportAddress("address");
+    snapshot.addStreamsBuilder().setName("events");
+  }
+
+  @Test
+  void findsEventsOfAJoinerThatWereStoredInTheBranchOfTheirOtherCopies() throws IOException {
+    var earlier = new Generation(SECOND, SECOND, MILLIS);
+    var joined = new Generation(SECOND, SECOND, MILLIS);
+    joined.lineage =
+        joined.lineage.addMarks(
+            new JoinerProgress(joined.shardId, joined.lineage).computeMarks(IDS.size()));
+
+    checkAllGenerations();
+
+    assertThat(earlier.countLiveEvents()).isZero();
+    assertThat(joined.countLiveEvents()).isEqualTo(IDS.size());
+    assertThat(followerWaitCount).as("waits for three pages").isOne();
+  }
+
+  @Test
+  void findsEventsThatARestoredLeaderWroteToAGenerationOfItsEarlierBranch() throws IOException {
+    var rewritten = new Generation(FIRST, RESTORED, MILLIS);
+    var forgotten = new Generation(FIRST, FIRST, MILLIS);
+
+    checkAllGenerations();
+
+    assertThat(forgotten.countLiveEvents()).isZero();
+    assertThat(rewritten.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
+  @Test
+  void findsATailThatTheRecordedTimeRangesLack() throws IOException {
+    var tail = new Generation(FIRST, FIRST, MILLIS);
+    tail.index.clearTimeRanges();
+    var unrelated = new Generation(SECOND, SECOND, 2 * MILLIS);
+    var replayed = new Generation(CURRENT, CURRENT, MILLIS);
+
+    checkAllGenerations();
+
+    assertThat(tail.countLiveEvents()).isZero();
+    assertThat(List.of(unrelated, replayed))
+        .allMatch(other -> other.countLiveEvents() == IDS.size());
+    assertThat(commands.getFirst().getReportShards().getReports(0).hasTailRecoveryStarted())
+        .isTrue();
+    assertThat(commands.get(1).hasRecordTimeRanges()).isTrue();
+    assertThat(commands.getLast().hasRollover()).isTrue();
+  }
+
+  @Test
+  void readsNoHistoryUnlessGenerationsOfDifferentBranchesOverlap() throws IOException {
+    var _ = new Generation(FIRST, FIRST, MILLIS);
+    var _ = new Generation(FIRST, FIRST, MILLIS);
+    var _ = new Generation(SECOND, SECOND, 2 * MILLIS);
+
+    checkAllGenerations();
+
+    assertThat(pageCount).isZero();
+    assertThat(commands).isEmpty();
+  }
+
+  private void checkAllGenerations() throws IOException {
+    for (Generation generation : generations) {
+      ShardId shardId = generation.shardId;
+      var task = new TailTask(shardId, CURRENT.epoch(), 0, "west", shardId, "", false, 0);
+      new DuplicateRemoval(this, task, RemoteShard.newBuilder().setCluster("west").build())
+          .removeDuplicates(() -> {});
+      while (!steps.isEmpty()) {
+        steps.remove().run();
+      }
+    }
+  }
+
+  @Override
+  public ClusterState getState() {
+    return ClusterState.EMPTY.apply(snapshot.build());
+  }
+
+  @Override
+  public ShardContents openPrimary(ShardId shardId, long term) {
+    return getGeneration(shardId.indexUuid());
+  }
+
+  @Override
+  public void requestRecords(String address, RecordRequest request, Callback<RecordResponse> next) {
+    Map<String, DocumentRecord> records = getGeneration(request.getKey().getIndexUuid()).records;
+    followerWaitCount += request.getIdsCount() + request.getRemovalsCount() == 0 ? 1 : 0;
+    request
+        .getRemovalsList()
+        .forEach(
+            removal ->
+                records.computeIfPresent(
+                    removal.getId(),
+                    (_, record) -> record.withOrigins(record.origins().applyRemoval())));
+    RecordResponse.Builder response = RecordResponse.newBuilder();
+    request.getIdsList().forEach(id -> response.addDocuments(records.get(id).toMessage()));
+    steps.add(() -> next.accept(response.build()));
+  }
+
+  @Override
+  public void submitCommand(Command command, Continuation next) {
+    commands.add(command);
+    steps.add(next);
+  }
+
+  @Override
+  public void recordConflicts(List<Conflict> conflicts, Continuation next) {
+    assertThat(conflicts).isEmpty();
+    steps.add(next);
+  }
+
+  @Override
+  public long getFollowerEnd(ShardId shardId) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <T> void runOnWriter(
+      ShardId shardId, long term, Function<MergeWriter, T> step, Callback<T> next) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void fetchTail(String address, TailRequest request, Callback<TailResponse> next) {
+    throw new UnsupportedOperationException();
+  }
+
+  private Generation getGeneration(long uuid) {
+    return generations.get((int) uuid - 1);
+  }
+
+  /** The stream's next generation, finished, with one page for each of {@link #IDS}. */
+  private final class Generation implements ShardContents, RecordSnapshot {
+    final ShardId shardId = new ShardId(generations.size() + 1, 0);
+    final IndexInfo.Builder index = snapshot.addIndicesBuilder();
+    final Map<String, DocumentRecord> records = new HashMap<>();
+    final TimeRangeSet ranges;
+    LogLineage lineage;
+
+    Generation(Branch creator, Branch writer, long millis) {
+      generations.add(this);
+      ranges = TimeRangeSet.newBuilder().addBounds(millis).addBounds(millis).build();
+      index
+          .setUuid(shardId.indexUuid())
+          .setName("generation-" + generations.size())
+          .setStream("events")
+          .setShardCount(1)
+          .addFinishedShards(0)
+          .setTimeRanges(ranges)
+          .setRetryWindow(RetryWindowInfo.getDefaultInstance());
+      index.getOriginBuilder().setEpoch(creator.epoch()).setIncarnation(creator.incarnation());
+      snapshot.getStreamsBuilder(0).addIndexUuids(shardId.indexUuid());
+      snapshot.addShardsBuilder().setKey(shardId.toKey()).setPrimary("node");
+      RecordCursor cursor =
+          RecordBatch.ofNextRecord(
+                  LogLineage.EMPTY, IDS.size(), writer, RequestId.INTERNAL, new ByteWriter(1))
+              .openCursor();
+      cursor.next();
+      lineage = LogLineage.EMPTY.addRecord(cursor);
+      for (String id : IDS) {
+        var origin = new Origin(writer, records.size());
+        DocumentOrigins origins =
+            DocumentOrigins.NONE.applyPut(origin, new EventVersion(origin, millis));
+        records.put(id, new DocumentRecord(id, origins, 1, ByteString.copyFromUtf8("{}")));
+      }
+    }
+
+    long countLiveEvents() {
+      return records.values().stream().filter(DocumentRecord::isLive).count();
+    }
+
+    @Override
+    public LogLineage getLineage() {
+      return lineage;
+    }
+
+    @Override
+    public HistorySlice readHistory(long fromSeqNo, int maxBytes) {
+      pageCount++;
+      return new HistorySlice(0, new RecordBatch(fromSeqNo, 1, new byte[0]));
+    }
+
+    @Override
+    public TimeRangeSet scanTimeRanges(TimeRangeSet excluded) {
+      return TimeRanges.covers(excluded, ranges) ? TimeRangeSet.getDefaultInstance() : ranges;
+    }
+
+    @Override
+    public RecordSnapshot acquireRecords() {
+      return this;
+    }
+
+    @Override
+    public Collection<String> listIds(RecordBatch page) {
+      return List.of(IDS.get((int) page.firstSeqNo()));
+    }
+
+    @Override
+    public DocumentRecord findRecord(String id) {
+      return records.get(id);
+    }
+
+    @Override
+    public void close() {}
+  }
+}
