@@ -63,9 +63,14 @@ next rollover is exactly what every create checked. An entry stays until its gen
 ## Generations of the first release
 
 They get their ranges only after the feature level has risen, and the simulator's client stored replays twice before that, in 23 of
-35,000 seeds. In each, the copies were at least ten generations apart, as the first release allows. Checking every generation without
-ranges would close the gap, but would give each live create up to 168 lookups during the upgrade. The simulated client now withdraws
-exactly those replays, and the manual says when the protection begins.
+35,000 seeds. The first response was to withdraw those replays in the client and to document the gap, because checking a generation
+without ranges gives each live create up to 168 lookups. That hid a real duplicate, and the same gap existed for an adopted generation
+outside the window.
+
+From level 2 on, an unfinished generation is now checked for every timestamp. The lookups end as the ranges arrive, and events without
+an id make none. Making creates wait for the ranges would stall them instead, and skipping a generation that rolled over before the event's
+timestamp is wrong for a device whose clock is ahead. At level 1 a primary may be of the first release, which cannot compare timestamps, so the
+simulated client withdraws a replay only there.
 
 ## Measurements
 

@@ -11,6 +11,7 @@ import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
@@ -102,10 +103,13 @@ final class EventShipper {
   }
 
   /**
-   * Returns whether the event lies beyond the retry window in a generation of the first feature
-   * level that has yet to get its time ranges. Nothing is promised for its replay until then.
+   * Returns whether the event lies beyond the retry window while the feature level is the first
+   * release's, which checks only that window.
    */
   boolean isReplayUnprotected(ClusterState state, WriteItem item) {
+    if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
+      return false;
+    }
     Event event = getEvent(item);
     List<Long> uuids =
         state
@@ -117,8 +121,6 @@ final class EventShipper {
         .anyMatch(
             index ->
                 index != null
-                    && !index.hasRetryWindow()
-                    && !RetryWindow.isFinished(index)
                     && uuids.size() - 1 - uuids.indexOf(index.getUuid())
                         > RetryWindow.MAX_ROLLOVER_COUNT);
   }

@@ -102,6 +102,7 @@ public final class CoordinatorState {
     long validUntilVersion = processedVersion;
     CachedGenerations cached = generations.get(stream.getName());
     if (cached != null
+        && cached.generations.getFeatureLevel() == state.cluster().getFeatureLevel()
         && cached.version <= state.version()
         && state.version() <= validUntilVersion) {
       return cached.generations;

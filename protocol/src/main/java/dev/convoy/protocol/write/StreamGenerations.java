@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.TimeRanges;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.TimeRangeSet;
@@ -19,17 +20,31 @@ final class StreamGenerations {
   private final List<IndexInfo> olderGenerations = new ArrayList<>();
   private final TimeRangeSet olderRanges;
 
+  /** Those outside the window whose ranges are not known yet: adopted or of the first release. */
+  private final List<IndexInfo> unfinishedGenerations = new ArrayList<>();
+
+  private final int featureLevel;
+
   StreamGenerations(ClusterState state, StreamInfo stream) {
     List<Long> uuids = stream.getIndexUuidsList();
     window = RetryWindow.listWindow(state, requireNonNull(state.indices().get(uuids.getLast())));
     Set<Long> windowUuids = window.stream().map(IndexInfo::getUuid).collect(Collectors.toSet());
+    featureLevel = state.cluster().getFeatureLevel();
     for (long uuid : uuids.subList(0, uuids.size() - 1)) {
       if (!windowUuids.contains(uuid)) {
-        olderGenerations.add(requireNonNull(state.indices().get(uuid)));
+        IndexInfo generation = requireNonNull(state.indices().get(uuid));
+        // A primary of the first release cannot compare timestamps.
+        boolean isAlwaysChecked =
+            FeatureLevel.BRANCHES.isActive(state.cluster()) && !RetryWindow.isFinished(generation);
+        (isAlwaysChecked ? unfinishedGenerations : olderGenerations).add(generation);
       }
     }
     olderRanges =
         TimeRanges.computeUnion(olderGenerations.stream().map(IndexInfo::getTimeRanges).toList());
+  }
+
+  int getFeatureLevel() {
+    return featureLevel;
   }
 
   /** Returns the generations in which any live document of the id conflicts. */
@@ -39,15 +54,15 @@ final class StreamGenerations {
 
   /** Returns whether {@link #listByTimestamp} can find anything. */
   boolean hasOlderEvents() {
-    return olderRanges.getBoundsCount() > 0;
+    return olderRanges.getBoundsCount() > 0 || !unfinishedGenerations.isEmpty();
   }
 
   /** Returns the generations outside the window that may hold an event of this time. */
   List<IndexInfo> listByTimestamp(long millis) {
     if (!TimeRanges.contains(olderRanges, millis)) {
-      return List.of();
+      return unfinishedGenerations;
     }
-    List<IndexInfo> matching = new ArrayList<>(2);
+    List<IndexInfo> matching = new ArrayList<>(unfinishedGenerations);
     for (IndexInfo generation : olderGenerations) {
       if (TimeRanges.contains(generation.getTimeRanges(), millis)) {
         matching.add(generation);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -55,6 +56,20 @@ class CoordinatorStateTest {
   }
 
   @Test
+  void generationOfTheFirstReleaseIsCheckedFromTheUpgradeUntilItHasRanges() {
+    assertThat(coordinator.getGenerations(state, STREAM).hasOlderEvents()).isFalse();
+
+    var upgraded = state.cluster().toBuilder().setFeatureLevel(FeatureLevel.BRANCHES.getNumber());
+    MetadataDelta delta = applyDelta(MetadataDelta.newBuilder().setCluster(upgraded));
+    coordinator.onStateChanged(state, delta);
+    assertThat(coordinator.getGenerations(state, STREAM).hasOlderEvents()).isTrue();
+    assertThat(coordinator.getGenerations(state, STREAM).listByTimestamp(7)).hasSize(1);
+
+    applyDelta(MetadataDelta.newBuilder().addIndices(createGeneration(1).addFinishedShards(0)));
+    assertThat(coordinator.getGenerations(state, STREAM).listByTimestamp(7)).isEmpty();
+  }
+
+  @Test
   void retryStartsAtTheBestEndThatHoldsInThisEpoch() {
     IndexInfo index = state.indices().get(1L);
     assertThat(coordinator.getCommittedEnd(state, index, SHARD)).isEqualTo(500);
@@ -79,6 +94,7 @@ class CoordinatorStateTest {
         .setUuid(uuid)
         .setName(".ds-events-" + uuid)
         .setStream("events")
+        .setShardCount(1)
         .setOrigin(IndexOrigin.newBuilder().setEpoch(1))
         .setRetryWindow(RetryWindowInfo.getDefaultInstance());
   }
