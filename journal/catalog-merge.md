@@ -103,3 +103,9 @@ merges, so merging a hidden index, or a forked tail, from before the deletion sp
 
 One of those traces showed a second fault. East deleted the index while it was cut off, and was replaced. Its successor merged the deletion after it had begun to write, and then polled east with marks
 that covered it. East counted that poll as a majority and acknowledged, 15 s after the request, although any write of the successor would have voided the deletion. Only polls of the change's own epoch count now.
+
+## Several targets during an upgrade
+
+Batches first waited for the feature level, so a rejected `DELETE` could still delete its first targets throughout an upgrade. Refusing such requests would break cleanup jobs for hours. A controller
+of the first release answers an unknown command with a 400 and no effect, so a node now always sends the batch. After that answer it runs the batch on a private controller over its own state, and
+submits the deletions in turn only if that succeeds.

@@ -35,12 +35,15 @@ final class Async implements Executor, Closeable {
                       if (failure == null) {
                         onSuccess.accept(value);
                       } else {
-                        onFailure.accept(
-                            failure instanceof CompletionException
-                                ? Objects.requireNonNullElse(failure.getCause(), failure)
-                                : failure);
+                        onFailure.accept(unwrapFailure(failure));
                       }
                     }));
+  }
+
+  static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException
+        ? Objects.requireNonNullElse(failure.getCause(), failure)
+        : failure;
   }
 
   @Override

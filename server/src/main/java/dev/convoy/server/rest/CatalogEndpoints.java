@@ -5,10 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.NameExpression;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
-import dev.convoy.model.proto.CommandBatch;
-import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
 import dev.convoy.model.proto.SettingsChange;
@@ -20,6 +17,7 @@ import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.CommandBatches;
 import dev.convoy.server.metadata.MetadataService;
 import java.util.HashMap;
 import java.util.List;
@@ -51,20 +49,8 @@ public final class CatalogEndpoints {
   public static CompletableFuture<RestResponse> submitCommands(
       MetadataService metadata, List<Command.Builder> builders) {
     List<Command> commands = builders.stream().map(Command.Builder::build).toList();
-    // During an upgrade, a controller of the first release takes only one command at a time.
-    if (commands.size() > 1 && FeatureLevel.BRANCHES.isActive(metadata.getState().cluster())) {
-      commands =
-          List.of(
-              Command.newBuilder()
-                  .setBatch(CommandBatch.newBuilder().addAllCommands(commands))
-                  .build());
-    }
-    CompletableFuture<CommandResult> result =
-        CompletableFuture.completedFuture(CommandResult.getDefaultInstance());
-    for (Command command : commands) {
-      result = result.thenCompose(_ -> metadata.submit(command));
-    }
-    return result.thenApply(_ -> RestResponse.ofAcknowledgement());
+    return CommandBatches.submitAll(metadata, commands)
+        .thenApply(_ -> RestResponse.ofAcknowledgement());
   }
 
   public void registerRoutes(Router router) {

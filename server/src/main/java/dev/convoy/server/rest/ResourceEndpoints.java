@@ -6,10 +6,8 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.NameExpression;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Resource;
-import dev.convoy.protocol.controller.Resources;
 import dev.convoy.protocol.controller.Settings;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -122,12 +120,7 @@ public final class ResourceEndpoints {
     MappingSizeLimit.checkMapping(body.at("/template/mappings"));
     List<Command.Builder> commands = new ArrayList<>();
     if (request.getBoolean("create", false)) {
-      ClusterState state = metadata.getState();
-      if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
-        commands.add(Command.newBuilder().setCheckResourceAbsent(key));
-      } else {
-        Resources.checkAbsent(state, key);
-      }
+      commands.add(Command.newBuilder().setCheckResourceAbsent(key));
     }
     commands.add(Command.newBuilder().setPutResource(key.toBuilder().setJson(body.toString())));
     return CatalogEndpoints.submitCommands(metadata, commands);
