@@ -38,12 +38,38 @@ downtime and a clock that is three days ahead look the same.
 - Continuing from the newest index's creation never deletes early. It loses up to a rollover interval of every age, and
   all of the age in a cluster with one generation.
 
-The clock is trusted if it is at most two hours past that creation. The remaining exposure is a clock that is ahead by
-less than two hours at the moment of the upgrade, which shortens retention once by that much. Running time starts at
-that wall-clock value, so old times need no rewrite. Times in the future are set to the present.
+The clock is trusted if it is at most two hours past that creation. Running time starts at that wall-clock value, so old
+times need no rewrite. Times in the future are set to the present.
 
 A first plan had no gate on the feature level. It was wrong: an old follower copies unknown fields without converting
 them, so it would hold times of another cluster's clock. Until the level is raised, imports drop running times.
+
+### Wall-clock times still deleted early
+
+We had taken the two hours for the only exposure. The cause was wider: retention subtracted a stored wall-clock time from a running
+clock that another wall clock had started. Each of these cases deleted early in `RetentionTest`, under a policy of 60 h.
+
+| Case | Error of the age |
+|---|---|
+| The clock is 1 h ahead at the upgrade. Followers inherited the error | 1 h |
+| A follower is created with a fast clock and mirrors a leader of level 1 | The whole offset, up to ten years in the test |
+| A leader of level 1 rolls over while its clock is 50 h behind, and a follower is promoted | 50 h |
+| A follower's clock is 50 h ahead, and its new local index makes that look plausible at the upgrade | 50 h |
+
+Retention now compares wall-clock times only with each other. At the upgrade the cluster stores one pair: the newest creation time,
+and the running time by which that creation had certainly happened. An import at level 1 gives the index its own retention start, from
+the least age that the source can show. A rollover that a follower sees happen has age 0.
+
+| Option | Why it was or was not taken |
+|---|---|
+| Start the running clock at the newest creation | It is the least code, but every write index would restart at age 0 and roll over late |
+| Give every index a retention start at the upgrade | At level 1 each index carries its mapping, so one Raft entry would hold the whole catalog. In batches, old followers would copy the values unconverted |
+| Give an imported index age 0 in all its times | The retry window of an old index follows from the differences of those times. It would grow to nine generations |
+| **Keep the times, and delay only the start of retention** | Chosen. Rollover and displayed ages are as before |
+
+The price is that old generations are deleted later, once, by the time between the newest creation and the upgrade. Nothing that the first
+release stored tells that time from a clock error. A clock that jumped between two creations under the first release stays undetectable,
+because the stored times are the only evidence of those ages.
 
 ## Retention
 
@@ -55,5 +81,12 @@ again before its deletion, because a policy change in the same batch is not yet 
 A stream whose policy has `delete` but no `rollover` was kept for ever. Rolling it over implicitly at `min_age` would
 make the policy work. It would also make a stored policy with `min_age: 0`, meant for manual rollovers, delete every
 event within seconds of the upgrade. Such a policy is refused instead, and stored ones behave as before.
+
+Without a group, retention pauses after a promotion, and putting the policy again ends the pause. That pause had hidden a second
+hazard. The promotion dates the rollover of the former leader's write index, but that leader can keep writing to it. Once the new leader
+had expired the generation, its marks made the returning leader drop its copy, with events of any age. Pausing everything until
+`accept_loss` would fill the disks, and adopting the expired generation again would need a tombstone for each expiry. Retention instead
+keeps that one generation per stream (`UnfencedLeaders`). The index's `incomplete` flag is not enough to find it: a former leader that
+returns empty clears the flag, and can still return with its disks. The proof of its epoch decides too.
 
 A clock skew is a metric and an alert, but no health problem, because it no longer puts any copy at risk.

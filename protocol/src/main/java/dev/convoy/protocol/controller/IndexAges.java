@@ -4,10 +4,15 @@ import dev.convoy.model.RunningTime;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.WallTimeBound;
 
 /**
  * Records when an index was created and rolled over, and converts those times between the running
- * clocks of two clusters. No function makes an index older than it really is.
+ * clocks of two clusters. No function makes retention start before the real time.
+ *
+ * <p>The first release stores only wall-clock times. For retention, these are compared only with
+ * each other: the difference between one of them and a clock that is read later may be that clock's
+ * error.
  */
 final class IndexAges {
   /** Conversions differ by their delay in transit, which alone must not rewrite an index. */
@@ -29,6 +34,21 @@ final class IndexAges {
         .setRolledOverRunningMillis(transaction.getRunningMillis());
   }
 
+  /** Returns the running time from which the {@code min_age} of a delete phase counts. */
+  static long getRetentionStartMillis(ClusterInfo cluster, IndexInfo index) {
+    long startMillis = Retention.getAgeStartMillis(index);
+    boolean hasRunningTime =
+        RunningTime.isRolledOver(index)
+            ? index.hasRolledOverRunningMillis()
+            : index.hasCreatedRunningMillis();
+    if (hasRunningTime || !cluster.hasWallTimeBound()) {
+      return startMillis;
+    }
+    WallTimeBound bound = cluster.getWallTimeBound();
+    return Math.max(
+        startMillis, bound.getRunningMillis() - computeWallAgeMillis(index, bound.getWallMillis()));
+  }
+
   /**
    * Returns {@code remote} with its times on this cluster's clock. Every index from another cluster
    * must pass through this function once before it is stored.
@@ -38,7 +58,10 @@ final class IndexAges {
   static IndexInfo convertTimes(Transaction transaction, ClusterInfo source, IndexInfo remote) {
     if (!source.hasRunningMillis() || !FeatureLevel.BRANCHES.isActive(source)) {
       // Controllers of the first release copy running times without converting them.
-      return clearRunningTimes(remote);
+      return clearRunningTimes(remote).toBuilder()
+          .setRetentionStartRunningMillis(
+              transaction.getRunningMillis() - computeMinAgeMillis(transaction, source, remote))
+          .build();
     }
     long offsetMillis = transaction.getRunningMillis() - RunningTime.getMillis(source);
     IndexInfo local = transaction.getState().indices().get(remote.getUuid());
@@ -56,9 +79,10 @@ final class IndexAges {
               ? rolledOverMillis
               : selectMillis(RunningTime.getRolledOverMillis(local), rolledOverMillis));
     }
-    if (remote.hasRetentionStartRunningMillis()) {
-      converted.setRetentionStartRunningMillis(
-          remote.getRetentionStartRunningMillis() + offsetMillis);
+    long startMillis = getRetentionStartMillis(source, remote);
+    if (remote.hasRetentionStartRunningMillis()
+        || startMillis > Retention.getAgeStartMillis(remote)) {
+      converted.setRetentionStartRunningMillis(startMillis + offsetMillis);
     }
     return converted.build();
   }
@@ -94,9 +118,11 @@ final class IndexAges {
   }
 
   /** Replaces future times by the present, so that rollover and retention do not wait for them. */
-  static IndexInfo clampFutureTimes(IndexInfo index, long runningMillis) {
+  static IndexInfo clampFutureTimes(ClusterInfo cluster, IndexInfo index, long runningMillis) {
     IndexInfo.Builder clamped =
         index.toBuilder()
+            .setRetentionStartRunningMillis(
+                Math.min(runningMillis, getRetentionStartMillis(cluster, index)))
             .setCreatedRunningMillis(Math.min(runningMillis, RunningTime.getCreatedMillis(index)));
     if (RunningTime.isRolledOver(index)) {
       clamped.setRolledOverRunningMillis(
@@ -105,12 +131,59 @@ final class IndexAges {
     return clamped.build();
   }
 
+  /**
+   * Removes running times that may be of another clock, without making {@code index} expire sooner.
+   *
+   * @param runningMillis the value that replaces the stored running time of {@code cluster}
+   */
+  static IndexInfo resetRunningTimes(ClusterInfo cluster, IndexInfo index, long runningMillis) {
+    IndexInfo cleared = clearRunningTimes(index);
+    if (!cluster.hasRunningMillis() || cleared.equals(index)) {
+      return cleared;
+    }
+    return cleared.toBuilder()
+        .setRetentionStartRunningMillis(runningMillis - computeStoredAgeMillis(cluster, index))
+        .build();
+  }
+
   static IndexInfo clearRunningTimes(IndexInfo index) {
     return index.toBuilder()
         .clearCreatedRunningMillis()
         .clearRolledOverRunningMillis()
         .clearRetentionStartRunningMillis()
         .build();
+  }
+
+  /** Returns the least age of {@code remote} that a source of the first feature level shows. */
+  private static long computeMinAgeMillis(
+      Transaction transaction, ClusterInfo source, IndexInfo remote) {
+    IndexInfo local = transaction.getState().indices().get(remote.getUuid());
+    long ageMillis;
+    if (local == null) {
+      // At this level, a cluster's own mark is the wall-clock time of its newest index.
+      ageMillis =
+          computeWallAgeMillis(
+              remote, source.getCatalog().getSeenVersionsOrDefault(source.getUuid(), 0));
+    } else if (local.getRolledOverMillis() == remote.getRolledOverMillis()) {
+      ageMillis =
+          transaction.getRunningMillis() - getRetentionStartMillis(transaction.getCluster(), local);
+    } else {
+      ageMillis = 0;
+    }
+    return Math.clamp(
+        ageMillis,
+        0,
+        source.hasRunningMillis() ? computeStoredAgeMillis(source, remote) : Long.MAX_VALUE);
+  }
+
+  private static long computeStoredAgeMillis(ClusterInfo cluster, IndexInfo index) {
+    return Math.max(0, RunningTime.getMillis(cluster) - getRetentionStartMillis(cluster, index));
+  }
+
+  private static long computeWallAgeMillis(IndexInfo index, long wallMillis) {
+    long startMillis =
+        RunningTime.isRolledOver(index) ? index.getRolledOverMillis() : index.getCreatedMillis();
+    return Math.max(0, wallMillis - startMillis);
   }
 
   /** Neither time of the event precedes the real one, so either is safe. */

@@ -17,13 +17,18 @@ public final class Retention {
   private final DeadlineQueue<Long> deadlines = new DeadlineQueue<>();
   private LifecyclePolicies policies;
   private long pausedPolicyCount;
+  private UnfencedLeaders unfencedLeaders;
 
   Retention(ClusterState state) {
     policies = new LifecyclePolicies(state);
+    unfencedLeaders = UnfencedLeaders.of(state.cluster());
     updateAllDeadlines(state);
   }
 
-  /** Returns the running time from which the {@code min_age} of a delete phase counts. */
+  /**
+   * Returns the running time at which the age of {@code index} was 0. Retention can count from a
+   * later one; see {@link IndexAges#getRetentionStartMillis}.
+   */
   public static long getAgeStartMillis(IndexInfo index) {
     long startMillis =
         RunningTime.isRolledOver(index)
@@ -39,8 +44,11 @@ public final class Retention {
     var current = new LifecyclePolicies(state);
     if (Stream.concat(delta.getResourcesList().stream(), delta.getRemovedResourcesList().stream())
             .anyMatch(resource -> resource.getKind() == Resource.Kind.LIFECYCLE_POLICY)
-        || (delta.hasCluster() && current.countPausedPolicies() != pausedPolicyCount)) {
+        || (delta.hasCluster()
+            && (current.countPausedPolicies() != pausedPolicyCount
+                || !UnfencedLeaders.of(state.cluster()).equals(unfencedLeaders)))) {
       policies = current;
+      unfencedLeaders = UnfencedLeaders.of(state.cluster());
       updateAllDeadlines(state);
     }
     delta.getIndicesList().forEach(index -> updateDeadline(state, index.getUuid()));
@@ -60,7 +68,8 @@ public final class Retention {
         continue;
       }
       if (hasFutureTime(transaction.getState(), index)) {
-        transaction.putIndex(IndexAges.clampFutureTimes(index, nowMillis));
+        transaction.putIndex(
+            IndexAges.clampFutureTimes(transaction.getCluster(), index, nowMillis));
       } else if (computeDeadline(transaction.getState(), currentPolicies, index) <= nowMillis) {
         Indices.remove(transaction, index);
       } else {
@@ -95,6 +104,7 @@ public final class Retention {
     if (index.hasFollow()
         || index.getMergedInto() != 0
         || Streams.isWriteIndex(state, index)
+        || UnfencedLeaders.of(state.cluster()).mayWriteTo(state, index)
         || policies.isPaused(LifecyclePolicies.getPolicyName(index.getSettingsMap()))) {
       return DeadlineQueue.NEVER;
     }
@@ -103,6 +113,7 @@ public final class Retention {
         !RunningTime.isRolledOver(index) && (policy.hasRollover() || !index.getStream().isEmpty());
     return awaitsRollover
         ? DeadlineQueue.NEVER
-        : DeadlineQueue.computeDeadline(getAgeStartMillis(index), policy.retentionMillis());
+        : DeadlineQueue.computeDeadline(
+            IndexAges.getRetentionStartMillis(state.cluster(), index), policy.retentionMillis());
   }
 }

@@ -6,8 +6,12 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +64,7 @@ final class RunningClock {
    * Sets the clock of a new cluster, or of one that a controller of the first release has led since
    * the time was stored. That release counts ages on the wall clock, so the clock continues from
    * there. A wall clock far beyond the newest index event is either wrong or shows downtime, and
-   * then the clock continues from that event.
+   * then the clock continues from that event. Retention continues from that event in either case.
    */
   private static void initializeStoredTime(Transaction transaction) {
     ClusterInfo cluster = transaction.getCluster();
@@ -68,27 +72,57 @@ final class RunningClock {
       return;
     }
     Collection<IndexInfo> indices = transaction.getState().indices().values();
-    OptionalLong newestMillis =
+    List<IndexInfo> wallTimeIndices =
         indices.stream()
-            .filter(index -> !cluster.hasRunningMillis() || !index.hasCreatedRunningMillis())
-            .mapToLong(IndexInfo::getCreatedMillis)
-            .max();
+            .filter(
+                index ->
+                    !cluster.hasRunningMillis()
+                        || !(index.hasCreatedRunningMillis()
+                            || index.hasRetentionStartRunningMillis()))
+            .toList();
+    OptionalLong newestMillis =
+        wallTimeIndices.stream().mapToLong(IndexInfo::getCreatedMillis).max();
     long wallMillis = transaction.getNowMillis();
     long eventMillis = newestMillis.orElse(wallMillis);
     long initialMillis =
         wallMillis - eventMillis <= MAX_UPGRADE_GAP_MILLIS ? wallMillis : eventMillis;
-    if (!cluster.hasRunningMillis()
-        || Math.min(newestMillis.orElse(Long.MIN_VALUE), initialMillis)
-            > cluster.getRunningMillis()) {
-      // Running times from before this step would overstate ages by its size.
-      indices.forEach(index -> transaction.putIndex(IndexAges.clearRunningTimes(index)));
-      transaction.updateCluster(updated -> updated.setRunningMillis(initialMillis));
-    } else {
-      // A controller of the first release may have copied these from the leader without conversion.
-      indices.stream()
-          .filter(IndexInfo::hasFollow)
-          .forEach(index -> transaction.putIndex(IndexAges.clearRunningTimes(index)));
+    boolean setsClock =
+        !cluster.hasRunningMillis()
+            || Math.min(newestMillis.orElse(Long.MIN_VALUE), initialMillis)
+                > cluster.getRunningMillis();
+    long runningMillis = setsClock ? initialMillis : cluster.getRunningMillis();
+    for (IndexInfo index : indices) {
+      // Running times from before a step of the clock would overstate ages by its size. A
+      // controller
+      // of the first release may have copied those of a followed index without conversion.
+      if (setsClock || index.hasFollow()) {
+        transaction.putIndex(IndexAges.resetRunningTimes(cluster, index, runningMillis));
+      }
     }
+    transaction.updateCluster(updated -> updated.setRunningMillis(runningMillis));
+    if (setsClock || newestMillis.orElse(0) > cluster.getWallTimeBound().getWallMillis()) {
+      storeWallTimeBound(transaction, wallTimeIndices);
+    }
+  }
+
+  /**
+   * Makes retention count from the present for the newest of {@code indices}. Followed and local
+   * indices were dated by different clocks, so the earlier of their newest times applies.
+   */
+  private static void storeWallTimeBound(Transaction transaction, List<IndexInfo> indices) {
+    if (indices.isEmpty()) {
+      return;
+    }
+    Map<Boolean, Long> newestMillisByRole =
+        indices.stream()
+            .collect(
+                Collectors.toMap(IndexInfo::hasFollow, IndexInfo::getCreatedMillis, Math::max));
+    transaction.updateCluster(
+        cluster ->
+            cluster
+                .getWallTimeBoundBuilder()
+                .setWallMillis(Collections.min(newestMillisByRole.values()))
+                .setRunningMillis(cluster.getRunningMillis()));
   }
 
   /** The first release dates a node's failure by the wall clock, which may have been ahead. */

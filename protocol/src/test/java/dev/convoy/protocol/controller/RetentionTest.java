@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandBatch;
@@ -13,6 +14,7 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,13 +71,7 @@ class RetentionTest {
   @ParameterizedTest
   @ValueSource(ints = {-3650, 0, 3650})
   void promotedFollowerContinuesTheAgesWhateverItsRunningTime(int offsetDays) {
-    var east = new ControllerFixture("east", 3, "home");
-    updateCluster(
-        east,
-        cluster ->
-            cluster.setRunningMillis(
-                cluster.getRunningMillis() + Duration.ofDays(offsetDays).toMillis()));
-    east.restartController();
+    ControllerFixture east = createFollower(Duration.ofDays(offsetDays));
     home.rollOver("events-0");
     home.advance(Duration.ofHours(20));
     east.follow(home, "*");
@@ -87,22 +83,143 @@ class RetentionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,40", "1,39", "72,40", "-72,60"})
-  void indexOfTheFirstReleaseKeepsItsAgeUnlessTheClockIsImplausible(
+  @CsvSource({"0,40", "1,40", "2,40", "72,40", "-72,60"})
+  void indexOfTheFirstReleaseKeepsItsStoredAgeAndNoClockAddsToIt(
       int offsetHours, int expectedRemainingHours) {
     home.rollOver("events-0");
     home.advance(Duration.ofHours(20));
     home.rollOver("events-0");
-    home.update(
-        transaction ->
-            transaction
-                .getState()
-                .indices()
-                .values()
-                .forEach(index -> transaction.putIndex(IndexAges.clearRunningTimes(index))));
-    updateCluster(home, cluster -> cluster.clearRunningMillis().clearFeatureLevel());
+    convertToFirstRelease(home);
     restartWithOffset(Duration.ofHours(offsetHours));
-    assertDeletedAfter(home, FIRST, Duration.ofHours(expectedRemainingHours));
+    home.advance(Duration.ofHours(10));
+    restartWithOffset(Duration.ZERO);
+    assertDeletedAfter(home, FIRST, Duration.ofHours(expectedRemainingHours - 10));
+  }
+
+  @Test
+  void writeIndexOfTheFirstReleaseRollsOverOnTime() {
+    convertToFirstRelease(home);
+    restartWithOffset(Duration.ofMinutes(50));
+    home.recordSample(FIRST, 1);
+    home.advance(Duration.ofMinutes(10));
+    assertThat(home.listBackingIndices("events-0")).hasSize(2);
+  }
+
+  @Test
+  void clockThatWasAheadAtTheLeadersUpgradeDoesNotShortenAFollowersRetention() {
+    home.rollOver("events-0");
+    convertToFirstRelease(home);
+    restartWithOffset(Duration.ofHours(1));
+    updateCluster(home, cluster -> cluster.setFeatureLevel(FeatureLevel.BRANCHES.getNumber()));
+    var east = new ControllerFixture("east", 3, "home");
+    east.follow(home, "*");
+    promoteAndResumeRetention(east);
+    assertDeletedAfter(east, FIRST, Duration.ofHours(60));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "72,false", "87600,false", "1,true", "72,true"})
+  void followerWithAFastClockKeepsTheAgesOfALeaderOfTheFirstRelease(
+      int offsetHours, boolean restartsAtFirstLevel) {
+    updateCluster(home, ClusterInfo.Builder::clearFeatureLevel);
+    home.rollOver("events-0");
+    home.advance(Duration.ofHours(20));
+    home.rollOver("events-0");
+    convertToFirstRelease(home);
+    ControllerFixture east = createFollower(Duration.ofHours(20 + offsetHours));
+    east.follow(home, "*");
+    east.advance(Duration.ofHours(10));
+    if (restartsAtFirstLevel) {
+      updateCluster(east, ClusterInfo.Builder::clearFeatureLevel);
+      east.restartController();
+    }
+    promoteAndResumeRetention(east);
+    assertDeletedAfter(east, FIRST, Duration.ofHours(30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rolloverUnderASlowClockAtTheFirstLevelDoesNotShortenAFollowersRetention(
+      boolean isLeaderUpgraded) {
+    convertToFirstRelease(home);
+    restartWithOffset(Duration.ZERO);
+    ControllerFixture east = createFollower(Duration.ZERO);
+    east.follow(home, "*");
+    home.shiftWallClock(Duration.ofHours(-50));
+    home.rollOver("events-0");
+    if (!isLeaderUpgraded) {
+      convertToFirstRelease(home);
+    }
+    east.mirror(home);
+    promoteAndResumeRetention(east);
+    assertDeletedAfter(east, FIRST, Duration.ofHours(60));
+  }
+
+  @Test
+  void localIndexOfAFollowerWithAFastClockDoesNotAgeFollowedIndicesAtTheUpgrade() {
+    home.rollOver("events-0");
+    convertToFirstRelease(home);
+    ControllerFixture east = createFollower(Duration.ZERO);
+    east.follow(home, "events-*");
+    east.shiftWallClock(Duration.ofHours(50));
+    east.create("local");
+    convertToFirstRelease(east);
+    east.restartController();
+    promoteAndResumeRetention(east);
+    assertDeletedAfter(east, FIRST, Duration.ofHours(60));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeIndexOfACutOffLeaderIsKeptUntilItReturnsOrItsLossIsAccepted(boolean returns) {
+    home.rollOver("events-0");
+    ControllerFixture east = createFollower(Duration.ZERO);
+    east.follow(home, "*");
+    east.promote(2);
+    east.update(RoleChanges::finishChange);
+    putPolicy(east, "policy", ROLLOVER, formatDeletePhase("60h"));
+    assertDeletedAfter(east, FIRST, Duration.ofHours(60));
+    east.advance(Duration.ofHours(40));
+    home.advance(Duration.ofHours(100));
+    assertThat(east.getIndex(SECOND)).isNotNull();
+
+    if (returns) {
+      east.adopt(home);
+      finishTailRecovery(east, SECOND);
+      assertDeletedAfter(east, SECOND, Duration.ofHours(60));
+    } else {
+      east.update(TailSources::acceptLoss);
+      east.getState();
+      east.advance(Duration.ZERO);
+      assertThat(east.getIndex(SECOND)).isNull();
+    }
+  }
+
+  @Test
+  void writeIndexOfALeaderThatReturnedEmptyIsKeptWhileItsEpochIsUnproven() {
+    home.update(Completeness::trackLineage);
+    ControllerFixture east = createFollower(Duration.ZERO);
+    east.follow(home, "*");
+    east.promote(2);
+    putPolicy(east, "policy", ROLLOVER, formatDeletePhase("60h"));
+    finishTailRecovery(east, FIRST);
+    east.advance(Duration.ofHours(100));
+    assertThat(east.getIndex(FIRST)).isNotNull();
+
+    east.update(TailSources::acceptLoss);
+    east.getState();
+    east.advance(Duration.ZERO);
+    assertThat(east.getIndex(FIRST)).isNull();
+  }
+
+  @Test
+  void writeIndexOfALeaderWhoseLeaseExpiredAgesFromThePromotion() {
+    home.update(Completeness::trackLineage);
+    var east = new ControllerFixture("east", 3, "home", "west");
+    east.follow(home, "*");
+    east.update(transaction -> Leadership.setGroup(transaction, List.of("home", "east", "west")));
+    east.promote(2);
+    assertDeletedAfter(east, FIRST, Duration.ofHours(60));
   }
 
   @ParameterizedTest
@@ -118,6 +235,7 @@ class RetentionTest {
       home.rollOver("events-0");
     }
     east.adopt(home);
+    finishTailRecovery(east, FIRST);
     putPolicy(east, "policy", ROLLOVER, formatDeletePhase("60h"));
 
     east.advance(Duration.ofHours(59));
@@ -261,6 +379,36 @@ class RetentionTest {
     assertThat(home.getState().nodes().get("home-0").getLost()).isFalse();
     home.advance(Duration.ofSeconds(1));
     assertThat(home.getState().nodes().get("home-0").getLost()).isTrue();
+  }
+
+  /** Returns a cluster whose running time began {@code offset} ahead of that of {@link #home}. */
+  private static ControllerFixture createFollower(Duration offset) {
+    var east = new ControllerFixture("east", 3, "home");
+    updateCluster(
+        east, cluster -> cluster.setRunningMillis(cluster.getRunningMillis() + offset.toMillis()));
+    east.restartController();
+    return east;
+  }
+
+  private static void convertToFirstRelease(ControllerFixture cluster) {
+    cluster.update(
+        transaction ->
+            transaction
+                .getState()
+                .indices()
+                .values()
+                .forEach(index -> transaction.putIndex(IndexAges.clearRunningTimes(index))));
+    updateCluster(cluster, info -> info.clearRunningMillis().clearFeatureLevel());
+  }
+
+  private static void promoteAndResumeRetention(ControllerFixture follower) {
+    follower.promote(2);
+    follower.update(TailSources::acceptLoss);
+  }
+
+  private static void finishTailRecovery(ControllerFixture leader, String index) {
+    ShardPlacement shard = leader.getShard(index);
+    leader.update(transaction -> TailSources.remove(transaction, shard, "home"));
   }
 
   private void restartWithOffset(Duration offset) {
