@@ -86,3 +86,35 @@ finds both in about 30. The uncapped lease survived two such sequences, because 
 region could stand; it needs that region to be cut off for a whole lease first. The unprocessed failover is masked by the completion id, and
 shows only at the first feature level. A mutant that counts the report of a waiting member survived 200 region seeds, since it needs two
 restores in a narrow order. That rule, the expiry of votes and the exchange of epochs have unit tests instead.
+
+## An intact leader that was declared restored
+
+Of 100,000 seeds, nine ended with reads that stayed `incomplete`. In eight, the first leader had taken a new UUID without a restore, so
+nobody could prove its epoch. The first guess was that an outdated message had carried a boot that looked forgotten. The traces showed the
+other kind of evidence each time: the successor's shard held operations of the old epoch that the old leader's copy lacked.
+
+In seven, the leader had deleted an index just before the failover. The successor still listed it, so the old leader added it again, empty,
+and was asked for another report before it had caught up. The eighth was a shard election that had really lost records, and the ninth seed
+was a slow removal of duplicates.
+
+| Option | Why not, or result |
+|---|---|
+| Ignore an empty copy | The copy can be partly caught up, and a backup can hold an empty one |
+| Count only the first report of an epoch | The next leader's first report meets the same copy, as in one of the seven |
+| Ignore indices with a pending deletion | A write had already voided the deletion in some of them |
+| The holder records the epoch in which it added the shard from another cluster's catalog | Chosen. Only later epochs count as evidence |
+
+Reading the rule again found its mirror image. A follower that unfollows an index logs its own writes there under the leader's epoch, and
+would blame the leader for lacking them after a promotion. Epochs before the index entered the shared catalog are therefore no evidence either.
+
+## A promotion to an epoch below the cluster's own log
+
+A follower was restored to epoch 1, and its controller reached nobody. Its data nodes still reached the addresses from the backup, and pulled
+records of epoch 3. An operator promoted it, which gave it epoch 2. It acknowledged a delete of a document from epoch 3, and that delete ordered
+before the put that it had removed. No clock was behind, so no limit allows this. Serving only members whose changes are merged, a rule from
+another fault, does not prevent it: the leader has not seen the restore.
+
+The new leader could report the last epoch of each log and be promoted again above it. That costs a second promotion, and refuses writes until
+then. Instead no followed log gets ahead of its cluster. A subscription names the follower's epoch, in the field that carried a term which the
+source never read, and a source serves only its own epoch. A rebuild reads the source's newest commit later, so it checks the epoch again before
+it installs. A candidate also proposes an epoch above every epoch record that it has, and not only above the one that it is in.

@@ -136,7 +136,8 @@ final class SimulatedRebuild implements RebuildHost {
         callback,
         new StagedCommit(
             new RecoveredCopy(copy.shardId, copyId, history.getEnd(), history.digest),
-            history.marks));
+            history.marks,
+            history.branch.epoch()));
   }
 
   private <T> void storeHistory(

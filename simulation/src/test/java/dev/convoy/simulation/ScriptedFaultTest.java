@@ -1,6 +1,5 @@
 package dev.convoy.simulation;
 
-import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,38 +9,19 @@ import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.UpdateIndexSettings;
 import dev.convoy.protocol.controller.IndexSettings;
-import dev.convoy.protocol.replication.ReplicationSettings;
 import dev.convoy.simulation.Network.Disruption;
 import dev.convoy.simulation.Network.Effect;
-import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Fault sequences that random seeds rarely draw and that take minutes on real processes. Every run
- * checks all invariants, and ends with equal, fresh copies that hold each acknowledged write.
- */
+/** Fault sequences that random seeds rarely draw and that take minutes on real processes. */
 @ParameterizedClass
 @ValueSource(longs = {1, 2, 3})
-class ScriptedFaultTest {
-  /** Small enough that flow control and bootstraps occur after a few records. */
-  private static final ReplicationSettings SETTINGS =
-      new ReplicationSettings(4000, 400, 400, 4000, 5);
-
-  private final Scheduler scheduler;
-  private boolean hasFailoverGroup;
-  private long leaseMillis = 2_000;
-  private World world;
-  private Simulation simulation;
-  private Region home;
-  private Region east;
-  private Operator operator;
-
+class ScriptedFaultTest extends ScriptedTestCase {
   ScriptedFaultTest(long seed) {
-    scheduler = new Scheduler(seed, null);
+    super(seed);
   }
 
   @Test
@@ -197,47 +177,6 @@ class ScriptedFaultTest {
         });
   }
 
-  private void runScript(int homeNodeCount, Runnable faultPhase) {
-    var scenario =
-        new Scenario(
-            List.of(homeNodeCount, 3, 3),
-            2,
-            hasFailoverGroup,
-            SETTINGS,
-            leaseMillis,
-            50 * MILLISECOND,
-            false,
-            SECOND,
-            List.of(),
-            0,
-            0,
-            0);
-    world = new World(scheduler, scenario);
-    home = world.getRegion("home");
-    east = world.getRegion("east");
-    simulation = new Simulation(world);
-    operator = simulation.operator;
-    simulation.runPhases(faultPhase);
-  }
-
-  /** Polls faster than an election completes. */
-  private void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = scheduler.getNowNanos() + 60 * SECOND;
-    while (!condition.getAsBoolean()) {
-      assertThat(scheduler.getNowNanos()).as("simulated time").isLessThan(deadlineNanos);
-      scheduler.runFor(MILLISECOND);
-    }
-  }
-
-  private Runnable disruptHomeLinks(Effect effect, double probability) {
-    return world.network.addDisruption(
-        new Disruption(
-            (source, destination) ->
-                source.region.equals(home.name) != destination.region.equals(home.name),
-            effect,
-            probability));
-  }
-
   private void putSetting(String key, int value) {
     home.submitCommand(
         Command.newBuilder()
@@ -246,11 +185,6 @@ class ScriptedFaultTest {
                     .addAllIndexUuids(home.getState().indices().keySet())
                     .setChange(
                         SettingsChange.newBuilder().putUpdated(key, Integer.toString(value)))));
-  }
-
-  private ShardPlacement getPlainShard() {
-    long uuid = home.getState().indicesByName().get("plain").getUuid();
-    return home.getState().shards().get(new ShardId(uuid, 0));
   }
 
   private Stream<ShardPlacement> listShards() {

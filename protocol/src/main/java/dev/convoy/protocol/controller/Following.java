@@ -171,12 +171,15 @@ public final class Following {
   static void addRemoteIndex(
       Transaction transaction, IndexInfo index, @Nullable IndexInfo neighbor) {
     Indices.add(transaction, index, neighbor);
-    if (index.hasPendingDeletion()
-        || PendingDeletions.findTombstone(transaction.getState(), index).isPresent()) {
-      // It may have been deleted here before, and a node that missed that must see a higher term.
-      for (ShardPlacement shard : transaction.listShards(index)) {
-        transaction.putShard(shard.toBuilder().setTerm(transaction.getPendingVersion()));
-      }
+    // A node that missed an earlier deletion of the index here must see a higher term.
+    boolean mayHaveBeenDeleted =
+        index.hasPendingDeletion()
+            || PendingDeletions.findTombstone(transaction.getState(), index).isPresent();
+    for (ShardPlacement shard : transaction.listShards(index)) {
+      transaction.putShard(
+          shard.toBuilder()
+              .setAddedEpoch(transaction.getCluster().getEpoch())
+              .setTerm(mayHaveBeenDeleted ? transaction.getPendingVersion() : shard.getTerm()));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.convoy.model.Epochs;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.Transaction;
 import java.util.HashMap;
@@ -35,7 +36,8 @@ final class Election {
   static long proposeEpoch(ClusterInfo cluster, long highestVotedEpoch) {
     long highest =
         Math.max(
-            cluster.getEpoch(), Math.max(cluster.getFailover().getVotedEpoch(), highestVotedEpoch));
+            Math.max(cluster.getEpoch(), EpochProofs.getHighestEpoch(cluster)),
+            Math.max(cluster.getFailover().getVotedEpoch(), highestVotedEpoch));
     return FeatureLevel.BRANCHES.isActive(cluster) || Epochs.isPacked(highest)
         ? Epochs.pack(Epochs.getNumber(highest) + 1, 0)
         : highest + 1;

@@ -51,8 +51,11 @@ public final class TailExport {
           "the holder has not finished entering epoch " + request.getEpoch());
     }
     ShardId shardId = ShardId.fromKey(request.getKey());
-    long term = state.shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance()).getTerm();
-    return new TailExport(host.openPrimary(shardId, term), request).readTail();
+    ShardPlacement shard =
+        state.shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance());
+    var export = new TailExport(host.openPrimary(shardId, shard.getTerm()), request);
+    export.response.setAddedEpoch(shard.getAddedEpoch());
+    return export.readTail();
   }
 
   private TailResponse readTail() throws IOException {

@@ -37,6 +37,7 @@ final class TailImport {
   private final Set<Branch> offeredBranches = new HashSet<>();
   private boolean hasMappingConflict;
   private LogLineage holder = LogLineage.EMPTY;
+  private long holderAddedEpoch;
 
   TailImport(MergeHost host, TailTask task) {
     this.host = host;
@@ -86,6 +87,7 @@ final class TailImport {
 
   private void importPage(TailResponse page, MergeHost.Continuation next) throws IOException {
     holder = LogLineage.parse(page.getLineage().toByteArray());
+    holderAddedEpoch = page.getAddedEpoch();
     MergeHost.Continuation fetchNext = () -> importTail(next);
     long holderIncarnation = findHolderIncarnation();
     if (!page.getCorruption().isEmpty()) {
@@ -206,8 +208,20 @@ final class TailImport {
     }
   }
 
+  /**
+   * Returns the epochs whose operations the holder has lost, if it led them. That excludes an epoch
+   * in which the index was in no shared catalog, or after whose start the holder added an empty
+   * copy, as it does when an index that it deleted returns.
+   */
+  List<Long> listLostEpochs() throws IOException {
+    long originEpoch = task.getIndex(host.getState()).getOrigin().getEpoch();
+    return listLackingEpochs().stream()
+        .filter(epoch -> epoch >= originEpoch && epoch > holderAddedEpoch)
+        .toList();
+  }
+
   /** Returns the epochs of which this shard has operations that the holder lacks. */
-  List<Long> listLackingEpochs() throws IOException {
+  private List<Long> listLackingEpochs() throws IOException {
     if (task.isFromOtherIndex() || request.getMode() == TailRequest.Mode.FAST_FORWARD) {
       return List.of();
     }

@@ -34,7 +34,7 @@ public final class TailRecovery {
           if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
             // A holder that led one of these epochs was restored, so it cannot prove that epoch's
             // end.
-            report.addAllLackingEpochs(tailImport.listLackingEpochs());
+            report.addAllLackingEpochs(tailImport.listLostEpochs());
             submitReport.run();
           } else if (task.getSource(state).hasRecoveryStart()) {
             // A controller of the first release would not schedule the removal.

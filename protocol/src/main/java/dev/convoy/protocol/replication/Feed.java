@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
   final SourceSession session;
   final Wire.Mode mode;
+
+  /** The subscriber's shard term, or its cluster's epoch in {@link Wire.Mode#FOLLOWER}. */
   final long term;
+
   final LogSummary subscriberLog;
 
   private final NodeContext node;

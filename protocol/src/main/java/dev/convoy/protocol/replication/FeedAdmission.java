@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.MemberReports;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +15,20 @@ final class FeedAdmission {
       case VOTER -> sameTerm && copy.isElected();
       case FOLLOWER ->
           copy.status.isActivePrimary()
+              && isInSameEpoch(feed, node.state.cluster())
               && MemberReports.mayServeHistory(node.state.cluster(), feed.session.clusterUuid)
               && feed.session.receiver.followScope().includesIndex(copy.getIndex());
       case SEARCH_REPLICA -> sameTerm && copy.status.isReadable(copy.log.getCommittedEnd());
     };
+  }
+
+  /**
+   * A follower that took records of a later epoch could be promoted to an epoch below them, and its
+   * writes would then lose to those records. One in a later epoch would take a tail without a
+   * merge. A follower of the first release does not name its epoch.
+   */
+  private static boolean isInSameEpoch(Feed feed, ClusterInfo cluster) {
+    return feed.term == cluster.getEpoch() || !FeatureLevel.BRANCHES.isActive(cluster);
   }
 
   /** Returns the end of the part of the subscriber's log that it keeps. */

@@ -89,7 +89,17 @@ final class Rebuild {
   }
 
   private void adoptUpstreamHistory(RebuildRequest upstreamRequest) {
-    Runnable download = () -> host.stageStoredCommit(continueWith(this::installUnlessTailIsLost));
+    Runnable download =
+        () ->
+            host.stageStoredCommit(
+                continueWith(
+                    staged -> {
+                      if (hasEnteredLaterEpoch(staged, upstreamRequest)) {
+                        fail("the upstream has entered the later epoch " + staged.lastEpoch());
+                      } else {
+                        installUnlessTailIsLost(staged);
+                      }
+                    }));
     host.storeSharedPrefix(
         upstreamRequest,
         continueWith(
@@ -100,6 +110,16 @@ final class Rebuild {
                 host.importCommit(upstreamRequest, continueWith(_ -> download.run()));
               }
             }));
+  }
+
+  /**
+   * Returns whether {@code staged} ends with a record that {@link FeedAdmission} would not serve.
+   * The commit that the upstream named in this epoch is exempt: it may hold a joiner's epochs.
+   */
+  private boolean hasEnteredLaterEpoch(
+      RebuildHost.StagedCommit staged, RebuildRequest upstreamRequest) {
+    return staged.lastEpoch() > node.state.cluster().getEpoch()
+        && staged.copy().getEnd() != upstreamRequest.commit().getEnd();
   }
 
   /**

@@ -39,8 +39,12 @@ public interface RebuildHost {
   /** Ends the rebuild. A running step is abandoned, but its callback may still arrive. */
   void close();
 
-  /** Files that have been opened successfully, under a new copy id. */
-  record StagedCommit(RecoveredCopy copy, HighWaterMarks marks) {}
+  /**
+   * Files that have been opened successfully, under a new copy id.
+   *
+   * @param lastEpoch the epoch of their last record, or 0
+   */
+  record StagedCommit(RecoveredCopy copy, HighWaterMarks marks, long lastEpoch) {}
 
   /** Receives the result of one step. */
   interface Callback<T> {

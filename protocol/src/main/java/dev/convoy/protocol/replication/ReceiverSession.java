@@ -54,7 +54,8 @@ final class ReceiverSession {
     Wire.writeTag(output, Wire.ReceiverMessage.SUBSCRIBE, lastHandle);
     output.writeShardId(shardId);
     Wire.writeEnum(output, target.mode());
-    output.writeVarLong(target.term());
+    output.writeVarLong(
+        target.mode() == Wire.Mode.FOLLOWER ? node.state.cluster().getEpoch() : target.term());
     log.write(output);
     return lastHandle;
   }

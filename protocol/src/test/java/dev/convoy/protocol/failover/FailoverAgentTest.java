@@ -264,6 +264,14 @@ class FailoverAgentTest {
   }
 
   @Test
+  void proposedEpochExceedsOneThatIsKnownOnlyFromItsRecord() {
+    ClusterInfo.Builder cluster = ClusterInfo.newBuilder().setEpoch(Epochs.FIRST);
+    cluster.getLeadershipBuilder().addEpochsBuilder().setEpoch(Epochs.pack(3, 7));
+
+    assertThat(Election.proposeEpoch(cluster.build(), 0)).isEqualTo(Epochs.pack(4, 0));
+  }
+
+  @Test
   void voteExpiresOneLeaseAfterItsRequest() {
     startGroup(3, 0);
     ClusterInfo east = regions.get("east").getCluster();

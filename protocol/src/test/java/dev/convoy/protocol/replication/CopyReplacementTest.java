@@ -22,16 +22,7 @@ class CopyReplacementTest {
 
   @Test
   void followerOfARestoredLeaderKeepsItsCopyUntilAReplacementCoversItsMarks() {
-    startLeader().replication.append(SHARD_ID, createRecord(0));
-    TestNetwork.TestNode follower = network.addNode("follower");
-    follower.joinCluster(
-        "east",
-        createIndex().setFollow(FollowInfo.newBuilder().setRemoteCluster("home")),
-        ShardPlacement.newBuilder()
-            .addVoters("follower")
-            .setUpstream(
-                RemoteShard.newBuilder().setCluster("home").setTransportAddress("leader")));
-    network.advanceTime(Duration.ofSeconds(1));
+    TestNetwork.TestNode follower = startFollowerWithOneRecord();
     follower.ownMarks = HighWaterMarks.EMPTY.raise(new Branch(1, 1), 1);
 
     startLeader();
@@ -45,6 +36,19 @@ class CopyReplacementTest {
     follower.stagedMarks = follower.ownMarks;
     network.advanceTime(Duration.ofSeconds(10));
     assertThat(follower.deletedCopyCount).isOne();
+  }
+
+  @Test
+  void followerInstallsNoReplacementThatEndsInALaterEpochThanItsOwn() {
+    TestNetwork.TestNode follower = startFollowerWithOneRecord();
+    follower.stagedEnd = 3;
+    follower.stagedEpoch = 2;
+
+    startLeader();
+    network.advanceTime(Duration.ofMinutes(1));
+
+    assertThat(follower.deletedCopyCount).isZero();
+    assertThat(follower.events).anyMatch(event -> event.detail().contains("later epoch 2"));
   }
 
   @Test
@@ -66,6 +70,20 @@ class CopyReplacementTest {
         .map(DamagedCopy::shardId)
         .containsExactly(SHARD_ID);
     assertThat(leader.appliedCount).isOne();
+  }
+
+  private TestNetwork.TestNode startFollowerWithOneRecord() {
+    startLeader().replication.append(SHARD_ID, createRecord(0));
+    TestNetwork.TestNode follower = network.addNode("follower");
+    follower.joinCluster(
+        "east",
+        createIndex().setFollow(FollowInfo.newBuilder().setRemoteCluster("home")),
+        ShardPlacement.newBuilder()
+            .addVoters("follower")
+            .setUpstream(
+                RemoteShard.newBuilder().setCluster("home").setTransportAddress("leader")));
+    network.advanceTime(Duration.ofSeconds(1));
+    return follower;
   }
 
   private TestNetwork.TestNode startLeader() {

@@ -68,6 +68,8 @@ final class TestNetwork {
     HighWaterMarks ownMarks = HighWaterMarks.EMPTY;
 
     HighWaterMarks stagedMarks = HighWaterMarks.EMPTY;
+    long stagedEnd;
+    long stagedEpoch;
     int appliedCount;
 
     /** The status of the copy that was created last. */
@@ -160,7 +162,9 @@ final class TestNetwork {
             completeStep(
                 arguments,
                 new RebuildHost.StagedCommit(
-                    new RecoveredCopy(new ShardId(1, 0), 0, 0, 0), stagedMarks));
+                    new RecoveredCopy(new ShardId(1, 0), 0, stagedEnd, 0),
+                    stagedMarks,
+                    stagedEpoch));
         case "readReplacedMarks" -> completeStep(arguments, ownMarks);
         case "install" -> completeStep(arguments, createHost(CopyHost.class));
         case "getStatus" -> {

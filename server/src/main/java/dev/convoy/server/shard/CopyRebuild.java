@@ -201,7 +201,9 @@ final class CopyRebuild implements RebuildHost {
   private StagedCommit openStagedCommit(Path directory) throws IOException {
     try (ShardIndex index = context.openIndex(directory, shardId)) {
       return new StagedCommit(
-          DiskRecovery.readFlushedCopy(shardId, copyId, index), index.getLineage().getMarks());
+          DiskRecovery.readFlushedCopy(shardId, copyId, index),
+          index.getLineage().getMarks(),
+          index.getLineage().getLastBranch().epoch());
     }
   }
 

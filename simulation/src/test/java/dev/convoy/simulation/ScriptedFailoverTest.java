@@ -1,0 +1,114 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.Command;
+import dev.convoy.simulation.Network.Disruption;
+import dev.convoy.simulation.Network.Effect;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sequences of promotions and boots that random seeds rarely draw. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3})
+class ScriptedFailoverTest extends ScriptedTestCase {
+  ScriptedFailoverTest(long seed) {
+    super(seed);
+  }
+
+  @Test
+  void formerLeaderProvesItsEpochWithAnEmptyCopyOfAnIndexThatItDeleted() {
+    runScript(
+        3,
+        () -> {
+          String homeUuid = home.getState().cluster().getUuid();
+          home.submitCommand(Command.newBuilder().setAutoCreate("deletable"));
+          scheduler.runFor(SECOND);
+          var shardId = new ShardId(home.getState().indicesByName().get("deletable").getUuid(), 0);
+          writeDocument(home, shardId);
+          scheduler.runFor(3 * SECOND);
+          Runnable heal = disruptHomeLinks(Effect.DROP, 1);
+          home.submitCommand(Command.newBuilder().setDeleteIndex(shardId.indexUuid()));
+          scheduler.runFor(SECOND);
+          home.stop();
+          promoteRegion(east);
+          scheduler.runFor(SECOND);
+          // A write in a later epoch voids the deletion.
+          writeDocument(east, shardId);
+          scheduler.runFor(5 * SECOND);
+
+          // Home cannot bootstrap the index before the report that follows its wait.
+          home.store.available = false;
+          heal.run();
+          home.boot();
+          scheduler.runFor(15 * SECOND);
+
+          assertThat(getPrimary(home, shardId).getAppliedEnd()).isZero();
+          assertThat(home.getState().cluster().getUuid()).isEqualTo(homeUuid);
+          home.store.available = true;
+        });
+  }
+
+  @Test
+  void restoredFollowerTakesNoRecordOfALaterEpoch() {
+    runScript(
+        1,
+        () -> {
+          Region west = world.getRegion("west");
+          ShardId shardId = ShardId.fromKey(getPlainShard().getKey());
+          scheduler.runFor(3 * SECOND);
+          var faults = new RegionFaultInjector(world, operator, scheduler::schedule);
+          faults.backUp(west);
+          promoteRegion(east);
+          scheduler.runFor(3 * SECOND);
+          promoteRegion(home);
+          scheduler.runFor(3 * SECOND);
+
+          // Only the data nodes of west reach home, at the addresses from the backup.
+          String controller = west.getController().loop.host.name;
+          Runnable heal =
+              world.network.addDisruption(
+                  new Disruption(
+                      (source, destination) ->
+                          !source.region.equals(destination.region)
+                              && (source.name.equals(controller)
+                                  || destination.name.equals(controller)),
+                      Effect.DROP,
+                      1));
+          faults.restore(west, 0);
+          scheduler.runFor(10 * SECOND);
+
+          assertThat(getPrimary(west, shardId).getApplied().branch.epoch())
+              .isEqualTo(west.getState().cluster().getEpoch())
+              .isLessThan(home.getState().cluster().getEpoch());
+          heal.run();
+        });
+  }
+
+  /** No client awaits the write, so the checkers allow the deletion of its index. */
+  private static void writeDocument(Region region, ShardId shardId) {
+    SimulatedCopy primary = getPrimary(region, shardId);
+    byte[] source = {'{', '}'};
+    primary.node.machine.execute(
+        _ -> {
+          SimulatedRecord record = primary.getWriter().startRecord();
+          record.addItem(
+              new WriteItem(WriteItem.Type.CREATE, region.name, -1, -1, source, 0, source.length));
+          record.createRecords(RequestId.INTERNAL).forEach(primary.getWriter()::appendRecord);
+        });
+  }
+
+  private static SimulatedCopy getPrimary(Region region, ShardId shardId) {
+    return region.findCopy(region.getState().shards().get(shardId).getPrimary(), shardId);
+  }
+
+  private void promoteRegion(Region region) {
+    region.getController().failover.requestPromotion(false);
+    waitUntil(() -> world.findLeader().equals(region));
+  }
+}

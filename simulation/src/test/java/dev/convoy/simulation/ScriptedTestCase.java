@@ -1,0 +1,82 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.MILLISECOND;
+import static dev.convoy.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.ReplicationSettings;
+import dev.convoy.simulation.Network.Disruption;
+import dev.convoy.simulation.Network.Effect;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Runs a scripted fault sequence. Every run checks all invariants, and ends with equal, fresh
+ * copies that hold each acknowledged write.
+ */
+abstract class ScriptedTestCase {
+  /** Small enough that flow control and bootstraps occur after a few records. */
+  private static final ReplicationSettings SETTINGS =
+      new ReplicationSettings(4000, 400, 400, 4000, 5);
+
+  final Scheduler scheduler;
+  boolean hasFailoverGroup;
+  long leaseMillis = 2_000;
+  World world;
+  Simulation simulation;
+  Region home;
+  Region east;
+  Operator operator;
+
+  ScriptedTestCase(long seed) {
+    scheduler = new Scheduler(seed, null);
+  }
+
+  void runScript(int homeNodeCount, Runnable faultPhase) {
+    var scenario =
+        new Scenario(
+            List.of(homeNodeCount, 3, 3),
+            2,
+            hasFailoverGroup,
+            SETTINGS,
+            leaseMillis,
+            50 * MILLISECOND,
+            false,
+            SECOND,
+            List.of(),
+            0,
+            0,
+            0);
+    world = new World(scheduler, scenario);
+    home = world.getRegion("home");
+    east = world.getRegion("east");
+    simulation = new Simulation(world);
+    operator = simulation.operator;
+    simulation.runPhases(faultPhase);
+  }
+
+  /** Polls faster than an election completes. */
+  void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = scheduler.getNowNanos() + 60 * SECOND;
+    while (!condition.getAsBoolean()) {
+      assertThat(scheduler.getNowNanos()).as("simulated time").isLessThan(deadlineNanos);
+      scheduler.runFor(MILLISECOND);
+    }
+  }
+
+  Runnable disruptHomeLinks(Effect effect, double probability) {
+    return world.network.addDisruption(
+        new Disruption(
+            (source, destination) ->
+                source.region.equals(home.name) != destination.region.equals(home.name),
+            effect,
+            probability));
+  }
+
+  ShardPlacement getPlainShard() {
+    long uuid = home.getState().indicesByName().get("plain").getUuid();
+    return home.getState().shards().get(new ShardId(uuid, 0));
+  }
+}
