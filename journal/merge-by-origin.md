@@ -81,6 +81,21 @@ Seeds 1004320 and 1041940 at 68f96b46 reported marks that cover a write without 
 had deleted the id again before it joined, and a joiner's tombstone is not stored, so the checker was wrong. It now accepts a missing record only if
 the marks also cover such a delete, later in the same log.
 
+## Generated ids of the other index
+
+A generated id names its shard, but only an index that knew the id's UUID read it that way. Until the catalogs had merged, the new leader's index
+therefore routed the other index's ids by hash, and afterwards by their shard. With five shards, four of five deletes in that period missed their
+document, and a put left a second document that no get could reach. The routing of an index must never change.
+
+| Option | Verdict |
+|---|---|
+| The merge moves records between shards | Origins and marks count per shard, so a moved record would order wrongly against later writes |
+| Refuse such writes while the index is incomplete | `accept_loss` ends that period before the merge, and a restore can go unnoticed |
+| Every well-formed generated id names its shard | Copying a one-shard index into a larger one would fill one shard, and stored client ids that happen to parse would move |
+| Indices of one name and shard count share 24 bits of their UUID, and an id with those bits names its shard | Chosen. Ids keep their length, and two such UUIDs are equal with probability 2^-40 |
+
+An index of the first release has no such tag. With several shards it is adopted under a new name, as that release did (`MergedRoutingTest`).
+
 ## Erasing conflict entries
 
 A hook in the delete path would have to know whether an id has entries, and would lose the erasure in a crash. The primary of the conflict stream

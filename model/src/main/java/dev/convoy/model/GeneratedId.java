@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record GeneratedId(ShardId shardId, long epoch, long term, long seqNo) {
   private static final int MAX_BYTES = 48;
   private static final int MIN_TEXT_LENGTH = 16;
+  private static final int BITS_PER_CHARACTER = 6;
 
   public GeneratedId {
     epoch = term < Branch.MIN_INCARNATION ? epoch : 0;
@@ -20,9 +21,21 @@ public record GeneratedId(ShardId shardId, long epoch, long term, long seqNo) {
 
   /** Returns the id that {@code text} spells, or null if it is no generated id of that index. */
   public static @Nullable GeneratedId parse(String text, long indexUuid) {
+    GeneratedId id = parseWithPrefix(text, indexUuid, Long.SIZE);
+    return id != null && id.shardId.indexUuid() == indexUuid ? id : null;
+  }
+
+  /**
+   * Returns the id that {@code text} spells, or null unless its index UUID has the low {@code
+   * bitCount} bits of {@code indexUuid}. The comparison is exact only for a multiple of 24 bits.
+   */
+  static @Nullable GeneratedId parseWithPrefix(String text, long indexUuid, int bitCount) {
     if (text.length() < MIN_TEXT_LENGTH
         || !text.regionMatches(
-            0, new GeneratedId(new ShardId(indexUuid, 0), 0, 0, 0).toString(), 0, 10)) {
+            0,
+            new GeneratedId(new ShardId(indexUuid, 0), 0, 0, 0).toString(),
+            0,
+            bitCount / BITS_PER_CHARACTER)) {
       return null;
     }
     try {
@@ -30,7 +43,7 @@ public record GeneratedId(ShardId shardId, long epoch, long term, long seqNo) {
       var id =
           new GeneratedId(
               input.readShardId(), input.readVarLong(), input.readVarLong(), input.readVarLong());
-      return id.shardId.indexUuid() == indexUuid && id.toString().equals(text) ? id : null;
+      return id.toString().equals(text) ? id : null;
     } catch (IllegalArgumentException | CorruptDataException notGenerated) {
       return null;
     }

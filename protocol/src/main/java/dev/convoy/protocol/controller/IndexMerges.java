@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
@@ -21,7 +22,7 @@ final class IndexMerges {
     // Two such indices can also be given one recovered name, which has no tombstone.
     return target.getStream().isEmpty()
         && !Names.isRecoveredName(target.getName())
-        && target.getShardCount() == adopted.getShardCount()
+        && DocumentRouting.haveSameRouting(target, adopted)
         && PendingDeletions.findTombstone(state, target).isEmpty()
         && PendingDeletions.findTombstone(state, adopted).isEmpty();
   }

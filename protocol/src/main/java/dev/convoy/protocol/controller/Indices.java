@@ -2,8 +2,10 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
@@ -44,13 +46,13 @@ final class Indices {
                 new TemplateContent(
                     request.getSettingsMap(), List.of(request.getMappingJson()), List.of()));
     String mapping = buildMapping(transaction, content, false);
-    add(
-        transaction,
-        describeNewIndex(transaction, content.settings(), 1)
-            .setName(name)
-            .setMappingJson(mapping)
-            .build(),
-        null);
+    IndexInfo.Builder index = describeNewIndex(transaction, content.settings(), 1);
+    if (index.getShardCount() > 1 && FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
+      index.setUuid(
+          transaction.generateIndexUuid(
+              uuid -> DocumentRouting.applyTag(uuid, name, index.getShardCount())));
+    }
+    add(transaction, index.setName(name).setMappingJson(mapping).build(), null);
     if (request.containsSettings(IndexSettings.LIFECYCLE_NAME)) {
       ClusterState state = transaction.getState();
       new LifecyclePolicies(state)
@@ -89,7 +91,7 @@ final class Indices {
       Transaction transaction, Map<String, String> settings, int defaultShardCount) {
     String shardCount = settings.get(IndexSettings.SHARD_COUNT);
     return IndexAges.markCreated(transaction, IndexInfo.newBuilder())
-        .setUuid(transaction.generateIndexUuid())
+        .setUuid(transaction.generateIndexUuid(uuid -> uuid))
         .setShardCount(shardCount == null ? defaultShardCount : Integer.parseInt(shardCount))
         .putAllSettings(settings)
         .setMappingVersion(1)

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -143,10 +144,10 @@ public final class Transaction {
     return topology;
   }
 
-  long generateIndexUuid() {
+  long generateIndexUuid(LongUnaryOperator transform) {
     long uuid;
     do {
-      uuid = random.nextLong();
+      uuid = transform.applyAsLong(random.nextLong());
     } while (uuid == 0 || state.indices().containsKey(uuid));
     return uuid;
   }
