@@ -43,8 +43,14 @@ best log does not cover, form a majority. Two damaged copies of three therefore 
   The committed end of b's lost log proves the loss, so it now blocks the election too.
 - *Treating a corrupt log as an unknown loss.* It is safe, but two corrupt logs then needed an operator even if the third voter had
   everything, and one byte cost a single node every later record of every shard. The batch tags let a scan continue after the
-  damage. Its ends are estimates, since a shard's last record may be in the damaged batch. They count only if later records exist and
-  an undamaged voter has reached the same end. A write is missed only if it is unreadable on every disk that held it.
+  damage.
+- *Trusting the ends that such a scan finds.* They counted if an undamaged voter had reached the same end. But a shard's last record
+  can be in the damaged batch on both voters that held it. The third voter then won, the damaged logs were deleted and health was
+  green. The election began an incarnation, so no id repeated, but nobody learned of the loss. A lost term start could likewise make
+  a log of an older term look sufficient. Reporting every such election would name all idle shards, and frames that describe their
+  predecessors would need a new format. Instead the log repeats each copy's end and term history in an existing entry type, after 128 times
+  the bytes that this takes. An end counts only if such an entry follows the damage. Otherwise the shard waits for an operator.
+  The idle shards of a single node now also survive a corrupt log, which used to quarantine them.
 - *Beginning an incarnation only on an operator's command.* A snapshot of the same boot is indistinguishable from a crash. An only
   voter that was restored from one used its sequence numbers again on the same branch, so ids could repeat, and a follower's marks
   could not show that it held more. Every election without a reliable majority now begins an incarnation first. Candidates name the

@@ -103,7 +103,7 @@ final class Disk {
     LogReplay replay = replayCopies();
     replay.recordGap();
     framesAfterDamage.forEach(replay::replay);
-    return replay.listCopiesAfterGaps();
+    return replay.listCopies();
   }
 
   private LogReplay replayCopies() {

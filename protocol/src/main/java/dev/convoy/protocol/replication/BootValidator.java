@@ -127,19 +127,13 @@ public final class BootValidator {
         || disk.damagedShards().contains(shardId)) {
       return prefix;
     }
-    // A sole voter never truncates, so its records are valid if their numbers are consecutive.
-    boolean isValid =
-        !scanned.hasLostOperations()
-            && Quorum.isUnanimous(
-                requireNonNull(state.shards().get(shardId)), bootRecord.nodeName()::equals);
-
-    node.restoreDamage(
-        shardId,
-        isValid && scanned.hasEntryAfterGap
-            ? LostLog.of(scanned.summarizeLog())
-            : scanned.estimateLostLog());
+    boolean isOnlyVoter =
+        Quorum.isUnanimous(
+            requireNonNull(state.shards().get(shardId)), bootRecord.nodeName()::equals);
+    node.restoreDamage(shardId, scanned.describeLostLog(!isOnlyVoter));
     scanned.isLogged = false;
-    return isValid ? scanned : prefix;
+    // A sole voter never truncates, so its records are valid if their numbers are consecutive.
+    return isOnlyVoter && !scanned.hasLostOperations() ? scanned : prefix;
   }
 
   /** Only the clean shutdown of the node's latest boot proves that a log is whole. */

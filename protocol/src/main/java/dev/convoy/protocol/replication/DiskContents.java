@@ -12,7 +12,7 @@ import java.util.Set;
  * @param unreadableCopies by copy id, why the files could not be opened
  * @param excludedCopyIds copies that are listed although they have been set aside or deleted
  * @param isLogDamaged whether the write-ahead log is missing or could not be replayed to its end
- * @param scannedCopies for a damaged log, the result of {@link LogReplay#listCopiesAfterGaps}
+ * @param scannedCopies for a damaged log, the copies that all its intact frames yield
  * @param damagedShards the shards for which an earlier boot has recorded a lost log
  */
 public record DiskContents(

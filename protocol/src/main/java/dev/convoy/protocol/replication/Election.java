@@ -1,7 +1,6 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.ShardPlacement;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -83,20 +82,10 @@ final class Election {
   private static boolean mayLackOperations(
       ShardPlacement placement, Map<String, LogSummary> votes, LogSummary best) {
     Predicate<String> isAccountedFor =
-        matchVote(
-            votes,
-            vote -> vote.lostLog() == null || isCovered(vote.lostLog(), votes.values(), best));
+        matchVote(votes, vote -> vote.lostLog() == null || vote.lostLog().isCoveredBy(best));
     return Quorum.couldHaveCommitted(placement, isAccountedFor.negate())
         || votes.values().stream()
             .anyMatch(vote -> vote.lostLog() != null && vote.lostLog().provesLossIn(best));
-  }
-
-  /** An estimate is trusted only if an undamaged voter had kept up with the damaged one. */
-  private static boolean isCovered(LostLog lostLog, Collection<LogSummary> votes, LogSummary best) {
-    return lostLog.isCoveredBy(best)
-        && (!lostLog.isEstimate()
-            || votes.stream()
-                .anyMatch(vote -> vote.lostLog() == null && lostLog.isCoveredBy(vote)));
   }
 
   private static Predicate<String> matchVote(

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 public final class LogReplay {
   private final Map<Long, RecoveredCopy> copiesById = new TreeMap<>();
   private final boolean discoversCopies;
-  private boolean hasAppendAfterGap;
 
   /** Creates a replay of every copy that the log mentions. */
   public LogReplay() {
@@ -43,7 +42,6 @@ public final class LogReplay {
           var batch =
               new RecordBatch(input.readVarLong(), input.readVarInt(), input.readByteArray());
           long committedEnd = batch.end() - input.readVarLong();
-          hasAppendAfterGap = true;
           RecoveredCopy copy = copiesById.get(copyId);
           if (copy != null) {
             copy.replayAppend(batch, committedEnd);
@@ -66,13 +64,7 @@ public final class LogReplay {
 
   /** Notes that frames of a damaged log may be missing at this point. */
   public void recordGap() {
-    hasAppendAfterGap = false;
-    copiesById.values().forEach(copy -> copy.hasEntryAfterGap = false);
-  }
-
-  /** Returns {@link #listCopies}, or nothing if the log's last records are the missing ones. */
-  public List<RecoveredCopy> listCopiesAfterGaps() {
-    return hasAppendAfterGap ? listCopies() : List.of();
+    copiesById.values().forEach(RecoveredCopy::recordGap);
   }
 
   /** Returns the newest copy of each shard. */

@@ -15,12 +15,16 @@ final class LogWriter {
   static final int APPEND = 0;
   static final int RESET = 1;
 
+  /** Summaries take less than 1% of the log. */
+  private static final int LOG_BYTES_PER_SUMMARY_BYTE = 128;
+
   private final ReplicationHost host;
   private final ByteWriter frame = new ByteWriter(1024);
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private long nextTicket = 1;
   private long durableTicket;
   private long writtenBytes;
+  private long nextSummaryOffset;
 
   private record Waiter(long ticket, Runnable action) {}
 
@@ -41,6 +45,20 @@ final class LogWriter {
     frame.writeShardId(shardId);
     frame.writeVarLong(end);
     history.write(frame);
+  }
+
+  boolean isSummaryDue() {
+    return frame.length() > 0 && writtenBytes >= nextSummaryOffset;
+  }
+
+  /**
+   * Adds a summary to the open frame: one reset for each copy, at its current end. If an earlier
+   * frame is later damaged, the summary shows which copies lost nothing by it.
+   */
+  void writeSummary(Runnable writeResets) {
+    int start = frame.length();
+    writeResets.run();
+    nextSummaryOffset = writtenBytes + (long) LOG_BYTES_PER_SUMMARY_BYTE * (frame.length() - start);
   }
 
   /** Returns the size of the open frame, which grows with every entry. */

@@ -7,8 +7,8 @@ import java.util.Comparator;
 /**
  * An upper bound on the log of a copy that can no longer be read.
  *
- * @param isEstimate whether it comes from the intact frames of a damaged log, so that it omits a
- *     last record that was in a damaged frame
+ * @param isEstimate whether it is only a lower bound, because a damaged frame may have held the
+ *     last record. No log covers an estimate.
  */
 public record LostLog(long lastTerm, long end, long committedEnd, boolean isEstimate) {
   /** The bound when the write-ahead log itself was lost. No log covers it. */
@@ -54,13 +54,13 @@ public record LostLog(long lastTerm, long end, long committedEnd, boolean isEsti
 
   /** Returns whether {@code log} would have won an election against the lost log. */
   boolean isCoveredBy(LogSummary log) {
-    return log.end() >= committedEnd && BY_RECENCY.compare(of(log), this) >= 0;
+    return !isEstimate && log.end() >= committedEnd && BY_RECENCY.compare(of(log), this) >= 0;
   }
 
   @Override
   public String toString() {
     return equals(UNKNOWN)
         ? "an unknown end"
-        : (isEstimate ? "estimated end " : "end ") + end + " in term " + lastTerm;
+        : (isEstimate ? "at least end " : "end ") + end + " in term " + lastTerm;
   }
 }

@@ -19,8 +19,8 @@ public final class RecoveredCopy {
   /** False if the window must be written to the write-ahead log before it counts as durable. */
   boolean isLogged = true;
 
-  /** Whether an entry of this copy follows the last {@link LogReplay#recordGap}. */
-  boolean hasEntryAfterGap;
+  private boolean hasAppendAfterGap;
+  private boolean hasResetAfterGap;
 
   public RecoveredCopy(ShardId shardId, long copyId, long flushedEnd, long flushedDigest) {
     this.shardId = shardId;
@@ -66,15 +66,27 @@ public final class RecoveredCopy {
         0);
   }
 
-  /** The window may start after lost frames, whose records need not have been committed. */
-  LostLog estimateLostLog() {
+  void recordGap() {
+    hasAppendAfterGap = false;
+    hasResetAfterGap = false;
+  }
+
+  /**
+   * Returns what the intact frames of a damaged log show. That is exact only if no lost frame can
+   * have held the last record or the last term. The window may start after lost frames, whose
+   * records need not have been committed.
+   *
+   * @param needsTerm false if no other log can compete, so that an append suffices
+   */
+  LostLog describeLostLog(boolean needsTerm) {
+    boolean isExact = hasResetAfterGap || (hasAppendAfterGap && !needsTerm);
     return new LostLog(
-        history.findTerm(getEnd()), getEnd(), Math.max(committedEnd, flushedEnd), true);
+        history.findTerm(getEnd()), getEnd(), Math.max(committedEnd, flushedEnd), !isExact);
   }
 
   void replayAppend(RecordBatch batch, long loggedCommittedEnd) {
     committedEnd = Math.max(committedEnd, loggedCommittedEnd);
-    hasEntryAfterGap = true;
+    hasAppendAfterGap = true;
     // Such a batch follows lost files or frames, or else a later entry truncates it.
     if (batch.firstSeqNo() > window.getEnd()
         || (batch.firstSeqNo() < window.getEnd() && window.getEnd() > flushedEnd)) {
@@ -93,7 +105,7 @@ public final class RecoveredCopy {
       window.truncate(end);
     }
     history = loggedHistory;
-    hasEntryAfterGap = true;
+    hasResetAfterGap = true;
   }
 
   /**

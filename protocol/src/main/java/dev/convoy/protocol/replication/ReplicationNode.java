@@ -184,6 +184,9 @@ public final class ReplicationNode {
 
   /** Emits the log entries and messages that the events since the last call produced. */
   public void flush() {
+    if (node.logWriter.isSummaryDue()) {
+      node.logWriter.writeSummary(() -> listLoggedCopies().forEach(copy -> copy.log.writeEnd()));
+    }
     node.logWriter.flush();
     node.sourceSessions.values().forEach(SourceSession::flush);
     node.receiverSessions.values().forEach(ReceiverSession::flush);
@@ -195,13 +198,15 @@ public final class ReplicationNode {
    */
   Map<ShardCopy, Long> writeCheckpoint() {
     Map<ShardCopy, Long> requiredEnds = new LinkedHashMap<>();
-    for (ShardCopy copy : node.copies.values()) {
-      if (!node.damagedShards.isSettingAside(copy.shardId)) {
-        requiredEnds.put(copy, copy.log.writeCheckpoint());
-      }
-    }
+    listLoggedCopies().forEach(copy -> requiredEnds.put(copy, copy.log.writeCheckpoint()));
     node.logWriter.flush();
     return requiredEnds;
+  }
+
+  private List<ShardCopy> listLoggedCopies() {
+    return node.copies.values().stream()
+        .filter(copy -> !node.damagedShards.isSettingAside(copy.shardId))
+        .toList();
   }
 
   /**

@@ -105,7 +105,7 @@ final class ShardLog {
     history = newHistory;
     durableEnd = Math.min(durableEnd, end);
     resetCount++;
-    writer.writeReset(host.getCopyId(), shardId, end, history);
+    writeEnd();
     awaitDurable(onDurable);
   }
 
@@ -130,6 +130,11 @@ final class ShardLog {
       writer.writeAppend(host.getCopyId(), rest, committedEnd);
     }
     return deliveredEnd;
+  }
+
+  /** Logs the end and the term history again, which changes nothing in a replay. */
+  void writeEnd() {
+    writer.writeReset(host.getCopyId(), shardId, getEnd(), history);
   }
 
   /**

@@ -79,20 +79,10 @@ class ElectionTest {
   }
 
   @Test
-  void estimatedLostLogMustBeCoveredByAnUndamagedVoter() {
-    var estimate = new LostLog(1, 12, 10, true);
-    Map<String, LogSummary> votes =
-        new TreeMap<>(
-            Map.of(
-                "a",
-                createVote(1, 12),
-                "b",
-                createDamagedVote(estimate),
-                "c",
-                createDamagedVote(estimate)));
-    assertThat(countVotes(votes)).isEqualTo(new Election.Winner("a"));
-    votes.put("a", new LogSummary(TermHistory.EMPTY.startTerm(1, 0), 12, 10, true, estimate, 0));
-    assertThat(countVotes(votes)).isEqualTo(Election.NoWinner.POSSIBLE_LOSS);
+  void noLogCoversAnEstimatedLostLog() {
+    LogSummary damaged = createDamagedVote(new LostLog(1, 12, 10, true));
+    assertThat(countVotes(Map.of("a", createVote(1, 12), "b", damaged, "c", damaged)))
+        .isEqualTo(Election.NoWinner.POSSIBLE_LOSS);
   }
 
   @Test

@@ -51,7 +51,22 @@ class SavedLogTest {
     // The lost frame truncated that record and appended one that ends at 6.
     copy.replayReset(6, TermHistory.EMPTY.startTerm(2, 4));
     assertThat(copy.hasLostOperations()).isTrue();
-    assertThat(copy.estimateLostLog()).isEqualTo(new LostLog(2, 6, 4, true));
+    assertThat(copy.describeLostLog(true)).isEqualTo(new LostLog(2, 6, 4));
+  }
+
+  @Test
+  void endAndTermOfADamagedLogAreExactOnlyAfterAReset() {
+    var copy = new RecoveredCopy(SHARD_ID, 1, 4, 0);
+    copy.replayReset(4, TermHistory.EMPTY.startTerm(2, 0));
+    copy.recordGap();
+    assertThat(copy.describeLostLog(false).isEstimate()).isTrue();
+
+    copy.replayAppend(RecordBatch.ofRecord(4, 3, 1, 1, new RequestId(1, 1), new ByteWriter(0)), 4);
+    assertThat(copy.describeLostLog(false).isEstimate()).isFalse();
+    assertThat(copy.describeLostLog(true).isEstimate()).isTrue();
+
+    copy.replayReset(7, TermHistory.EMPTY.startTerm(3, 4));
+    assertThat(copy.describeLostLog(true)).isEqualTo(new LostLog(3, 7, 4));
   }
 
   private static byte[] encodeLogWithMissingFiles() {

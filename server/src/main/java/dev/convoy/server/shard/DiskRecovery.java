@@ -80,7 +80,7 @@ final class DiskRecovery implements Closeable {
             unreadableCopies,
             damage.listCopyIds(),
             isLogDamaged,
-            scan.listCopiesAfterGaps(),
+            scan.listCopies(),
             lostLogs.keySet());
   }
 

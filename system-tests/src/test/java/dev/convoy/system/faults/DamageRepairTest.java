@@ -126,16 +126,36 @@ class DamageRepairTest extends FaultScenario {
   @Test
   void onlyCopyKeepsItsRecordsAfterDamageToAnotherShardsFrame() throws IOException {
     String node = writeOnlyCopy();
-    byte[] filler = new byte[200_000];
-    random.nextBytes(filler);
-    getHome().put("/other", Map.of("mappings", Map.of("dynamic", false)));
-    getHome().post("/other/_doc?refresh=true", Map.of("value", HexFormat.of().formatHex(filler)));
+    getHome().put("/other", Map.of());
+    writeLargeDocument("other");
     writeDocuments(10);
     control.kill(node);
     DiskFaults.corruptFiles(cluster.getDataDirectory(node), "wal/*.wal");
     control.start(node);
 
     waitForCountOnEveryCopy(2510);
+  }
+
+  @Test
+  void lastWriteThatIsDamagedOnBothItsVotersQuarantinesItsShard() throws IOException {
+
+    createIndex(2);
+    writeDocuments(100);
+    cluster.waitUntilConverged("parcels");
+    List<String> damagedNodes = List.of(findHolder(0), findHolder(1));
+    control.kill(findHolder(2));
+    writeLargeDocument("parcels");
+    waitUntilAsserted(() -> getHome().put("/other/_doc/1", Map.of()));
+    getHome().delete("/other");
+    control.kill("home");
+    for (String node : damagedNodes) {
+      DiskFaults.corruptFiles(cluster.getDataDirectory(node), "wal/*.wal");
+    }
+    control.start("home");
+    waitForQuarantine();
+
+    getHome().post("/parcels/_repair?accept_data_loss=true", null);
+    waitForCountOnEveryCopy(100);
   }
 
   @Test
@@ -195,6 +215,16 @@ class DamageRepairTest extends FaultScenario {
             .collect(Collectors.joining());
     assertThat(getHome().post("/parcels/_bulk?refresh=true", body).required("errors").asBoolean())
         .isFalse();
+  }
+
+  /** Its frame makes up most of the log, so it holds the byte that is inverted by default. */
+  private void writeLargeDocument(String index) {
+    byte[] filler = new byte[200_000];
+    random.nextBytes(filler);
+    getHome().put("/" + index + "/_mapping", Map.of("dynamic", false));
+    getHome()
+        .post(
+            "/" + index + "/_doc?refresh=true", Map.of("value", HexFormat.of().formatHex(filler)));
   }
 
   private void waitForQuarantine() {
