@@ -46,9 +46,15 @@ operator to remove it. Plain Raft would continue, and would lose data if the ret
 ## Cases that the first design missed
 
 - A copy bootstrapped from the store knows no terms, so by (last term, end) it loses to a shorter log.
-  Candidates must also reach every voter's committed end.
+  Candidates must also reach its committed end.
 - A follower primary that rebuilds after a divergence cannot hold a new election: its backups still
-  have the longer, refused history and would win it. It keeps its term.
+  have the longer, refused history and would win it. It leads on without one.
+- Both rules together lost committed records (seed 1094608 at 68f96b46). A follower's shard had replaced a history of 196
+  operations with one of 158. A voter that had missed this returned, and won by its committed end. Had the cluster been promoted
+  meanwhile, acknowledged writes would have gone. The first guess blamed that voter's old disk, but an outage suffices. Now a
+  committed end counts only from the latest term, or from a log whose term says nothing about its age; a bootstrapped one counts
+  up to the stored commit. A replacement that is not longer also needs a new term, or the old logs would win by their ends.
+  A generation number on each copy would be exact, but a downloaded copy and a damaged log have nowhere to keep it.
 - Nominating the best of all votes would return a handed-over primary role to the old primary, whose
   uncommitted tail is the longest. A candidate wins if any majority is no better than it.
 - After a follower's primary has rolled back and recorded its commit, an election can pick a backup that

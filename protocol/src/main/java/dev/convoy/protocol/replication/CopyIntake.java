@@ -138,12 +138,12 @@ final class CopyIntake {
       copy.emitEvent(
           ReplicationEvent.Type.TRUNCATION,
           "from end " + copy.log.getEnd() + " to " + start.fromSeqNo());
-      // Where the source knows no terms, truncation cannot tell committed records from others.
-      if (start.history().findTerm(start.fromSeqNo()) == 0 && !abstaining) {
-        abstaining = true;
-        copy.emitEvent(
-            ReplicationEvent.Type.ABSTENTION, "the truncated records may have been committed");
-      }
+    }
+    // Without a last term, this log's vote would not show how recent its records are.
+    if (start.history().findTerm(start.fromSeqNo()) == 0 && copy.log.getEnd() > 0 && !abstaining) {
+      abstaining = true;
+      copy.emitEvent(
+          ReplicationEvent.Type.ABSTENTION, "the source knows no term at end " + start.fromSeqNo());
     }
     abstaining |= copy.getRole() == CopyRole.Passive.SEARCH_REPLICA;
     catchUpEnd = start.catchUpEnd();

@@ -1,6 +1,8 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.ShardPlacement;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -46,11 +48,11 @@ final class Election {
     if (!hasReliableMajority && !Quorum.isUnanimous(placement, isRemoved.or(votes::containsKey))) {
       return NoWinner.TOO_FEW_VOTES;
     }
-    // A bootstrapped copy knows no terms, so recency alone could prefer a shorter log to it.
+    List<LogSummary> contenders = listContenders(votes.values(), hasReliableMajority);
     long committedEnd =
-        votes.values().stream().mapToLong(LogSummary::committedEnd).max().orElseThrow();
+        contenders.stream().mapToLong(vote -> getRequiredEnd(placement, vote)).max().orElseThrow();
     LogSummary best =
-        votes.values().stream()
+        contenders.stream()
             .filter(vote -> vote.end() >= committedEnd)
             .max(LogSummary.BY_RECENCY)
             .orElseThrow();
@@ -60,7 +62,7 @@ final class Election {
     LogSummary own = Objects.requireNonNull(votes.get(placement.getPrimary()));
     Predicate<LogSummary> isCovered = vote -> LogSummary.BY_RECENCY.compare(own, vote) >= 0;
     if (own.end() >= committedEnd
-        && (isCovered.test(best)
+        && ((contenders.contains(own) && isCovered.test(best))
             || Quorum.hasMajority(placement, hasReliableVote.and(matchVote(votes, isCovered))))) {
       return new Winner(placement.getPrimary());
     }
@@ -73,6 +75,32 @@ final class Election {
    */
   static boolean hasReliableMajority(ShardPlacement placement, Map<String, LogSummary> votes) {
     return Quorum.hasMajority(placement, matchReliableVote(votes));
+  }
+
+  /**
+   * Lists the logs of the latest term, and those that may be newer than their terms show: a
+   * bootstrapped copy knows no terms, and a follower may have held elections without a damaged log.
+   *
+   * <p>Any other log is superseded, whatever its committed end. It can belong to a longer history
+   * that the shard has since replaced with its upstream's.
+   */
+  private static List<LogSummary> listContenders(
+      Collection<LogSummary> votes, boolean hasReliableMajority) {
+    long latestTerm = votes.stream().mapToLong(LogSummary::getLastTerm).max().orElseThrow();
+    Predicate<LogSummary> mayBeNewer =
+        vote ->
+            (vote.getLastTerm() == 0 || vote.lostLog() != null)
+                && !(hasReliableMajority && vote.abstaining());
+    return votes.stream().filter(mayBeNewer.or(vote -> vote.getLastTerm() == latestTerm)).toList();
+  }
+
+  /** A bootstrapped copy that is longer than the stored commit has a replaced history. */
+  private static long getRequiredEnd(ShardPlacement placement, LogSummary vote) {
+    boolean isBootstrapped = vote.getLastTerm() == 0 && vote.abstaining() && vote.lostLog() == null;
+    long storedEnd = placement.getCommit().getEnd();
+    return isBootstrapped && storedEnd > 0
+        ? Math.min(vote.committedEnd(), storedEnd)
+        : vote.committedEnd();
   }
 
   private static Predicate<String> matchReliableVote(Map<String, LogSummary> votes) {

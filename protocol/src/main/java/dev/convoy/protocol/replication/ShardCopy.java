@@ -158,18 +158,22 @@ final class ShardCopy {
 
   void updatePlacement(ShardPlacement newPlacement, IndexInfo newIndex) {
     boolean isNewTerm = newPlacement.getTerm() != placement.getTerm();
+    TermHistory retainedHistory = findRetainedHistory(newPlacement);
     placement = newPlacement;
     index = newIndex;
     updateCompleteEpoch();
     if (isNewTerm) {
       enterTerm();
+      if (retainedHistory != null) {
+        becomePrimary(retainedHistory);
+      }
     } else if (role instanceof CopyRole.Passive passive && passive != getPassiveRole()) {
       setRole(getPassiveRole(), false);
       intake.onRoleAssigned(false);
     } else if (isElected() && intake.isRebuildingFromFormerUpstream()) {
       // The import may still record a stored commit. A new term fences that report.
       intake.cancelRebuild();
-      resign("the upstream changed during a rebuild");
+      resign("the upstream changed during a rebuild", null);
     }
     reconcileRole();
   }
@@ -357,9 +361,13 @@ final class ShardCopy {
       status.allowReadsFrom(0);
     }
     if (role instanceof Candidate && (!rebuilt || previousRole instanceof ResignedPrimary)) {
-      resign("the copy was replaced");
+      resign("the copy was replaced", null);
+    } else if (previousRole instanceof Primary && log.getEnd() <= previous.log.getEnd()) {
+      // In this term, the backups' logs of the refused history would count as more recent.
+      resign(
+          "the upstream's history is not longer than the one that it replaces",
+          previous.log.getHistory());
     } else if (previousRole instanceof Primary) {
-      // An election would prefer the backups' logs, which the upstream has just refused.
       becomePrimary(previous.log.getHistory());
     }
     reconcileRole();
@@ -371,8 +379,18 @@ final class ShardCopy {
     primary.startTerm(history);
   }
 
-  private void resign(String reason) {
-    setRole(new ResignedPrimary(this), false);
+  /** No other primary can have acted between two consecutive terms of this copy. */
+  private @Nullable TermHistory findRetainedHistory(ShardPlacement next) {
+    return role instanceof ResignedPrimary resigned
+            && next.getTerm() == placement.getTerm() + 1
+            && next.getPrimary().equals(node.nodeName)
+            && next.getRepairTerm() != next.getTerm()
+        ? resigned.findRetainedHistory()
+        : null;
+  }
+
+  private void resign(String reason, @Nullable TermHistory retainedHistory) {
+    setRole(new ResignedPrimary(this, retainedHistory), false);
     detachFeeds();
     emitEvent(ReplicationEvent.Type.RESIGNATION, reason);
   }

@@ -14,6 +14,8 @@ import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CopyReplacementTest {
   private static final ShardId SHARD_ID = new ShardId(1, 0);
@@ -36,6 +38,27 @@ class CopyReplacementTest {
     follower.stagedMarks = follower.ownMarks;
     network.advanceTime(Duration.ofSeconds(10));
     assertThat(follower.deletedCopyCount).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true"})
+  void shorterHistoryNeedsANewTermAndAnElectionOnlyIfATermIntervened(
+      long term, boolean holdsElection) {
+    TestNetwork.TestNode follower = startFollowerWithOneRecord();
+    startLeader();
+    network.advanceTime(Duration.ofSeconds(10));
+    ShardCopy replacement = follower.replication.node.copies.get(SHARD_ID);
+    assertThat(replacement.getRole().getKind()).isEqualTo(CopyRole.Kind.RESIGNED_PRIMARY);
+
+    follower.startTerm(term);
+    network.advanceTime(Duration.ofSeconds(1));
+    assertThat(replacement.getRole().getKind()).isEqualTo(CopyRole.Kind.ACTIVE_PRIMARY);
+    assertThat(replacement.summarizeLog().getLastTerm()).isEqualTo(term);
+    assertThat(follower.events)
+        .filteredOn(
+            event ->
+                event.type() == ReplicationEvent.Type.ELECTION && event.shardId().equals(SHARD_ID))
+        .hasSize(holdsElection ? 1 : 0);
   }
 
   @Test

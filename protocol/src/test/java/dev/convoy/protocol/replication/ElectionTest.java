@@ -41,6 +41,30 @@ class ElectionTest {
   }
 
   @Test
+  void longerHistoryThatWasReplacedLosesDespiteItsCommittedEnd() {
+    ShardPlacement placement =
+        THREE_VOTERS.toBuilder()
+            .setCommit(THREE_VOTERS.getCommit().toBuilder().setEnd(158))
+            .build();
+    TermHistory earlierTerm = TermHistory.EMPTY.startTerm(6, 0);
+    for (LogSummary replaced :
+        List.of(
+            new LogSummary(earlierTerm, 196, 196, false, null, 0),
+            new LogSummary(earlierTerm, 196, 196, true, null, 0),
+            new LogSummary(TermHistory.EMPTY, 196, 196, true, null, 0))) {
+      for (LogSummary lagging : List.of(createVote(11, 169), createAbstention(11, 169))) {
+        for (Map<String, LogSummary> votes :
+            List.of(
+                Map.of("a", replaced, "b", createVote(11, 172), "c", lagging),
+                Map.of("a", lagging, "b", createVote(11, 172), "c", replaced))) {
+          Election.Outcome outcome = Election.countVotes(placement, votes, _ -> false, false);
+          assertThat(votes.get(((Election.Winner) outcome).voter()).getLastTerm()).isEqualTo(11);
+        }
+      }
+    }
+  }
+
+  @Test
   void abstentionRequiresEveryVoterThatWasNotRemoved() {
     Map<String, LogSummary> votes =
         new TreeMap<>(Map.of("a", createVote(1, 10), "b", createAbstention(1, 5)));

@@ -112,6 +112,16 @@ final class TestNetwork {
       applyDelta(MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(cluster));
     }
 
+    /** Gives every shard {@code term}, with the same primary. */
+    void startTerm(long term) {
+      var delta =
+          MetadataDelta.newBuilder()
+              .setBaseVersion(state.version())
+              .setVersion(state.version() + 1);
+      state.shards().values().forEach(shard -> delta.addShards(shard.toBuilder().setTerm(term)));
+      applyDelta(delta);
+    }
+
     private void applyDelta(MetadataDelta.Builder delta) {
       state = state.apply(delta.build());
       replication.onStateChanged(state, delta.build(), CopyStatus.NEVER);
