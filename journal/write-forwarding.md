@@ -26,6 +26,15 @@ A write that is in flight when the leader changes used to get 503 at once, altho
 had logged nothing. The coordinator now waits up to 500 ms for that answer. In `FollowerWriteTest`, with one client per
 region, a switchover gave at most one 503 per region, and none on the former leader (three runs).
 
+## Testing it under faults
+
+The rule was first a chain of futures in the server, which the simulator could not run. It is now `ForwardedWrite` in `protocol`, and
+the simulated client also sends bulks to followers. A mutant that resends after a broken connection stores an event twice.
+
+The recorded histories had turned forwarding off, because they attribute each acknowledgement to a region, and a response did not say
+which one had given it. Deriving the region from the epoch in an index name fails for a 409, which names an older index, and polling
+the leader's name races with the failover under test. A forwarded result therefore names its leader. Other responses are unchanged.
+
 ## Losing the lease
 
 Failing whenever the lease is absent would fail writes during every switchover and during the wait after a boot, which

@@ -72,7 +72,7 @@ final class EventShipper {
     return Json.MAPPER.readTree(source).path(SimulatedRecord.TIMESTAMP_FIELD).longValueOpt();
   }
 
-  /** May send one bulk to a node of each region that takes itself for the leader. */
+  /** May send one bulk to a node of each region, and less often to a follower. */
   void sendEvents() {
     Scheduler scheduler = world.scheduler;
     if (world.scenario.streamCount() == 0 || scheduler.sampleBoolean(0.5)) {
@@ -94,8 +94,14 @@ final class EventShipper {
                           .setStream(stream.getName())
                           .setExpectedWriteIndex(stream.getIndexUuidsList().getLast())));
         }
+      } else if (scheduler.sampleBoolean(0.25)) {
+        scheduler.sampleElement(region.machines).execute(this::sendBulk);
       }
     }
+  }
+
+  CoordinatorState getCoordinator(NodeProcess node) {
+    return coordinators.computeIfAbsent(node, _ -> new CoordinatorState(node.machine.host.name));
   }
 
   void recordLogged(WriteItem item, ShardId shardId, History log) {
@@ -152,9 +158,7 @@ final class EventShipper {
       Event event = sampleEvent();
       items.add(new BulkItem(event.stream, event.write));
     }
-    CoordinatorState coordinator =
-        coordinators.computeIfAbsent(node, _ -> new CoordinatorState(node.machine.host.name));
-    new SimulatedBulk(node, coordinator, items, () -> items.forEach(this::handleResult)).start();
+    new SimulatedForwarder(node).writeItems(items, () -> items.forEach(this::handleResult));
   }
 
   private Event sampleEvent() {

@@ -2,6 +2,7 @@ package dev.convoy.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
@@ -10,7 +11,6 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
-import dev.convoy.protocol.write.CoordinatorState;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.protocol.write.WriteAccess;
@@ -37,8 +37,7 @@ final class SimulatedBulk implements WriteHost {
   private final BulkWrite bulk;
   private boolean finished;
 
-  SimulatedBulk(
-      NodeProcess node, CoordinatorState coordinator, List<BulkItem> items, Runnable completion) {
+  SimulatedBulk(NodeProcess node, List<BulkItem> items, Consumer<CheckpointToken> completion) {
     this.node = node;
     this.items = items;
     world = node.world;
@@ -49,11 +48,11 @@ final class SimulatedBulk implements WriteHost {
     bulk =
         new BulkWrite(
             this,
-            coordinator,
+            world.shipper.getCoordinator(node),
             request,
-            _ -> {
+            token -> {
               finished = true;
-              completion.run();
+              completion.accept(token);
             });
   }
 
@@ -167,7 +166,7 @@ final class SimulatedBulk implements WriteHost {
   }
 
   /** The transport delivers a request at most once, unlike the simulated network. */
-  private static Runnable runOnce(Runnable delivery) {
+  static Runnable runOnce(Runnable delivery) {
     var wasDelivered = new AtomicBoolean();
     return () -> {
       if (!wasDelivered.getAndSet(true)) {

@@ -41,6 +41,11 @@ class WriteMutationTest extends MutationTestCase {
             "(possiblyLogged || phase == Phase.SENT)",
             "phase == Phase.SENT"),
         new Mutation(
+            "a forwarded write that may have arrived is sent again",
+            "write.ForwardedWrite",
+            "&& !lost.possiblyDelivered",
+            ""),
+        new Mutation(
             "a create checks no generation of the window",
             "write.StreamGenerations",
             "return window;",

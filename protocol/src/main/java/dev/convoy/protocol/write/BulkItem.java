@@ -7,6 +7,7 @@ import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One item of a write request, from parsing to its result. One thread at a time changes it. */
@@ -17,6 +18,7 @@ public final class BulkItem {
   private final WriteItem write;
   private @Nullable Destination destination;
   private @Nullable WriteResult result;
+  private @Nullable String forwardedTo;
 
   /** The shard that gave an item its result. */
   public record Destination(String indexName, ShardId shardId, int voterCount) {}
@@ -31,6 +33,10 @@ public final class BulkItem {
           new ConvoyException(
               ErrorCode.REQUEST_VALIDATION, "Validation Failed: 1: " + violation + ";"));
     }
+  }
+
+  public static List<BulkItem> copyWithoutResults(List<BulkItem> items) {
+    return items.stream().map(item -> new BulkItem(item.target, item.write)).toList();
   }
 
   /** Returns null until the item has failed or committed. */
@@ -61,8 +67,18 @@ public final class BulkItem {
   }
 
   /** Lets an item that is known not to be stored run again. */
-  public void clearResult() {
+  void clearResult() {
     result = null;
+    forwardedTo = null;
+  }
+
+  /** Returns the leader cluster that the result concerns, or null if it is this cluster's own. */
+  public @Nullable String getForwardedTo() {
+    return forwardedTo;
+  }
+
+  void setForwardedTo(String leader) {
+    forwardedTo = leader;
   }
 
   public void fail(ConvoyException error) {

@@ -3,23 +3,14 @@ package dev.convoy.server.write;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryBudget;
-import dev.convoy.model.ShardId;
-import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
-import dev.convoy.model.format.FeatureLevel;
-import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LeaderWriteRequest;
-import dev.convoy.model.proto.MetadataDelta;
-import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.ClusterSettings;
-import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
+import dev.convoy.protocol.write.ForwardedWrite;
+import dev.convoy.protocol.write.ForwardedWrite.Response;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -27,8 +18,6 @@ import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,26 +25,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Runs a client's writes, and sends those that belong to the leader cluster there. It is both ends
- * of {@link Action#LEADER_WRITE}.
- *
- * <p>A write makes one hop and is never sent again once it may have arrived, because the leader
- * could not recognize the repetition. The transport refuses the action from a cluster with a
- * limited follow scope.
+ * Runs a client's writes, and hosts a {@link ForwardedWrite} for those that belong to the leader
+ * cluster. It is both ends of {@link Action#LEADER_WRITE}, which the transport refuses from a
+ * cluster with a limited follow scope.
  */
 public final class LeaderForwarder {
-  private static final int MAX_ITEMS_PER_REQUEST = 10_000;
-
   /** What the leader may take beyond the write's timeout, such as for a refresh. */
   private static final Duration RESPONSE_ALLOWANCE = Duration.ofSeconds(15);
-
-  /** How long a former leader may take to say what became of a write. */
-  private static final Duration LAST_ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration STATE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(20);
@@ -68,10 +50,7 @@ public final class LeaderForwarder {
   private final NodeExecutors executors;
   private final LongAdder forwardedCount = new LongAdder();
 
-  private final Set<SentRequest> sentRequests = ConcurrentHashMap.newKeySet();
-
-  /** An unanswered request to the leader of {@code epoch}. */
-  private record SentRequest(long epoch, CompletableFuture<byte[]> response) {}
+  private final Set<RunningForward> runningForwards = ConcurrentHashMap.newKeySet();
 
   /** {@code refresher} completes once the copies in this cluster have reached a checkpoint. */
   LeaderForwarder(
@@ -87,7 +66,7 @@ public final class LeaderForwarder {
     this.refresher = refresher;
     this.budget = budget;
     this.executors = executors;
-    metadata.addListener(this::onStateChanged);
+    metadata.addListener((_, _) -> runningForwards.forEach(RunningForward::requestProgressCheck));
     transport.registerRequestHandler(Action.LEADER_WRITE, (_, payload) -> handleRequest(payload));
   }
 
@@ -100,13 +79,7 @@ public final class LeaderForwarder {
       List<BulkItem> items, WriteOptions options, Executor executor) {
     return waitForUnknownTargets(items)
         .thenCompose(_ -> coordinator.write(items, options, executor))
-        .thenCompose(
-            token -> {
-              List<BulkItem> refused = listReadOnlyItems(items);
-              return refused.isEmpty() || !isForwardingEnabled(metadata.getState().cluster())
-                  ? CompletableFuture.completedFuture(token)
-                  : forwardItems(refused, options, token);
-            })
+        .thenCompose(token -> forwardItems(items, options, token))
         .thenCompose(token -> refreshIfRequested(token, options, executor));
   }
 
@@ -140,7 +113,7 @@ public final class LeaderForwarder {
    */
   private CompletableFuture<?> waitForUnknownTargets(List<BulkItem> items) {
     ClusterState state = metadata.getState();
-    if (Leadership.isLeader(state.cluster()) || !isForwardingEnabled(state.cluster())) {
+    if (Leadership.isLeader(state.cluster()) || !ForwardedWrite.isEnabled(state.cluster())) {
       return CompletableFuture.completedFuture(state);
     }
     List<BulkItem> waiting = items.stream().filter(item -> needsUnknownIndex(state, item)).toList();
@@ -153,7 +126,8 @@ public final class LeaderForwarder {
         .thenAccept(
             lastState -> {
               if (!isCurrent.test(lastState)) {
-                ConvoyException error = createLeaderError("the index is unknown here");
+                ConvoyException error =
+                    ForwardedWrite.createLeaderError("the index is unknown here");
                 waiting.forEach(item -> item.fail(error));
               }
             });
@@ -165,145 +139,18 @@ public final class LeaderForwarder {
         && BulkWrite.isMissingTarget(state, item.getTarget());
   }
 
-  private static boolean isForwardingEnabled(ClusterInfo cluster) {
-    return FeatureLevel.BRANCHES.isActive(cluster)
-        && ClusterSettings.areFollowerWritesForwarded(cluster);
-  }
-
-  /** These items passed the access check, and are known not to be stored. */
-  private static List<BulkItem> listReadOnlyItems(List<BulkItem> items) {
-    return items.stream().filter(item -> item.hasFailedWith(ErrorCode.FOLLOWER_READ_ONLY)).toList();
-  }
-
-  /** Sends consecutive parts of {@code items}, one at a time, which keeps their order. */
   private CompletableFuture<CheckpointToken> forwardItems(
-      List<BulkItem> items, WriteOptions options, CheckpointToken earlierToken) {
-    if (items.isEmpty()) {
-      return CompletableFuture.completedFuture(earlierToken);
+      List<BulkItem> items, WriteOptions options, CheckpointToken localToken) {
+    List<BulkItem> forwarded =
+        ForwardedWrite.listForwardedItems(metadata.getState().cluster(), items);
+    if (forwarded.isEmpty()) {
+      return CompletableFuture.completedFuture(localToken);
     }
-    List<BulkItem> part = items.subList(0, measurePart(items));
-    List<BulkItem> remaining = items.subList(part.size(), items.size());
-    return forwardPart(part, options)
-        .thenCompose(token -> writeRefusedItemsHere(part, options, joinTokens(earlierToken, token)))
-        .thenCompose(token -> forwardItems(remaining, options, token))
-        .exceptionally(
-            failure -> {
-              ConvoyException error = RestErrors.translate(failure);
-              ConvoyException refusal =
-                  error.isServerFailure() ? createLeaderError(error.getReason()) : error;
-              boolean mayBeStored =
-                  error instanceof TransportException lost
-                      ? lost.isPossiblyDelivered()
-                      : error.isServerFailure() && !error.hasCode(ErrorCode.NO_WRITABLE_LEADER);
-              ConvoyException partError =
-                  mayBeStored ? WriteErrors.createUnknownOutcome(refusal) : refusal;
-              part.stream()
-                  .filter(
-                      item ->
-                          item.getResult() == null
-                              || item.hasFailedWith(ErrorCode.FOLLOWER_READ_ONLY))
-                  .forEach(item -> item.fail(partError));
-              remaining.forEach(item -> item.fail(refusal));
-              return earlierToken;
-            });
-  }
-
-  private CompletableFuture<CheckpointToken> forwardPart(
-      List<BulkItem> items, WriteOptions options) {
-    ClusterState state = metadata.getState();
-    byte[] payload = LeaderWriteCodec.encodeRequest(state, items, options);
-    forwardedCount.add(items.size());
-    CompletableFuture<byte[]> response =
-        sendToFirstReachable(
-            listLeaderAddresses(state, items.getFirst().getTarget()),
-            payload,
-            options.timeout().plus(RESPONSE_ALLOWANCE));
-    var sent = new SentRequest(state.cluster().getEpoch(), response);
-    sentRequests.add(sent);
-    return response
-        .whenComplete((_, _) -> sentRequests.remove(sent))
-        .thenApplyAsync(
-            bytes -> LeaderWriteCodec.decodeResponse(bytes, items), executors.requestWorkers);
-  }
-
-  private CompletableFuture<byte[]> sendToFirstReachable(
-      List<String> addresses, byte[] payload, Duration timeout) {
-    if (addresses.isEmpty()) {
-      return CompletableFuture.failedFuture(
-          new TransportException("no address of it is known", false));
-    }
-    return transport
-        .request(addresses.getFirst(), Action.LEADER_WRITE, payload, timeout)
-        .exceptionallyCompose(
-            failure ->
-                addresses.size() > 1
-                        && RestErrors.translate(failure) instanceof TransportException lost
-                        && !lost.isPossiblyDelivered()
-                    ? sendToFirstReachable(addresses.subList(1, addresses.size()), payload, timeout)
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  /** A switchover ends with the former leader refusing the writes that waited there. */
-  private CompletableFuture<CheckpointToken> writeRefusedItemsHere(
-      List<BulkItem> items, WriteOptions options, CheckpointToken earlierToken) {
-    List<BulkItem> refused = listReadOnlyItems(items);
-    if (refused.isEmpty()) {
-      return CompletableFuture.completedFuture(earlierToken);
-    }
-    refused.forEach(BulkItem::clearResult);
-    return coordinator
-        .write(refused, options)
-        .thenApply(
-            token -> {
-              ConvoyException error = createLeaderError("it no longer leads");
-              listReadOnlyItems(refused).forEach(item -> item.fail(error));
-              return joinTokens(earlierToken, token);
-            });
-  }
-
-  /** A primary of {@code target} comes first, which spreads the load and can save a hop there. */
-  private static List<String> listLeaderAddresses(ClusterState state, String target) {
-    List<String> addresses =
-        new ArrayList<>(
-            ClusterSettings.getRemoteSeeds(state.cluster())
-                .getOrDefault(state.cluster().getLeader(), List.of()));
-    Collections.shuffle(addresses, ThreadLocalRandom.current());
-    StreamInfo stream = state.streams().get(target);
-    IndexInfo index =
-        stream == null
-            ? state.indicesByName().get(target)
-            : state.indices().get(stream.getIndexUuidsList().getLast());
-    ShardPlacement shard =
-        index == null ? null : state.shards().get(new ShardId(index.getUuid(), 0));
-    if (shard != null && shard.getUpstream().getCluster().equals(state.cluster().getLeader())) {
-      addresses.remove(shard.getUpstream().getTransportAddress());
-      addresses.addFirst(shard.getUpstream().getTransportAddress());
-    }
-    return addresses;
-  }
-
-  private int measurePart(List<BulkItem> items) {
-    int maxCount = Math.min(items.size(), MAX_ITEMS_PER_REQUEST);
-    long byteCount = 0;
-    for (int count = 0; count < maxCount; count++) {
-      byteCount += items.get(count).getWrite().sourceLength();
-      if (byteCount > coordinator.maxStepBytes) {
-        return Math.max(1, count);
-      }
-    }
-    return maxCount;
-  }
-
-  /** A leader that has gone dark answers nothing, so its replacement ends the wait. */
-  private void onStateChanged(ClusterState state, MetadataDelta delta) {
-    for (SentRequest sent : List.copyOf(sentRequests)) {
-      if (sent.epoch != state.cluster().getEpoch() && sentRequests.remove(sent)) {
-        var error = new TransportException("it was replaced", true);
-        executors
-            .getDelayedExecutor(LAST_ANSWER_TIMEOUT)
-            .execute(() -> sent.response.completeExceptionally(error));
-      }
-    }
+    forwardedCount.add(forwarded.size());
+    var forward = new RunningForward(forwarded, options, localToken);
+    runningForwards.add(forward);
+    forward.tasks.runSerialized(forward.write::start);
+    return forward.completion.whenComplete((_, _) -> runningForwards.remove(forward));
   }
 
   private CompletableFuture<byte[]> handleRequest(byte[] payload) {
@@ -321,25 +168,13 @@ public final class LeaderForwarder {
   }
 
   private CompletableFuture<byte[]> writeForwarded(LeaderWriteRequest request) {
-    List<BulkItem> items = LeaderWriteCodec.decodeItems(request);
+    ForwardedWrite.Request forwarded = LeaderWriteCodec.decodeRequest(request);
+    List<BulkItem> items = forwarded.items();
     WriteOptions options = LeaderWriteCodec.decodeOptions(request);
-    // The follower may have heard of this cluster's promotion before this node.
-    return waitForState(
-            state -> state.cluster().getEpoch() >= request.getEpoch(), System.nanoTime())
+    return waitForState(forwarded::isEpochKnown, System.nanoTime())
         .thenCompose(
             state -> {
-              if (!state.cluster().getUuid().equals(request.getLeaderUuid())) {
-                throw new ConvoyException(
-                    ErrorCode.NO_WRITABLE_LEADER,
-                    "its address belongs to cluster UUID [%s], not [%s]"
-                        .formatted(state.cluster().getUuid(), request.getLeaderUuid()));
-              }
-              // A name that the catalog lacks must not become a local index of a former leader.
-              if (!Leadership.isLeader(state.cluster())) {
-                items.forEach(
-                    item ->
-                        item.fail(Following.createWriteError(state.cluster(), item.getTarget())));
-              }
+              forwarded.admitItems(state.cluster());
               return coordinator.write(items, options);
             })
         .thenCompose(token -> refreshIfRequested(token, options, executors.requestWorkers))
@@ -367,16 +202,73 @@ public final class LeaderForwarder {
             executors.getDelayedExecutor(STATE_POLL_INTERVAL));
   }
 
-  private static CheckpointToken joinTokens(CheckpointToken first, CheckpointToken second) {
-    var joined = new CheckpointToken.Builder(first.epoch());
-    joined.addToken(first);
-    joined.addToken(second);
-    return joined.build(/* usesMarks= */ true);
+  private static Response translateFailure(Throwable failure) {
+    ConvoyException error = RestErrors.translate(failure);
+    return error instanceof TransportException lost
+        ? new ForwardedWrite.Lost(lost.getReason(), lost.isPossiblyDelivered())
+        : new ForwardedWrite.Failed(error);
   }
 
-  private static ConvoyException createLeaderError(String cause) {
-    return new ConvoyException(
-        ErrorCode.NO_WRITABLE_LEADER,
-        "the leader cluster did not confirm the forwarded write: " + cause);
+  private final class RunningForward implements ForwardedWrite.Host {
+    final CompletableFuture<CheckpointToken> completion = new CompletableFuture<>();
+    final RequestTasks tasks = new RequestTasks(executors.requestWorkers, completion);
+    final ForwardedWrite write;
+    private final WriteOptions options;
+
+    RunningForward(List<BulkItem> items, WriteOptions options, CheckpointToken localToken) {
+      this.options = options;
+      write =
+          new ForwardedWrite(
+              this, items, coordinator.maxStepBytes, localToken, completion::complete);
+    }
+
+    @Override
+    public ClusterState getState() {
+      return metadata.getState();
+    }
+
+    @Override
+    public int drawRandomInt() {
+      return ThreadLocalRandom.current().nextInt();
+    }
+
+    @Override
+    public void sendToLeader(
+        String address, ForwardedWrite.Request request, Consumer<Response> callback) {
+      byte[] payload = LeaderWriteCodec.encodeRequest(getState(), request, options);
+      deliverResponse(
+          transport
+              .request(
+                  address, Action.LEADER_WRITE, payload, options.timeout().plus(RESPONSE_ALLOWANCE))
+              .thenApplyAsync(
+                  bytes -> LeaderWriteCodec.decodeResponse(bytes, request.items()),
+                  executors.requestWorkers),
+          callback);
+    }
+
+    @Override
+    public void writeLocally(List<BulkItem> items, Consumer<Response> callback) {
+      deliverResponse(
+          CompletableFuture.completedFuture(items)
+              .thenCompose(_ -> coordinator.write(items, options))
+              .thenApply(token -> new ForwardedWrite.Answered(items, token)),
+          callback);
+    }
+
+    @Override
+    public void scheduleTask(Duration delay, Runnable task) {
+      executors.getDelayedExecutor(delay).execute(() -> tasks.submitTask(task));
+    }
+
+    void requestProgressCheck() {
+      tasks.submitTask(write::checkProgress);
+    }
+
+    private void deliverResponse(CompletableFuture<Response> outcome, Consumer<Response> callback) {
+      var _ =
+          outcome
+              .exceptionally(LeaderForwarder::translateFailure)
+              .thenAccept(response -> tasks.submitTask(() -> callback.accept(response)));
+    }
   }
 }

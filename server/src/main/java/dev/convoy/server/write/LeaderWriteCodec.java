@@ -14,8 +14,8 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.model.proto.LeaderWriteResponse;
-import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.write.BulkItem;
+import dev.convoy.protocol.write.ForwardedWrite;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,15 +28,16 @@ final class LeaderWriteCodec {
   private LeaderWriteCodec() {}
 
   /** Every item must have passed the access check under {@code options}. */
-  static byte[] encodeRequest(ClusterState state, List<BulkItem> items, WriteOptions options) {
+  static byte[] encodeRequest(
+      ClusterState state, ForwardedWrite.Request forwarded, WriteOptions options) {
     LeaderWriteRequest.Builder request =
         LeaderWriteRequest.newBuilder()
-            .setLeaderUuid(Leadership.getLeaderUuid(state.cluster()))
-            .setEpoch(state.cluster().getEpoch())
+            .setLeaderUuid(forwarded.leaderUuid())
+            .setEpoch(forwarded.epoch())
             .setTimeoutMillis(options.timeout().toMillis())
             .setRefresh(options.refresh());
     Set<String> targets = new HashSet<>();
-    for (BulkItem item : items) {
+    for (BulkItem item : forwarded.items()) {
       WriteItem write = item.getWrite();
       LeaderWriteRequest.Item.Builder encoded =
           LeaderWriteRequest.Item.newBuilder()
@@ -63,7 +64,7 @@ final class LeaderWriteCodec {
     return parseMessage(LeaderWriteRequest.parser(), payload);
   }
 
-  static List<BulkItem> decodeItems(LeaderWriteRequest request) {
+  static ForwardedWrite.Request decodeRequest(LeaderWriteRequest request) {
     List<BulkItem> items = new ArrayList<>(request.getItemsCount());
     for (LeaderWriteRequest.Item item : request.getItemsList()) {
       var write =
@@ -77,7 +78,7 @@ final class LeaderWriteCodec {
               item.getSource().size());
       items.add(new BulkItem(item.getTarget(), write));
     }
-    return items;
+    return new ForwardedWrite.Request(request.getLeaderUuid(), request.getEpoch(), items);
   }
 
   static WriteOptions decodeOptions(LeaderWriteRequest request) {
@@ -118,8 +119,9 @@ final class LeaderWriteCodec {
     return response.build().toByteArray();
   }
 
-  /** Gives each of {@code items} its result, and returns their token. */
-  static CheckpointToken decodeResponse(byte[] payload, List<BulkItem> items) {
+  /** Leaves {@code sentItems} unchanged, because their client may already have an answer. */
+  static ForwardedWrite.Answered decodeResponse(byte[] payload, List<BulkItem> sentItems) {
+    List<BulkItem> items = BulkItem.copyWithoutResults(sentItems);
     LeaderWriteResponse response = parseMessage(LeaderWriteResponse.parser(), payload);
     for (int i = 0; i < items.size(); i++) {
       LeaderWriteResponse.Result result = response.getResults(i);
@@ -143,7 +145,7 @@ final class LeaderWriteCodec {
                       result.getVoterCount())
                   : null);
     }
-    return CheckpointToken.parse(response.getCheckpoint());
+    return new ForwardedWrite.Answered(items, CheckpointToken.parse(response.getCheckpoint()));
   }
 
   private static <T> T parseMessage(Parser<T> parser, byte[] payload) {

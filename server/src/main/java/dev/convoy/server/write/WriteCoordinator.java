@@ -34,7 +34,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -101,11 +100,11 @@ public final class WriteCoordinator implements Closeable {
         BulkWrite.findMissingTargets(metadata.getState(), items, options);
     var write = new RunningWrite(items, options, executor, createTargets(missingTargets));
     runningWrites.add(write);
-    write.runSerialized(write::checkProgress);
+    write.tasks.runSerialized(write::checkProgress);
     if (!write.preconditions.isEmpty()) {
       var _ =
           CompletableFuture.allOf(write.preconditions.values().toArray(CompletableFuture<?>[]::new))
-              .whenComplete((_, _) -> write.submitTask(write::checkProgress));
+              .whenComplete((_, _) -> write.tasks.submitTask(write::checkProgress));
     }
     return write.completion.whenComplete((_, _) -> runningWrites.remove(write));
   }
@@ -163,8 +162,8 @@ public final class WriteCoordinator implements Closeable {
     final CompletableFuture<CheckpointToken> completion = new CompletableFuture<>();
     final Map<String, CompletableFuture<?>> preconditions;
 
+    final RequestTasks tasks;
     private final List<BulkItem> items;
-    private final Executor executor;
     private final BulkWrite bulk;
     private final long startDeadlineNanos;
     private final AtomicBoolean isCheckQueued = new AtomicBoolean();
@@ -176,7 +175,7 @@ public final class WriteCoordinator implements Closeable {
         Executor executor,
         Map<String, CompletableFuture<?>> preconditions) {
       this.items = items;
-      this.executor = executor;
+      this.tasks = new RequestTasks(executor, completion);
       this.preconditions = preconditions;
       var request = new BulkWrite.Request(items, options, options.timeout(), maxStepBytes);
       bulk = new BulkWrite(this, sharedState, request, completion::complete);
@@ -219,35 +218,17 @@ public final class WriteCoordinator implements Closeable {
               .send(node, writes, timeout)
               .exceptionally(
                   failure -> Collections.nCopies(writes.size(), translateFailure(failure)))
-              .thenAccept(responses -> submitTask(() -> callback.accept(responses)));
+              .thenAccept(responses -> tasks.submitTask(() -> callback.accept(responses)));
     }
 
     @Override
     public void scheduleTask(Duration delay, Runnable task) {
-      var _ = timer.schedule(() -> submitTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      var _ = timer.schedule(() -> tasks.submitTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     void requestProgressCheck() {
       if (isCheckQueued.compareAndSet(false, true)) {
-        submitTask(this::checkProgress);
-      }
-    }
-
-    void submitTask(Runnable task) {
-      try {
-        executor.execute(() -> runSerialized(task));
-      } catch (RejectedExecutionException shutdown) {
-        completion.completeExceptionally(shutdown);
-      }
-    }
-
-    synchronized void runSerialized(Runnable task) {
-      try {
-        if (!completion.isDone()) {
-          task.run();
-        }
-      } catch (RuntimeException failure) {
-        completion.completeExceptionally(failure);
+        tasks.submitTask(this::checkProgress);
       }
     }
 

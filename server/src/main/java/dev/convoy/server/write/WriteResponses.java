@@ -91,6 +91,9 @@ final class WriteResponses {
     appendString(
         json.append("\"_index\":"),
         destination == null ? item.getTarget() : destination.indexName());
+    if (item.getForwardedTo() != null) {
+      appendString(json.append(",\"_forwarded_to\":"), item.getForwardedTo());
+    }
     json.append(",\"_id\":");
     switch (Objects.requireNonNull(item.getResult())) {
       case WriteResult.Failure(ConvoyException error) -> {

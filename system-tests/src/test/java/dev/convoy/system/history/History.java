@@ -47,7 +47,7 @@ public record History(
 
   /**
    * One attempt to create an event. An acknowledged write has no position if it was a retry that
-   * found its id already stored.
+   * found its id already stored. {@code region} is the leader if a follower forwarded the write.
    */
   public record Write(
       Event event,

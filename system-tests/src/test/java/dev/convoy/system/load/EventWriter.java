@@ -77,7 +77,16 @@ final class EventWriter {
       // A 409 asserts that the id is stored, which binds the cluster like an acknowledgement.
       Outcome outcome = status == 409 ? Outcome.ACKNOWLEDGED : Outcome.fromStatus(status);
       Position position = status == 201 ? parsePosition(item) : null;
-      history.writes().add(new Write(event, region, sentNanos, answeredNanos, outcome, position));
+      history
+          .writes()
+          .add(
+              new Write(
+                  event,
+                  parseAnsweringRegion(item, region),
+                  sentNanos,
+                  answeredNanos,
+                  outcome,
+                  position));
       if (position != null) {
         created.add(event);
       }
@@ -101,6 +110,13 @@ final class EventWriter {
     } catch (UncheckedIOException e) {
       return new RestClient.Response(e.getCause() instanceof ConnectException ? 421 : 504, "{}");
     }
+  }
+
+  /** Returns the region that ran a write which was sent to {@code receivingRegion}. */
+  static String parseAnsweringRegion(JsonNode result, String receivingRegion) {
+    return result.has("_forwarded_to")
+        ? result.required("_forwarded_to").asString()
+        : receivingRegion;
   }
 
   /** Parses the position in a bulk item or a search hit. */

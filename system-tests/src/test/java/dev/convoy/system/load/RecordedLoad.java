@@ -140,12 +140,6 @@ public final class RecordedLoad implements BeforeEachCallback, AfterEachCallback
     }
     cluster.waitUntilConverged("*");
     for (String region : cluster.listRegions()) {
-      // The history attributes an acknowledgement to the region that the write was sent to.
-      cluster
-          .getClient(region)
-          .put(
-              "/_cluster/settings",
-              Map.of("persistent", Map.of("cluster.follower_writes", "reject")));
       cluster.listNodes(region).forEach(node -> startClients(region, node, Set.of(activities)));
     }
     waitForWrites("home");

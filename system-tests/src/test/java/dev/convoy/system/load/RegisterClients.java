@@ -38,13 +38,13 @@ final class RegisterClients {
     boolean isDelete = action.equals("_doc") && random.nextBoolean();
     String value = isDelete ? ABSENT : "v" + nextValue.getAndIncrement();
     Map<String, ?> source = Map.of("value", value);
-    int status =
+    RestClient.Response response =
         EventWriter.sendOrTimeOut(
-                client,
-                isDelete ? "DELETE" : "POST",
-                "/%s/%s/%s".formatted(INDEX, action, id),
-                isDelete ? null : action.equals("_update") ? Map.of("doc", source) : source)
-            .status();
+            client,
+            isDelete ? "DELETE" : "POST",
+            "/%s/%s/%s".formatted(INDEX, action, id),
+            isDelete ? null : action.equals("_update") ? Map.of("doc", source) : source);
+    int status = response.status();
     Outcome outcome = Outcome.fromStatus(status);
     if (status == 404 || status == 409) {
       recordRead(node, id, Kind.CURRENT_READ, status == 404 ? ABSENT : PRESENT, sentNanos);
@@ -56,7 +56,7 @@ final class RegisterClients {
                   node, id, Kind.WRITE, value, sentNanos, System.nanoTime(), outcome));
     }
     if (outcome == Outcome.ACKNOWLEDGED) {
-      lastWritten = new Target(region, id);
+      lastWritten = new Target(EventWriter.parseAnsweringRegion(response.parseJson(), region), id);
     }
   }
 

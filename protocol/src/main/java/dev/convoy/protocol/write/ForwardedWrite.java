@@ -1,0 +1,287 @@
+package dev.convoy.protocol.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteErrors;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.ClusterSettings;
+import dev.convoy.protocol.controller.Following;
+import dev.convoy.protocol.controller.Leadership;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the items that a follower refused as read-only to its leader cluster, in consecutive parts
+ * and one part at a time, which keeps their order. Not thread-safe.
+ *
+ * <p>An item makes one hop and is never sent again once it may have arrived, because the leader
+ * could not recognize the repetition.
+ */
+public final class ForwardedWrite {
+  private static final int MAX_ITEMS_PER_PART = 10_000;
+
+  /** How long a former leader may take to say what became of a part. */
+  private static final Duration LAST_ANSWER_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Host host;
+  private final long maxPartBytes;
+  private final CheckpointToken.Builder token;
+  private final Consumer<CheckpointToken> completion;
+  private List<BulkItem> part = List.of();
+  private List<BulkItem> remainingItems;
+
+  /** The unanswered request, unless its leader was replaced. */
+  private @Nullable Attempt currentAttempt;
+
+  /** The follower's node. It runs the callbacks of one write one at a time. */
+  public interface Host {
+    ClusterState getState();
+
+    int drawRandomInt();
+
+    /** Delivers {@code request} at most once, and leaves its items unchanged. */
+    void sendToLeader(String address, Request request, Consumer<Response> callback);
+
+    /** Runs {@code items} in this cluster, without forwarding. */
+    void writeLocally(List<BulkItem> items, Consumer<Response> callback);
+
+    void scheduleTask(Duration delay, Runnable task);
+  }
+
+  /**
+   * Items for the cluster {@code leaderUuid}, which the sender knows as leader of {@code epoch}.
+   */
+  public record Request(String leaderUuid, long epoch, List<BulkItem> items) {
+    /** The sender may have heard of the receiver's promotion before the receiving node. */
+    public boolean isEpochKnown(ClusterState receiver) {
+      return receiver.cluster().getEpoch() >= epoch;
+    }
+
+    /**
+     * Call it before {@code receiver} runs the items, which it must not forward. Throws a 503 in
+     * another cluster than the named one, and fails the items in a former leader.
+     */
+    public void admitItems(ClusterInfo receiver) {
+      if (!receiver.getUuid().equals(leaderUuid)) {
+        throw new ConvoyException(
+            ErrorCode.NO_WRITABLE_LEADER,
+            "its address belongs to cluster UUID [%s], not [%s]"
+                .formatted(receiver.getUuid(), leaderUuid));
+      }
+      // A name that the catalog lacks must not become a local index of a former leader.
+      if (!Leadership.isLeader(receiver)) {
+        items.forEach(item -> item.fail(Following.createWriteError(receiver, item.getTarget())));
+      }
+    }
+  }
+
+  /** The outcome of a whole request. */
+  public sealed interface Response {}
+
+  /** {@code items} have their results, in the order of the request. */
+  public record Answered(List<BulkItem> items, CheckpointToken token) implements Response {}
+
+  /** The receiver refused the request or failed. */
+  public record Failed(ConvoyException error) implements Response {}
+
+  /** No answer arrived. */
+  public record Lost(String reason, boolean possiblyDelivered) implements Response {}
+
+  /**
+   * Creates the forwarding of {@code items}, a result of {@link #listForwardedItems}.
+   *
+   * @param completion gets a token that covers {@code localToken} and every result
+   */
+  public ForwardedWrite(
+      Host host,
+      List<BulkItem> items,
+      long maxPartBytes,
+      CheckpointToken localToken,
+      Consumer<CheckpointToken> completion) {
+    this.host = host;
+    this.remainingItems = items;
+    this.maxPartBytes = maxPartBytes;
+    this.completion = completion;
+    token = new CheckpointToken.Builder(localToken.epoch());
+    token.addToken(localToken);
+  }
+
+  public static boolean isEnabled(ClusterInfo cluster) {
+    return FeatureLevel.BRANCHES.isActive(cluster)
+        && ClusterSettings.areFollowerWritesForwarded(cluster);
+  }
+
+  /** Returns the items to forward, out of those that {@code cluster} has run itself. */
+  public static List<BulkItem> listForwardedItems(ClusterInfo cluster, List<BulkItem> items) {
+    List<BulkItem> refused = listReadOnlyItems(items);
+    return refused.isEmpty() || isEnabled(cluster) ? refused : List.of();
+  }
+
+  public void start() {
+    sendNextPart();
+  }
+
+  /**
+   * Call it for each new state. A dark leader answers nothing, so its replacement ends the wait.
+   */
+  public void checkProgress() {
+    Attempt attempt = currentAttempt;
+    if (attempt != null && attempt.request.epoch != host.getState().cluster().getEpoch()) {
+      currentAttempt = null;
+      host.scheduleTask(
+          LAST_ANSWER_TIMEOUT, () -> attempt.handleResponse(new Lost("it was replaced", true)));
+    }
+  }
+
+  /** These items passed the access check, and are known not to be stored. */
+  private static List<BulkItem> listReadOnlyItems(List<BulkItem> items) {
+    return items.stream().filter(item -> item.hasFailedWith(ErrorCode.FOLLOWER_READ_ONLY)).toList();
+  }
+
+  private void sendNextPart() {
+    if (remainingItems.isEmpty()) {
+      completion.accept(token.build(/* usesMarks= */ true));
+      return;
+    }
+    part = remainingItems.subList(0, measurePart());
+    remainingItems = remainingItems.subList(part.size(), remainingItems.size());
+    ClusterState state = host.getState();
+    ClusterInfo cluster = state.cluster();
+    List<String> addresses = listLeaderAddresses(state, part.getFirst().getTarget());
+    if (addresses.isEmpty()) {
+      failItems(createLeaderError("no address of it is known"), false);
+    } else {
+      part.forEach(item -> item.setForwardedTo(cluster.getLeader()));
+      sendRequest(
+          new Request(Leadership.getLeaderUuid(cluster), cluster.getEpoch(), part), addresses);
+    }
+  }
+
+  private void sendRequest(Request request, List<String> addresses) {
+    var attempt = new Attempt(request, addresses.subList(1, addresses.size()));
+    currentAttempt = attempt;
+    host.sendToLeader(addresses.getFirst(), request, attempt::handleResponse);
+    checkProgress();
+  }
+
+  /** A switchover ends with the former leader refusing the writes that waited there. */
+  private void writeRefusedItemsLocally() {
+    part = listReadOnlyItems(part);
+    if (part.isEmpty()) {
+      sendNextPart();
+      return;
+    }
+    part.forEach(BulkItem::clearResult);
+    host.writeLocally(part, response -> applyResponse(response, this::failRefusedItems));
+  }
+
+  private void failRefusedItems() {
+    ConvoyException error = createLeaderError("it no longer leads");
+    listReadOnlyItems(part).forEach(item -> item.fail(error));
+    sendNextPart();
+  }
+
+  private void applyResponse(Response response, Runnable onAnswer) {
+    switch (response) {
+      case Answered answer -> {
+        for (int i = 0; i < part.size(); i++) {
+          BulkItem answered = answer.items.get(i);
+          part.get(i).complete(requireNonNull(answered.getResult()), answered.getDestination());
+        }
+        token.addToken(answer.token);
+        onAnswer.run();
+      }
+      case Failed(ConvoyException error) when !error.isServerFailure() -> failItems(error, false);
+      case Failed(ConvoyException error) ->
+          failItems(
+              createLeaderError(error.getReason()), !error.hasCode(ErrorCode.NO_WRITABLE_LEADER));
+      case Lost lost -> failItems(createLeaderError(lost.reason), lost.possiblyDelivered);
+    }
+  }
+
+  /** Later parts are not sent, because they could overtake this one. */
+  private void failItems(ConvoyException error, boolean mayPartBeStored) {
+    ConvoyException partError = mayPartBeStored ? WriteErrors.createUnknownOutcome(error) : error;
+    part.forEach(item -> item.fail(partError));
+    remainingItems.forEach(item -> item.fail(error));
+    remainingItems = List.of();
+    sendNextPart();
+  }
+
+  /** A primary of {@code target} comes first, which spreads the load and can save a hop there. */
+  private List<String> listLeaderAddresses(ClusterState state, String target) {
+    String leader = state.cluster().getLeader();
+    List<String> addresses =
+        new ArrayList<>(
+            ClusterSettings.getRemoteSeeds(state.cluster()).getOrDefault(leader, List.of()));
+    Collections.rotate(addresses, host.drawRandomInt());
+    StreamInfo stream = state.streams().get(target);
+    IndexInfo index =
+        stream == null
+            ? state.indicesByName().get(target)
+            : state.indices().get(stream.getIndexUuidsList().getLast());
+    ShardPlacement shard =
+        index == null ? null : state.shards().get(new ShardId(index.getUuid(), 0));
+    if (shard != null && shard.getUpstream().getCluster().equals(leader)) {
+      addresses.remove(shard.getUpstream().getTransportAddress());
+      addresses.addFirst(shard.getUpstream().getTransportAddress());
+    }
+    return addresses;
+  }
+
+  private int measurePart() {
+    int maxCount = Math.min(remainingItems.size(), MAX_ITEMS_PER_PART);
+    long byteCount = 0;
+    for (int count = 0; count < maxCount; count++) {
+      byteCount += remainingItems.get(count).getWrite().sourceLength();
+      if (byteCount > maxPartBytes) {
+        return Math.max(1, count);
+      }
+    }
+    return maxCount;
+  }
+
+  public static ConvoyException createLeaderError(String cause) {
+    return new ConvoyException(
+        ErrorCode.NO_WRITABLE_LEADER,
+        "the leader cluster did not confirm the forwarded write: " + cause);
+  }
+
+  /** One request to one address. Only its first response counts. */
+  private final class Attempt {
+    final Request request;
+    private final List<String> otherAddresses;
+    private boolean hasResponse;
+
+    Attempt(Request request, List<String> otherAddresses) {
+      this.request = request;
+      this.otherAddresses = otherAddresses;
+    }
+
+    void handleResponse(Response response) {
+      if (hasResponse) {
+        return;
+      }
+      hasResponse = true;
+      currentAttempt = null;
+      if (response instanceof Lost lost && !lost.possiblyDelivered && !otherAddresses.isEmpty()) {
+        sendRequest(request, otherAddresses);
+      } else {
+        applyResponse(response, ForwardedWrite.this::writeRefusedItemsLocally);
+      }
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.convoy.protocol.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.write.ForwardedWrite.Answered;
+import dev.convoy.protocol.write.ForwardedWrite.Lost;
+import dev.convoy.protocol.write.ForwardedWrite.Request;
+import dev.convoy.protocol.write.ForwardedWrite.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** East forwards two items, one per part, to the two nodes of home. */
+class ForwardedWriteTest implements ForwardedWrite.Host {
+  private static final CheckpointToken TOKEN = new CheckpointToken(1, Map.of());
+  private static final WriteResult CREATED =
+      new WriteResult.Success(WriteResult.Outcome.CREATED, 1, 1, 0, 1);
+
+  private final ClusterInfo.Builder home =
+      ClusterInfo.newBuilder().setName("home").setUuid("first").setLeader("home");
+  private final ClusterInfo.Builder east =
+      ClusterInfo.newBuilder().setName("east").setEpoch(1).setLeader("home");
+  private final List<BulkItem> items = List.of(createItem(), createItem());
+  private final List<SentRequest> sentRequests = new ArrayList<>();
+  private final List<Runnable> tasks = new ArrayList<>();
+  private final List<CheckpointToken> completions = new ArrayList<>();
+  private final ForwardedWrite write = new ForwardedWrite(this, items, 1, TOKEN, completions::add);
+
+  private record SentRequest(String address, Request request, Consumer<Response> callback) {}
+
+  @BeforeEach
+  void startWrite() {
+    east.putSettings("cluster.remote.home.seeds", "home-0:9300,home-1:9300");
+    east.getLeadershipBuilder()
+        .addEpochsBuilder()
+        .setEpoch(1)
+        .setLeader("home")
+        .setLeaderUuid(home.getUuid());
+    write.start();
+  }
+
+  @Test
+  void undeliveredPartGoesToTheNextAddress() {
+    sentRequests.getLast().callback.accept(new Lost("connection refused", false));
+    answerLastRequest();
+    answerLastRequest();
+
+    assertThat(sentRequests.get(1).address).isNotEqualTo(sentRequests.getFirst().address);
+    assertThat(items).map(BulkItem::getResult).containsExactly(CREATED, CREATED);
+    assertThat(items).map(BulkItem::getForwardedTo).containsOnly("home");
+    assertThat(completions).hasSize(1);
+  }
+
+  @Test
+  void nothingIsSentAfterAPartThatMayHaveArrived() {
+    sentRequests.getLast().callback.accept(new Lost("connection reset", true));
+
+    assertThat(sentRequests).hasSize(1);
+    assertAllItemsUnconfirmed();
+  }
+
+  @Test
+  void rebuiltClusterAtTheAddressOfTheLeaderRefusesTheRequest() {
+    home.setUuid("second");
+
+    assertThatThrownBy(this::answerLastRequest).hasMessageContaining("[second], not [first]");
+  }
+
+  @Test
+  void successorWritesWhatTheFormerLeaderRefused() {
+    home.setLeader("east");
+
+    answerLastRequest();
+
+    assertThat(items.getFirst().getResult()).isEqualTo(CREATED);
+    assertThat(items.getFirst().getForwardedTo()).isNull();
+  }
+
+  @Test
+  void newEpochEndsTheWaitAndALateAnswerChangesNothing() {
+    east.setEpoch(2).setLeader("west");
+    write.checkProgress();
+    tasks.forEach(Runnable::run);
+
+    answerLastRequest();
+
+    assertAllItemsUnconfirmed();
+  }
+
+  @Override
+  public ClusterState getState() {
+    return ClusterState.EMPTY.apply(
+        MetadataDelta.newBuilder().setVersion(1).setCluster(east).build());
+  }
+
+  @Override
+  public int drawRandomInt() {
+    return 0;
+  }
+
+  @Override
+  public void sendToLeader(String address, Request request, Consumer<Response> callback) {
+    sentRequests.add(new SentRequest(address, request, callback));
+  }
+
+  @Override
+  public void writeLocally(List<BulkItem> written, Consumer<Response> callback) {
+    written.stream()
+        .filter(item -> item.getResult() == null)
+        .forEach(item -> item.complete(CREATED, null));
+    callback.accept(new Answered(written, TOKEN));
+  }
+
+  @Override
+  public void scheduleTask(Duration delay, Runnable task) {
+    tasks.add(task);
+  }
+
+  private void answerLastRequest() {
+    SentRequest sent = sentRequests.getLast();
+    var received =
+        new Request(sent.request.leaderUuid(), sent.request.epoch(), List.of(createItem()));
+    received.admitItems(home.build());
+    writeLocally(received.items(), sent.callback);
+  }
+
+  private void assertAllItemsUnconfirmed() {
+    assertThat(items).allMatch(item -> item.hasFailedWith(ErrorCode.NO_WRITABLE_LEADER));
+    assertThat(completions).hasSize(1);
+  }
+
+  private static BulkItem createItem() {
+    long condition = WriteItem.UNCONDITIONAL;
+    return new BulkItem(
+        "events",
+        new WriteItem(
+            WriteItem.Type.CREATE, null, condition, condition, new byte[] {'{', '}'}, 0, 2));
+  }
+}
