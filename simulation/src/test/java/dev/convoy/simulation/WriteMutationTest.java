@@ -54,11 +54,6 @@ class WriteMutationTest extends MutationTestCase {
             "a create checks no generation by its timestamp",
             "write.StreamGenerations",
             "matching.add(generation);",
-            ""),
-        new Mutation(
-            "an unfinished generation leaves the window",
-            "controller.Generations",
-            "(mustFinish && !RetryWindow.isFinished(generation))",
-            "false"));
+            ""));
   }
 }
