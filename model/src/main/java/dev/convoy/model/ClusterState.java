@@ -28,7 +28,8 @@ public record ClusterState(
     PSortedMap<String, StreamInfo> streams,
     PSortedMap<ShardId, ShardPlacement> shards,
     PSortedMap<String, Resource> resources,
-    PSortedMap<String, CatalogChange> changes) {
+    PSortedMap<String, CatalogChange> changes,
+    CatalogSize catalogSize) {
 
   public static final ClusterState EMPTY =
       new ClusterState(
@@ -40,7 +41,8 @@ public record ClusterState(
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
-          TreePMap.empty());
+          TreePMap.empty(),
+          CatalogSize.EMPTY);
 
   /** Applies removals, then insertions. The caller checks the delta's base version. */
   public ClusterState apply(MetadataDelta delta) {
@@ -57,11 +59,32 @@ public record ClusterState(
         byName = byName.minus(previous.getName());
       }
     }
+    CatalogSize size = catalogSize;
+    PSortedMap<Long, IndexInfo> newIndices = indices;
+    for (long uuid : delta.getRemovedIndicesList()) {
+      size = size.countIndex(newIndices.get(uuid), -1);
+      newIndices = newIndices.minus(uuid);
+    }
+    for (IndexInfo index : delta.getIndicesList()) {
+      size = size.countIndex(index, 1).countIndex(newIndices.get(index.getUuid()), -1);
+      newIndices = newIndices.plus(index.getUuid(), index);
+    }
+    PSortedMap<String, Resource> newResources = resources;
+    for (Resource removed : delta.getRemovedResourcesList()) {
+      String key = formatResourceKey(removed);
+      size = size.countResource(newResources.get(key), -1);
+      newResources = newResources.minus(key);
+    }
+    for (Resource resource : delta.getResourcesList()) {
+      String key = formatResourceKey(resource);
+      size = size.countResource(resource, 1).countResource(newResources.get(key), -1);
+      newResources = newResources.plus(key, resource);
+    }
     return new ClusterState(
         delta.getVersion(),
         delta.hasCluster() ? delta.getCluster() : cluster,
         update(nodes, delta.getRemovedNodesList(), delta.getNodesList(), NodeInfo::getName),
-        update(indices, delta.getRemovedIndicesList(), delta.getIndicesList(), IndexInfo::getUuid),
+        newIndices,
         update(
             byName,
             List.of(),
@@ -73,13 +96,10 @@ public record ClusterState(
             delta.getRemovedShardsList().stream().map(ShardId::fromKey).toList(),
             delta.getShardsList(),
             placement -> ShardId.fromKey(placement.getKey())),
+        newResources,
         update(
-            resources,
-            delta.getRemovedResourcesList().stream().map(ClusterState::formatResourceKey).toList(),
-            delta.getResourcesList(),
-            ClusterState::formatResourceKey),
-        update(
-            changes, delta.getRemovedChangesList(), delta.getChangesList(), CatalogChange::getKey));
+            changes, delta.getRemovedChangesList(), delta.getChangesList(), CatalogChange::getKey),
+        size);
   }
 
   /** Returns the delta that turns {@link #EMPTY} into this state. */

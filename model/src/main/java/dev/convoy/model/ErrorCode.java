@@ -43,6 +43,7 @@ public enum ErrorCode {
   CONTENT_TOO_LONG(413, "content_too_long_exception"),
   UNSUPPORTED_MEDIA_TYPE(415, "illegal_argument_exception"),
 
+  CATALOG_FULL(429, "catalog_full_exception"),
   DISK_FULL(429, "cluster_block_exception"),
   OVERLOADED(429, "rejected_execution_exception"),
   RECORD_FULL(429, "record_full_exception"),

@@ -30,6 +30,7 @@ public final class Controller {
   private final RunningClock clock = new RunningClock();
   private final Retention retention;
   private final ShardExpiry shardExpiry;
+  private CatalogBudget catalogBudget = CatalogBudget.UNLIMITED;
 
   /** Resumes from {@code state}. If that is empty, the first delta creates the cluster. */
   public Controller(
@@ -96,6 +97,11 @@ public final class Controller {
     transaction.setLeaseHeld(held);
   }
 
+  /** Sets the heap beyond which commands may not grow the catalog; see {@link CatalogBudget}. */
+  public void setCatalogLimit(long limitBytes) {
+    catalogBudget = new CatalogBudget(limitBytes);
+  }
+
   /** Takes the sizes that primaries measured, for lifecycle policies and load balancing. */
   public void recordSamples(Collection<ShardSample> samples, long nowMillis) {
     update(
@@ -141,6 +147,7 @@ public final class Controller {
   }
 
   private void dispatch(Command command, CommandResult.Builder result) {
+    ClusterState before = getState();
     switch (command.getKindCase()) {
       case BATCH -> command.getBatch().getCommandsList().forEach(part -> dispatch(part, result));
       case CHECK_RESOURCE_ABSENT ->
@@ -184,5 +191,6 @@ public final class Controller {
       case ACCEPT_LOSS -> TailSources.acceptLoss(transaction);
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");
     }
+    catalogBudget.checkGrowth(command, before, getState());
   }
 }

@@ -88,6 +88,8 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
     monitor.addGauge("convoy.cluster.state.version", () -> metadata.getState().version());
     monitor.addGauge(
         "convoy.cluster.epoch", () -> Epochs.getNumber(metadata.getState().cluster().getEpoch()));
+    monitor.addGauge(
+        "convoy.catalog.used.bytes", () -> metadata.getState().catalogSize().getTotalBytes());
     monitor.addGauge("convoy.cluster.nodes", () -> metadata.getState().nodes().size());
     monitor.addGauge(
         "convoy.cluster.live.nodes",

@@ -7,6 +7,7 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataEntry;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.server.runtime.HeapBudgets;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -166,6 +167,7 @@ final class CommitLoop {
       var controller =
           new Controller(
               context.clusterName(), context.history().getState(), this::mergeMappings, random);
+      controller.setCatalogLimit(HeapBudgets.ofMaxHeap().catalogBytes);
       LOGGER.info("leading the controllers in Raft term {}", context.raftTerm());
       onStart.accept(controller);
       Consumer<Controller> task = null;

@@ -29,7 +29,7 @@ final class StateHistory {
   private long retainedBytes;
 
   StateHistory() {
-    this(Math.min(128 << 20, HeapBudgets.ofMaxHeap().heapBytes / 50));
+    this(HeapBudgets.ofMaxHeap().stateHistoryBytes);
   }
 
   /** Retains the latest change, and earlier ones of up to {@code maxRetainedBytes} of heap. */

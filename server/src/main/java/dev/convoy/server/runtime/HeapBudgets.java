@@ -7,14 +7,14 @@ import java.util.List;
 
 /**
  * Divides one node's heap. The top-level shares add up to {@link #getTotalBytes}, which leaves room
- * for the cluster state and the garbage collector. Budgets within {@link #requests} overlap, but
- * none can take the whole of its parent, so each kind of request leaves some for the others.
+ * for the garbage collector. Budgets within {@link #requests} overlap, but none can take the whole
+ * of its parent, so each kind of request leaves some for the others.
  */
 public final class HeapBudgets {
   /** What a node needs whatever its heap. Small heaps take it from the share of the tails. */
   private static final long BASE_HEAP_BYTES = 192 << 20;
 
-  private static final int MAX_TOTAL_PERCENT = 91;
+  private static final int MAX_TOTAL_PERCENT = 87;
 
   public final long heapBytes;
 
@@ -26,6 +26,12 @@ public final class HeapBudgets {
 
   /** Above this, writes are refused and committed records stay encoded. */
   public final long tailLimitBytes;
+
+  /** The limit of the catalog. Its actual size counts toward the three limits of the tails. */
+  public final long catalogBytes;
+
+  /** The earlier cluster states from which a controller computes deltas. */
+  public final long stateHistoryBytes;
 
   /** The compression dictionaries of shards that take writes. Large ones count as tails too. */
   public final MemoryBudget dictionaries;
@@ -92,6 +98,8 @@ public final class HeapBudgets {
     tailFlushBytes = Math.max(10 * percent, (heapBytes - BASE_HEAP_BYTES) / 4);
     tailThrottleBytes = tailFlushBytes * 7 / 6;
     tailLimitBytes = tailFlushBytes * 4 / 3;
+    catalogBytes = tailFlushBytes / 2;
+    stateHistoryBytes = Math.min(128 << 20, 2 * percent);
     dictionaries =
         new MemoryBudget(
             "dictionaries", Math.max(tailFlushBytes / 2, Math.min(64 << 20, 16 * percent)));
@@ -104,18 +112,19 @@ public final class HeapBudgets {
 
     overflowResponses = new MemoryBudget("overflow_responses", percent);
     preparedWrites = new MemoryBudget("prepared_writes", 5 * percent);
-    requests = new MemoryBudget("requests", 28 * percent);
-    writes = requests.createChild("writes", 22 * percent);
+    long requestBytes = 20 * percent + Math.min(BASE_HEAP_BYTES / 3, 8 * percent);
+    requests = new MemoryBudget("requests", requestBytes);
+    writes = requests.createChild("writes", requestBytes * 11 / 14);
     writeBodies = writes.createChild("write_bodies", 12 * percent);
     writeItems = writes.createChild("write_items", 10 * percent);
     forwardedWrites = writes.createChild("forwarded_writes", 10 * percent);
 
-    reads = requests.createChild("reads", 24 * percent);
+    reads = requests.createChild("reads", requestBytes * 12 / 14);
     readBodies = reads.createChild("read_bodies", percent);
     parsedBodies = reads.createChild("parsed_bodies", 12 * percent);
     requestHeads = requests.createChild("request_heads", 3 * percent);
     searchContexts = reads.createChild("search_contexts", Math.min(256 << 20, 6 * percent));
-    searches = reads.createChild("searches", 22 * percent);
+    searches = reads.createChild("searches", requestBytes * 11 / 14);
     responses = reads.createChild("responses", 12 * percent);
     if (getTotalBytes() > MAX_TOTAL_PERCENT * percent) {
       throw new IllegalStateException(
@@ -134,6 +143,7 @@ public final class HeapBudgets {
 
   public long getTotalBytes() {
     return tailLimitBytes
+        + stateHistoryBytes
         + recordQueueBytes
         + segmentWriterBytes
         + loadedSegmentBytes
@@ -145,6 +155,7 @@ public final class HeapBudgets {
   }
 
   public void registerMetrics(MonitorRegistry monitor) {
+    monitor.addGauge("convoy.catalog.limit.bytes", () -> catalogBytes);
     for (MemoryBudget budget :
         List.of(
             dictionaries,

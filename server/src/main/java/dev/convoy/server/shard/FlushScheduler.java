@@ -13,7 +13,11 @@ final class FlushScheduler {
 
   void tick() {
     long nowNanos = System.nanoTime();
-    long tailBytes = 0;
+    // The catalog takes its heap from the share of the tails, but never all of it.
+    long tailBytes =
+        Math.min(
+            context.budgets.catalogBytes,
+            context.metadata.getState().catalogSize().getTotalBytes());
     List<HostedCopy> activeCopies =
         context.protocol.getReplication().listActiveShards().stream()
             .map(context.copies::get)

@@ -16,7 +16,7 @@ class HeapBudgetsTest {
   @Test
   void sharesLeaveRoomInEveryHeap() {
     for (long heapBytes = 64 << 20; heapBytes <= 128L << 30; heapBytes += 16 << 20) {
-      assertThat(new HeapBudgets(heapBytes).getTotalBytes()).isLessThan(heapBytes * 91 / 100);
+      assertThat(new HeapBudgets(heapBytes).getTotalBytes()).isLessThan(heapBytes * 87 / 100);
     }
   }
 

@@ -1,0 +1,56 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.CatalogSize;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.Resource;
+
+/**
+ * Refuses commands that grow the catalog past its share of the heap. Resources may take half of
+ * {@code limitBytes}, so templates alone never stop writes that need a new index or field.
+ *
+ * <p>Rollovers, changes of a credential and changes from another cluster are never refused, because
+ * availability, revocation and convergence depend on them.
+ */
+record CatalogBudget(long limitBytes) {
+  static final CatalogBudget UNLIMITED = new CatalogBudget(Long.MAX_VALUE);
+
+  /** Throws a 429 unless {@code command} may turn {@code before} into {@code after}. */
+  void checkGrowth(Command command, ClusterState before, ClusterState after) {
+    if (isRefusable(command, before)) {
+      CatalogSize oldSize = before.catalogSize();
+      CatalogSize newSize = after.catalogSize();
+      checkLimit(
+          "catalog_documents", oldSize.resourceBytes(), newSize.resourceBytes(), limitBytes / 2);
+      checkLimit("catalog", oldSize.getTotalBytes(), newSize.getTotalBytes(), limitBytes);
+    }
+  }
+
+  private static boolean isRefusable(Command command, ClusterState state) {
+    return switch (command.getKindCase()) {
+      case CREATE_INDEX,
+          CREATE_STREAM,
+          AUTO_CREATE,
+          PUT_MAPPING,
+          UPDATE_INDEX_SETTINGS,
+          UPDATE_ALIASES ->
+          true;
+      case PUT_RESOURCE ->
+          command.getPutResource().getKind() != Resource.Kind.CREDENTIAL
+              || state.findResource(Resource.Kind.CREDENTIAL, command.getPutResource().getName())
+                  == null;
+      default -> false;
+    };
+  }
+
+  private static void checkLimit(String name, long oldBytes, long newBytes, long maxBytes) {
+    if (newBytes > Math.max(oldBytes, maxBytes)) {
+      throw new ConvoyException(
+          ErrorCode.CATALOG_FULL,
+          "the [%s] budget holds %d of %d bytes and this request needs %d more; delete unused indices or templates, or give the nodes more heap"
+              .formatted(name, oldBytes, maxBytes, newBytes - oldBytes));
+    }
+  }
+}
