@@ -45,6 +45,9 @@ public interface ShardSnapshot extends RecordSnapshot {
    */
   long getRetiredBytes();
 
+  /** Returns the heap of the segments and readers that stay loaded while this snapshot is open. */
+  long getSegmentHeapBytes();
+
   /** A mapping as the history recorded it. */
   record LoggedMapping(long version, String json) {}
 

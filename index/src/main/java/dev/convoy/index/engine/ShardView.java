@@ -55,6 +55,7 @@ final class ShardView {
   private final ShardCapture capture;
   private final SeqNoSet deletions;
   private final long end;
+  private final long segmentHeapBytes;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile @Nullable IndexReader reader;
   private volatile @Nullable Object attachment;
@@ -80,6 +81,11 @@ final class ShardView {
     this.capture = capture;
     this.deletions = capture.deletions();
     this.end = end;
+    long heapBytes = LEAF_READER_BYTES * (leaves.size() + 1L);
+    for (Segment segment : capture.segments()) {
+      heapBytes += segment.estimateHeapBytes();
+    }
+    this.segmentHeapBytes = heapBytes;
   }
 
   /** Returns null if the last reference was released. */
@@ -315,6 +321,11 @@ final class ShardView {
     @Override
     public long getRetiredBytes() {
       return listTails().stream().mapToLong(Tail::getRetiredBytes).sum();
+    }
+
+    @Override
+    public long getSegmentHeapBytes() {
+      return segmentHeapBytes;
     }
 
     @Override

@@ -42,7 +42,10 @@ public final class SearchExecution {
     this.queue = new HitQueue(request.hits());
   }
 
-  /** Searches a shard of {@code index}. The snapshot must stay open until {@link #finish}. */
+  /**
+   * Searches a shard of {@code index}. The snapshot must stay open until {@link #releaseSnapshots}
+   * or {@link #finish}.
+   */
   public void searchShard(IndexInfo index, ShardSnapshot snapshot) {
     ShardLayout layout =
         ShardReadException.attributeFailure(
@@ -93,12 +96,22 @@ public final class SearchExecution {
     }
   }
 
+  /** Fetches the documents of the best hits so far. The caller may then close the snapshots. */
+  public void releaseSnapshots() {
+    if (!shards.isEmpty()) {
+      queue.retainDocuments(fetchDocuments());
+      shards.clear();
+    }
+  }
+
   /** Fetches the documents of the best hits. */
   public PartialResult finish() {
-    TopHits hits =
-        queue.fetchDocuments(
-            hit -> getShard(hit).snapshot, hit -> getShard(hit).plan.highlighter(), budget);
-    return new PartialResult(hits, matchCount, shardAggregations, fields);
+    return new PartialResult(fetchDocuments(), matchCount, shardAggregations, fields);
+  }
+
+  private TopHits fetchDocuments() {
+    return queue.fetchDocuments(
+        hit -> getShard(hit).snapshot, hit -> getShard(hit).plan.highlighter(), budget);
   }
 
   private SearchPlan compilePlan(Mapping mapping) {

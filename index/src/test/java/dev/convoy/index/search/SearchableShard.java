@@ -120,6 +120,9 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
       for (SearchableShard shard : shards) {
         snapshots.add(shard.engine.acquireSnapshot());
         execution.searchShard(shard.index, snapshots.getLast());
+        if (snapshots.size() % 2 == 1) {
+          execution.releaseSnapshots();
+        }
       }
       wire.truncate(0);
       execution.finish().writeTo(wire);

@@ -48,7 +48,15 @@ record GetRead(Collection<Key> keys) implements ShardRead<List<GetRead.Found>> {
   }
 
   @Override
-  public List<Found> execute(List<OpenShard> shards, SearchBudget budget) {
+  public List<Found> execute(ShardBatches shards, SearchBudget budget) {
+    List<Found> found = new ArrayList<>();
+    do {
+      found.addAll(findDocuments(shards.getBatch(), budget));
+    } while (shards.openNextBatch());
+    return found;
+  }
+
+  private List<Found> findDocuments(List<OpenShard> shards, SearchBudget budget) {
     Map<ShardId, ShardSnapshot> snapshots = new HashMap<>();
     shards.forEach(shard -> snapshots.put(shard.getSnapshot().getShardId(), shard.getSnapshot()));
     List<Found> found = new ArrayList<>();

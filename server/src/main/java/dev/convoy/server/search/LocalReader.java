@@ -5,6 +5,7 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs reads on this node's copies, after checking that each copy may answer. */
@@ -148,30 +150,45 @@ record LocalReader(
   }
 
   private <R> ReadOutcome<R> readSnapshots(NodeRequest<R> request, SearchBudget budget) {
-    List<OpenShard> opened = new ArrayList<>(request.targets().size());
-    List<ShardFailure> failures = new ArrayList<>();
-    ReadAdmission admission = metadata.createReadAdmission();
-    try {
-      for (ShardTarget target : request.targets()) {
-        ShardFailure failure = openShard(admission, target, request, budget, opened);
-        if (failure != null) {
-          failures.add(failure);
-        }
-      }
-      if (opened.isEmpty()) {
-        return ReadOutcome.ofFailures(failures);
-      }
-      Freshness freshness = Freshness.CURRENT;
-      for (OpenShard shard : opened) {
-        freshness = freshness.combine(shard.freshness());
-      }
-      return new ReadOutcome<>(
-          List.of(request.read().execute(opened, budget)), freshness, failures);
+    ClusterState initialState = metadata.getState();
+    Supplier<ShardBatches.Opener> openers =
+        () -> {
+          ReadAdmission admission = metadata.createReadAdmission();
+          return (target, batch) ->
+              request.requirements().pin() == null
+                      && isDeletedGeneration(target.shardId(), initialState, admission.state())
+                  ? null
+                  : openShard(admission, target, request, budget, batch);
+        };
+    ShardRead<R> read = request.read();
+    try (var batches =
+        new ShardBatches(
+            read.orderTargets(request.targets()), openers, executor.getMaxBatchBytes())) {
+      return batches.createOutcome(
+          batches.openNextBatch() ? List.of(read.execute(batches, budget)) : List.of());
     } catch (ShardReadException failure) {
+      // A trial that is aborted later would report the failure twice.
+      budget.abortTrial();
       return readRemainingShards(request, budget, failure);
-    } finally {
-      opened.forEach(shard -> shard.shared().release());
     }
+  }
+
+  /**
+   * Returns whether a stream lost this generation between two states, so that retention fails no
+   * long read. Around a failover, the documents of a removed index may have moved to another.
+   */
+  private static boolean isDeletedGeneration(
+      ShardId shardId, ClusterState before, ClusterState after) {
+    if (before.version() == after.version() || after.indices().containsKey(shardId.indexUuid())) {
+      return false;
+    }
+    IndexInfo index = before.indices().get(shardId.indexUuid());
+    return index != null
+        && after.streams().containsKey(index.getStream())
+        && before.cluster().getEpoch() == after.cluster().getEpoch()
+        && before.cluster().getLeader().equals(after.cluster().getLeader())
+        && before.cluster().getCatalog().getPendingIndexCount() == 0
+        && !index.getIncomplete();
   }
 
   /** Reports the unreadable copy and starts over without it, because shards share one result. */

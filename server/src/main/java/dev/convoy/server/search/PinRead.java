@@ -6,12 +6,13 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.transport.Action;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Pins the snapshots that it reads. A node's result lists its shards.
+ * Pins the snapshots that it reads, or none if it fails. A node's result lists its shards.
  *
  * @param catalogStalenessNanos the staleness of the catalog that listed the shards
  */
@@ -29,19 +30,28 @@ record PinRead(LocalReader node, Pin pin, long catalogStalenessNanos)
   }
 
   @Override
-  public PointInTime execute(List<OpenShard> shards, SearchBudget budget) {
+  public PointInTime execute(ShardBatches shards, SearchBudget budget) {
     var catalog = new Freshness(catalogStalenessNanos, false, false);
     Map<ShardId, String> nodesByShard = new LinkedHashMap<>();
-    node.pins()
-        .addShards(
-            pin,
-            shards.stream()
-                .map(
-                    shard ->
-                        new OpenShard(
-                            shard.index(), shard.shared(), shard.freshness().combine(catalog)))
-                .toList());
-    shards.forEach(shard -> nodesByShard.put(shard.getSnapshot().getShardId(), node.nodeName()));
+    Set<ShardId> addedShards = new HashSet<>();
+    try {
+      do {
+        for (OpenShard shard : shards.getBatch()) {
+          ShardId shardId = shard.getSnapshot().getShardId();
+          if (node.pins()
+              .addShard(
+                  pin,
+                  new OpenShard(
+                      shard.index(), shard.shared(), shard.freshness().combine(catalog)))) {
+            addedShards.add(shardId);
+          }
+          nodesByShard.put(shardId, node.nodeName());
+        }
+      } while (shards.openNextBatch());
+    } catch (RuntimeException failure) {
+      node.pins().release(pin.id(), addedShards::contains);
+      throw failure;
+    }
     return new PointInTime(pin.id(), nodesByShard);
   }
 

@@ -8,11 +8,9 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.Freshness;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 
@@ -27,21 +25,10 @@ final class PinnedSnapshots implements AutoCloseable {
     memory = new RetainedMemory(budget);
   }
 
-  /** Pins {@code shards}, or throws a 429 and pins none of them. */
-  void addShards(Pin pin, List<OpenShard> shards) {
+  /** Pins {@code shard}, or throws a 429. Returns false if {@code pin} already holds the shard. */
+  boolean addShard(Pin pin, OpenShard shard) {
     contexts.addIfAbsent(pin, PinnedShards::new);
-    PinnedShards pinned = contexts.renew(pin);
-    Set<ShardId> added = new HashSet<>();
-    try {
-      for (OpenShard shard : shards) {
-        if (pinned.addShard(shard, memory)) {
-          added.add(shard.getSnapshot().getShardId());
-        }
-      }
-    } catch (RuntimeException failure) {
-      release(pin.id(), added::contains);
-      throw failure;
-    }
+    return contexts.renew(pin).addShard(shard, memory);
   }
 
   /** Returns a shard that the caller must release, or throws a 404. */

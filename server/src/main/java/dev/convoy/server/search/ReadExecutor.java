@@ -113,6 +113,11 @@ final class ReadExecutor implements Executor, AutoCloseable {
     return budgets;
   }
 
+  /** Returns one search thread's part of the heap for open segments. */
+  long getMaxBatchBytes() {
+    return budgets.loadedSegmentBytes / pool.getParallelism();
+  }
+
   SearchBudget createBudget(long deadlineNanos, BooleanSupplier cancellation) {
     return new SearchBudget(resources, deadlineNanos, cancellation);
   }

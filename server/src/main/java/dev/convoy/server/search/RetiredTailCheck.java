@@ -1,7 +1,6 @@
 package dev.convoy.server.search;
 
 import dev.convoy.index.search.common.SearchBudget;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,12 +10,12 @@ import java.util.concurrent.TimeUnit;
 final class RetiredTailCheck implements Runnable {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private final List<OpenShard> shards;
+  private final ShardBatches shards;
   private final SearchBudget budget;
   private long lastCheckNanos = System.nanoTime();
   private long reservedBytes;
 
-  RetiredTailCheck(List<OpenShard> shards, SearchBudget budget) {
+  RetiredTailCheck(ShardBatches shards, SearchBudget budget) {
     this.shards = shards;
     this.budget = budget;
   }
@@ -26,7 +25,9 @@ final class RetiredTailCheck implements Runnable {
     if (System.nanoTime() - lastCheckNanos > INTERVAL_NANOS) {
       lastCheckNanos = System.nanoTime();
       long retiredBytes =
-          shards.stream().mapToLong(shard -> shard.getSnapshot().getRetiredBytes()).sum();
+          shards.getBatch().stream()
+              .mapToLong(shard -> shard.getSnapshot().getRetiredBytes())
+              .sum();
       budget.reserveBytes(retiredBytes - reservedBytes);
       reservedBytes = retiredBytes;
     }

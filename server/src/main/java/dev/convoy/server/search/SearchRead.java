@@ -31,11 +31,23 @@ record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
   }
 
   @Override
-  public PartialResult execute(List<OpenShard> shards, SearchBudget budget) {
+  public List<ShardTarget> orderTargets(List<ShardTarget> targets) {
+    return request.hits().favorsOldDocuments() ? targets.reversed() : targets;
+  }
+
+  @Override
+  public PartialResult execute(ShardBatches shards, SearchBudget budget) {
     try (SearchBudget checkedBudget = budget.createChild(new RetiredTailCheck(shards, budget))) {
       var execution = new SearchExecution(request, checkedBudget);
-      for (OpenShard shard : request.hits().favorsOldDocuments() ? shards.reversed() : shards) {
-        execution.searchShard(shard.index(), shard.getSnapshot());
+      while (true) {
+        for (OpenShard shard : shards.getBatch()) {
+          execution.searchShard(shard.index(), shard.getSnapshot());
+        }
+        if (shards.isLastBatch()) {
+          break;
+        }
+        execution.releaseSnapshots();
+        shards.openNextBatch();
       }
       PartialResult result = execution.finish();
       budget.adoptMemory(checkedBudget);

@@ -23,7 +23,13 @@ interface ShardRead<R> {
     return false;
   }
 
-  R execute(List<OpenShard> shards, SearchBudget budget);
+  /** Returns {@code targets}, which are newest first, in the order in which to read them. */
+  default List<ShardTarget> orderTargets(List<ShardTarget> targets) {
+    return targets;
+  }
+
+  /** Reads every batch of {@code shards}. The first one is open. */
+  R execute(ShardBatches shards, SearchBudget budget);
 
   void writeResult(R result, ByteWriter output);
 

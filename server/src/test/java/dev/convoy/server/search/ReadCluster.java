@@ -23,6 +23,7 @@ import dev.convoy.server.http.RequestContext;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
@@ -42,6 +43,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.util.IOUtils;
 import tools.jackson.databind.JsonNode;
@@ -64,6 +66,7 @@ final class ReadCluster implements AutoCloseable {
   RequestContext requestContext = RequestContext.DETACHED;
   volatile Runnable stateProcessing = () -> {};
   private final Path directory;
+  private final Supplier<HeapBudgets> budgetFactory;
   private final Map<String, Router> routers = new HashMap<>();
   private final Map<String, SearchModule> modules = new HashMap<>();
   private final Map<String, NettyTransport> transports = new HashMap<>();
@@ -113,6 +116,11 @@ final class ReadCluster implements AutoCloseable {
   }
 
   ReadCluster(Path directory) throws IOException {
+    this(directory, TestRuntime::createBudgets);
+  }
+
+  ReadCluster(Path directory, Supplier<HeapBudgets> budgetFactory) throws IOException {
+    this.budgetFactory = budgetFactory;
     this.directory = directory;
     for (String node : DATA_NODES) {
       startNode(node, node);
@@ -253,7 +261,7 @@ final class ReadCluster implements AutoCloseable {
             transport,
             metadata,
             shards,
-            TestRuntime.createBudgets(),
+            budgetFactory.get(),
             TestRuntime.createExecutors());
     module.registerRoutes(routers.computeIfAbsent(name, _ -> new Router()));
     modules.put(name, module);

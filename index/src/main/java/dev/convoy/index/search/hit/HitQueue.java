@@ -8,6 +8,7 @@ import dev.convoy.index.search.common.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -25,6 +26,9 @@ public final class HitQueue {
   private @Nullable Hit threshold;
   private long addedCount;
   private float maxScore = Float.NEGATIVE_INFINITY;
+
+  /** The reserved heap of fetched hits that have left the queue, which later hits reuse. */
+  private long evictedBytes;
 
   public HitQueue(HitRequest request) {
     this.request = request;
@@ -52,40 +56,52 @@ public final class HitQueue {
           return;
         }
         hits.remove(previous);
+        evictedBytes += estimateDocumentBytes(previous);
       }
       hitsByCollapseKey.put(getGroupKey(hit), hit);
     }
     hits.add(hit);
     addedCount++;
     if (hits.size() > request.getWindowSize()) {
-      hitsByCollapseKey.remove(getGroupKey(hits.removeLast()));
+      Hit evicted = hits.removeLast();
+      hitsByCollapseKey.remove(getGroupKey(evicted));
+      evictedBytes += estimateDocumentBytes(evicted);
     }
     if (hits.size() == request.getWindowSize()) {
       threshold = hits.last();
     }
   }
 
-  /** Returns the hits in order with their documents, which {@code snapshots} must hold. */
+  /**
+   * Returns the hits in order with their documents. {@code snapshots} must hold the missing ones.
+   */
   public TopHits fetchDocuments(
       Function<Hit, ShardSnapshot> snapshots,
       Function<Hit, Highlighter> highlighters,
       SearchBudget budget) {
-    if (hits.size() > 1) {
+    if (hits.size() > 1 && hits.first().document() == null) {
       prefetchDocuments(snapshots.apply(hits.first()));
     }
     List<Hit> fetched = new ArrayList<>(hits.size());
     for (Hit hit : hits) {
-      ShardSnapshot snapshot = snapshots.apply(hit);
-      StoredDocument stored =
-          ShardReadException.attributeFailure(
-              snapshot.getShardId(), () -> snapshot.readDocument(hit.seqNo()));
-      StoredDocument document = request.source().apply(stored);
-      byte[] highlight = highlighters.apply(hit).highlightSource(stored.source(), budget);
-      // Both are copied once more, into a response.
-      budget.reserveBytes(HIT_BYTES + 2L * (document.source().length + highlight.length));
-      fetched.add(hit.withDocument(document, highlight));
+      fetched.add(
+          hit.document() == null
+              ? fetchDocument(hit, snapshots.apply(hit), highlighters.apply(hit), budget)
+              : hit);
     }
     return new TopHits(fetched, maxScore);
+  }
+
+  /** Keeps the result of {@link #fetchDocuments}, so that these hits need no snapshot any more. */
+  public void retainDocuments(TopHits fetched) {
+    Iterator<Hit> queued = List.copyOf(hits).iterator();
+    for (Hit hit : fetched.hits()) {
+      if (queued.next().document() == null) {
+        hits.remove(hit);
+        hits.add(hit);
+        hitsByCollapseKey.replace(getGroupKey(hit), hit);
+      }
+    }
   }
 
   public void addAll(TopHits other) {
@@ -95,6 +111,29 @@ public final class HitQueue {
 
   public TopHits toTopHits() {
     return new TopHits(List.copyOf(hits), maxScore);
+  }
+
+  private Hit fetchDocument(
+      Hit hit, ShardSnapshot snapshot, Highlighter highlighter, SearchBudget budget) {
+    StoredDocument stored =
+        ShardReadException.attributeFailure(
+            snapshot.getShardId(), () -> snapshot.readDocument(hit.seqNo()));
+    Hit fetched =
+        hit.withDocument(
+            request.source().apply(stored), highlighter.highlightSource(stored.source(), budget));
+    long byteCount = estimateDocumentBytes(fetched);
+    long reusedBytes = Math.min(evictedBytes, byteCount);
+    evictedBytes -= reusedBytes;
+    budget.reserveBytes(byteCount - reusedBytes);
+    return fetched;
+  }
+
+  /** The source and the highlight are copied once more, into a response. */
+  private static long estimateDocumentBytes(Hit hit) {
+    StoredDocument document = hit.document();
+    return document == null
+        ? 0
+        : HIT_BYTES + 2L * (document.source().length + hit.highlight().length);
   }
 
   private static @Nullable Object getGroupKey(Hit hit) {
