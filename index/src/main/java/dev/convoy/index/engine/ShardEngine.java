@@ -50,7 +50,10 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private final EngineResources resources;
   private final MergeSelector mergeSelector;
   private final DictionaryAccount dictionaries;
-  private final Object mergeLock = new Object();
+
+  /** Visible so that a test can suspend a merge. */
+  final Object mergeLock = new Object();
+
   private final Object flushLock = new Object();
 
   /** Held to apply records and to change the segments, so the search view outlasts an apply. */
@@ -249,14 +252,23 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   @Override
   public void merge() throws IOException {
     if (directory.listSegments().size() >= MergeSelector.MIN_SOURCE_COUNT) {
-      runMerges(mergeSelector::selectMerge);
+      runMerges(
+          shard ->
+              mergeSelector.selectMerge(
+                  listCandidates(shard, Long.MAX_VALUE, shard.getFlushedDeletions())));
     }
   }
 
   @Override
   public void forceMerge(int maxSegmentCount) throws IOException {
     flush();
-    runMerges(segments -> mergeSelector.selectForcedMerge(segments, maxSegmentCount));
+    // Later segments and deletions are ignored, or continuous writes would never let it finish.
+    long end = getFlushedEnd();
+    SeqNoSet deletions = readShard(LoadedShard::getFlushedDeletions);
+    runMerges(
+        shard ->
+            mergeSelector.selectForcedMerge(
+                listCandidates(shard, end, deletions), maxSegmentCount));
   }
 
   @Override
@@ -495,12 +507,12 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
   }
 
-  private void runMerges(
-      Function<List<MergeSelector.Candidate>, MergeSelector.@Nullable Range> selector)
+  private void runMerges(Function<LoadedShard, MergeSelector.@Nullable Range> selector)
       throws IOException {
     synchronized (mergeLock) {
       while (true) {
-        Merge merge = this.<@Nullable Merge>readShard(shard -> startMerge(shard, selector));
+        Merge merge =
+            this.<@Nullable Merge>readShard(shard -> startMerge(shard, selector.apply(shard)));
         if (merge == null) {
           return;
         }
@@ -515,23 +527,26 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
   }
 
+  /** Describes the segments that start below {@code end}. */
+  private static List<MergeSelector.Candidate> listCandidates(
+      LoadedShard shard, long end, SeqNoSet deletions) {
+    return shard.getSegments().stream()
+        .takeWhile(segment -> segment.getName().firstSeqNo() < end)
+        .map(segment -> MergeSelector.Candidate.of(segment, deletions))
+        .toList();
+  }
+
   private static @Nullable Merge startMerge(
-      LoadedShard shard,
-      Function<List<MergeSelector.Candidate>, MergeSelector.@Nullable Range> selector) {
-    // Purging a document whose deletion is not durable would lose it in a crash.
-    SeqNoSet deletions = shard.getFlushedDeletions();
-    List<MergeSelector.Candidate> candidates =
-        shard.getSegments().stream()
-            .map(segment -> MergeSelector.Candidate.of(segment, deletions))
-            .toList();
-    MergeSelector.Range range = selector.apply(candidates);
+      LoadedShard shard, MergeSelector.@Nullable Range range) {
     if (range == null) {
       return null;
     }
-    boolean hasDeletions =
-        candidates.subList(range.from(), range.to()).stream()
-            .anyMatch(MergeSelector.Candidate::hasDeletions);
+    // Purging a document whose deletion is not durable would lose it in a crash.
+    SeqNoSet deletions = shard.getFlushedDeletions();
     List<Segment> sources = shard.getSegments().subList(range.from(), range.to());
+    boolean hasDeletions =
+        sources.stream()
+            .anyMatch(segment -> MergeSelector.Candidate.of(segment, deletions).hasDeletions());
     sources.forEach(Segment::retain);
     return new Merge(
         sources,

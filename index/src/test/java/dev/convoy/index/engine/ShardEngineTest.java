@@ -14,6 +14,7 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteItem;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -55,6 +57,35 @@ class ShardEngineTest {
       assertThat(engine.getStatistics().segmentCount()).isOne();
       assertThat(engine.getStatistics().deletedCount()).isZero();
       log.appendOperations(100);
+      assertMatchesModel(engine, log);
+    }
+  }
+
+  @Test
+  void forcedMergeIgnoresWritesThatFollowItsStart() throws Exception {
+    try (var log = new RandomLog(directory, 2)) {
+      ShardEngine engine = log.getPrimary();
+      log.appendOperations(200);
+      engine.forceMerge(1);
+      var merge =
+          new FutureTask<>(
+              () -> {
+                engine.forceMerge(1);
+                return engine.getStatistics();
+              });
+      synchronized (engine.mergeLock) {
+        long threadId = Thread.ofPlatform().start(merge).threadId();
+        while (!engine
+            .mergeLock
+            .toString()
+            .equals(ManagementFactory.getThreadMXBean().getThreadInfo(threadId).getLockName())) {
+          Thread.sleep(1);
+        }
+        log.appendOperations(200);
+        engine.flush();
+      }
+      assertThat(merge.get().segmentCount()).isEqualTo(2);
+      assertThat(merge.get().deletedCount()).isPositive();
       assertMatchesModel(engine, log);
     }
   }

@@ -62,7 +62,10 @@ record PostingsWriter(FieldSources field, SegmentOutput output, ByteWriter metad
     for (int source = sources.size() - 1; source >= 0; source--) {
       InvertedIndex terms = sources.get(source);
       firstId -= terms.getStatistics().termCount();
-      terms.visitTokens(field.documentMaps().get(source), visitorByFirstId.apply(firstId));
+      int[] documentMap = field.documentMaps().get(source);
+      if (Arrays.stream(documentMap).anyMatch(document -> document >= 0)) {
+        terms.visitTokens(documentMap, visitorByFirstId.apply(firstId));
+      }
     }
   }
 
