@@ -60,6 +60,7 @@ final class SearchScheduler implements Executor {
     final Runnable work;
     final BooleanSupplier isExpired;
     volatile int level;
+    volatile boolean overfillsLevel;
     long startNanos;
 
     /** Confined to the task's thread. */
@@ -115,7 +116,7 @@ final class SearchScheduler implements Executor {
   /** Ends the calling thread's work if it is preemptible and overfills its level. */
   void checkPreemption() {
     Task task = CURRENT_TASK.get();
-    if (task != null && task.level > 0 && task.isPreemptible && overfillsLevel(task)) {
+    if (task != null && task.isPreemptible && task.overfillsLevel) {
       throw new PreemptedException();
     }
   }
@@ -147,10 +148,6 @@ final class SearchScheduler implements Executor {
     } finally {
       task.isPreemptible = false;
     }
-  }
-
-  private synchronized boolean overfillsLevel(Task task) {
-    return levels.get(task.level).running.indexOf(task) >= levelCapacity;
   }
 
   private void submitTask(Task task) {
@@ -223,6 +220,12 @@ final class SearchScheduler implements Executor {
         level.running.add(task);
         runningCount++;
         started.add(task);
+      }
+      for (int index = 0; index < level.running.size(); index++) {
+        Task task = level.running.get(index);
+        if (task.overfillsLevel != (index >= levelCapacity)) {
+          task.overfillsLevel = index >= levelCapacity;
+        }
       }
       if (!isTimerSet && !level.waiting.isEmpty()) {
         isTimerSet = true;

@@ -26,14 +26,20 @@ class SearchIsolationBenchmark {
   private static final int SAMPLE_COUNT = 2_000;
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final String HEAVY_SEARCH =
-      IntStream.range(0, 5)
+      IntStream.range(0, 50)
           .mapToObj("'a%d':{'percentiles':{'field':'weight'}}"::formatted)
           .collect(Collectors.joining(",", "{'size':0,'timeout':'100s','aggs':{", "}}"));
 
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(
-          1, 1, "-Xmx3g", "-XX:-UseSerialGC", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=4");
+          1,
+          1,
+          "-Xmx3g",
+          "-XX:-UseSerialGC",
+          "-XX:+UseG1GC",
+          "-XX:ActiveProcessorCount=4",
+          "-XX:TieredStopAtLevel=4");
 
   private final Random random = new Random(1);
   private RestClient client;

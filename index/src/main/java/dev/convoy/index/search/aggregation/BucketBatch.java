@@ -48,6 +48,10 @@ final class BucketBatch {
         repeatedStates[child] = new Aggregation.State[batchDocs.length];
         Arrays.fill(repeatedStates[child], bucket.getChild(child));
       }
+      if (child > 0 && batchCount == ColumnValues.BATCH_SIZE) {
+        // With hundreds of aggregations, a whole batch would delay a preemption for too long.
+        budget.checkDeadline();
+      }
       children[child].collect(batchDocs, repeatedStates[child], batchCount);
     }
   }

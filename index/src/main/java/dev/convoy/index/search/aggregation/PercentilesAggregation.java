@@ -11,7 +11,9 @@ import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.internal.hppc.LongObjectHashMap;
+import org.apache.lucene.internal.hppc.LongIntHashMap;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.LongsRef;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -66,9 +68,16 @@ final class PercentilesAggregation implements Aggregation {
   }
 
   private final class Distribution implements State {
-    /** One-element counters by the bits of a double, truncated toward zero. */
-    private LongObjectHashMap<long[]> counts = new LongObjectHashMap<>();
+    /**
+     * Positions in {@link #keys} and {@link #counts}. An object per value would make each garbage
+     * collection during a large search pause all requests for tens of milliseconds.
+     */
+    private final LongIntHashMap indicesByKey = new LongIntHashMap();
 
+    /** The bits of each distinct double, truncated toward zero. */
+    private long[] keys = LongsRef.EMPTY_LONGS;
+
+    private long[] counts = LongsRef.EMPTY_LONGS;
     private int droppedBitCount;
     private long totalCount;
     private int reservedValueCount;
@@ -76,39 +85,47 @@ final class PercentilesAggregation implements Aggregation {
     void addValue(long bits, long count, SearchBudget budget) {
       totalCount += count;
       incrementCount(bits, count);
-      if (counts.size() > reservedValueCount) {
+      if (indicesByKey.size() > reservedValueCount) {
         reservedValueCount++;
         budget.reserveBytes(BYTES_PER_VALUE);
       }
-      while (counts.size() > CAPACITY) {
+      while (indicesByKey.size() > CAPACITY) {
         reducePrecision(droppedBitCount + 1);
       }
     }
 
     private void incrementCount(long bits, long count) {
       long key = bits & (-1L << droppedBitCount);
-      long[] counter = counts.get(key);
-      if (counter == null) {
-        counts.put(key, new long[] {count});
+      int slot = indicesByKey.indexOf(key);
+      if (indicesByKey.indexExists(slot)) {
+        counts[indicesByKey.indexGet(slot)] += count;
       } else {
-        counter[0] += count;
+        int index = indicesByKey.size();
+        indicesByKey.indexInsert(slot, key, index);
+        keys = ArrayUtil.grow(keys, index + 1);
+        counts = ArrayUtil.grow(counts, index + 1);
+        keys[index] = key;
+        counts[index] = count;
       }
     }
 
+    /** Compacts the arrays in place, which moves no entry to a higher index. */
     private void reducePrecision(int newDroppedBitCount) {
-      LongObjectHashMap<long[]> previous = counts;
-      counts = new LongObjectHashMap<>(previous.size());
+      int previousSize = indicesByKey.size();
+      indicesByKey.clear();
       droppedBitCount = newDroppedBitCount;
-      previous.forEach(entry -> incrementCount(entry.key, entry.value[0]));
+      for (int index = 0; index < previousSize; index++) {
+        incrementCount(keys[index], counts[index]);
+      }
     }
 
     @Override
     public void writeTo(ByteWriter output, ShardContext shard) {
       output.writeVarLong(droppedBitCount);
-      output.writeVarLong(counts.size());
-      for (var entry : counts) {
-        output.writeLong(entry.key);
-        output.writeVarLong(entry.value[0]);
+      output.writeVarLong(indicesByKey.size());
+      for (int index = 0; index < indicesByKey.size(); index++) {
+        output.writeLong(keys[index]);
+        output.writeVarLong(counts[index]);
       }
     }
 
@@ -145,7 +162,7 @@ final class PercentilesAggregation implements Aggregation {
     /** Percentile p is the value with zero-based rank {@code floor(p / 100 * totalCount)}. */
     private double[] computePercentiles() {
       double[] values =
-          Arrays.stream(counts.keys().toArray())
+          Arrays.stream(keys, 0, indicesByKey.size())
               .mapToDouble(Double::longBitsToDouble)
               .sorted()
               .toArray();
@@ -155,7 +172,8 @@ final class PercentilesAggregation implements Aggregation {
       for (int i = 0; i < percents.length; i++) {
         long rank = (long) (percents[i] / 100 * totalCount);
         while (cumulativeCount <= rank && valueIndex + 1 < values.length) {
-          cumulativeCount += counts.get(Double.doubleToLongBits(values[++valueIndex]))[0];
+          cumulativeCount +=
+              counts[indicesByKey.get(Double.doubleToLongBits(values[++valueIndex]))];
         }
         results[i] = valueIndex < 0 ? Double.NaN : values[valueIndex];
       }
