@@ -76,7 +76,7 @@ public final class MemoryBudget {
   }
 
   /** Returns whether this budget or an ancestor refused a request after {@code startNanos}. */
-  boolean hasRefusedSince(long startNanos) {
+  public boolean hasRefusedSince(long startNanos) {
     Long refusalNanos = lastRefusalNanos;
     return (refusalNanos != null && refusalNanos - startNanos > 0)
         || (parent != null && parent.hasRefusedSince(startNanos));

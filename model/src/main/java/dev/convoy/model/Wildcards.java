@@ -1,15 +1,23 @@
 package dev.convoy.model;
 
+import java.util.function.Predicate;
+
 /** Name patterns in which {@code *} stands for any text. */
 public final class Wildcards {
   private Wildcards() {}
 
-  /** Matches each literal part at its first occurrence, so no pattern causes backtracking. */
   public static boolean matches(String pattern, String name) {
+    return compilePattern(pattern).test(name);
+  }
+
+  /** Like {@link #matches}, for many names. */
+  public static Predicate<String> compilePattern(String pattern) {
     String[] literals = pattern.split("\\*", -1);
-    if (literals.length == 1) {
-      return pattern.equals(name);
-    }
+    return literals.length == 1 ? pattern::equals : name -> matchesLiterals(literals, name);
+  }
+
+  /** Matches each literal part at its first occurrence, so no pattern causes backtracking. */
+  private static boolean matchesLiterals(String[] literals, String name) {
     if (!name.startsWith(literals[0])) {
       return false;
     }

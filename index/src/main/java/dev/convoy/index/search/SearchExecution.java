@@ -31,6 +31,7 @@ public final class SearchExecution {
   private final List<byte[]> shardAggregations = new ArrayList<>();
   private final FieldDefinitions fields = new FieldDefinitions();
   private long matchCount;
+  private long aggregationBytes;
 
   private record ShardName(String indexName, int shard) {}
 
@@ -92,8 +93,14 @@ public final class SearchExecution {
     if (aggregations != null) {
       budget.reserveBytes(aggregations.length);
       shardAggregations.add(aggregations);
+      aggregationBytes += aggregations.length;
       fields.addAll(plan.lookup().getAggregatedFields());
     }
+  }
+
+  /** Returns the size of the aggregation results of the shards so far. */
+  public long getAggregationBytes() {
+    return aggregationBytes;
   }
 
   /** Fetches the documents of the best hits so far. The caller may then close the snapshots. */

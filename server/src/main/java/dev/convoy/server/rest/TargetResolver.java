@@ -168,9 +168,10 @@ public final class TargetResolver {
       return value == null ? List.of() : List.of(value);
     }
     String prefix = pattern.substring(0, starIndex);
+    Predicate<String> matcher = Wildcards.compilePattern(pattern);
     return valuesByName.tailMap(prefix).entrySet().stream()
         .takeWhile(entry -> entry.getKey().startsWith(prefix))
-        .filter(entry -> Wildcards.matches(pattern, entry.getKey()))
+        .filter(entry -> matcher.test(entry.getKey()))
         .map(Map.Entry::getValue)
         .toList();
   }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -55,12 +57,24 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
             System.nanoTime() + Long.MAX_VALUE / 2, request.context()::isCancelled);
 
     List<CompletableFuture<RestResponse>> responses = new ArrayList<>();
+    var finishedCount = new AtomicInteger();
+    var responseBytes = new AtomicLong();
     for (Item item : items) {
       CompletableFuture<?> predecessor =
           responses.size() < concurrency
               ? CompletableFuture.completedFuture(item)
               : responses.get(responses.size() - concurrency);
-      responses.add(predecessor.thenComposeAsync(_ -> runItem(request, item, budget), executor));
+      responses.add(
+          predecessor
+              .thenComposeAsync(_ -> runItem(request, item, budget), executor)
+              .thenApply(
+                  response -> {
+                    budget.checkProjection(
+                        responseBytes.addAndGet(estimateHeapBytes(response)),
+                        finishedCount.incrementAndGet(),
+                        items.size());
+                    return response;
+                  }));
     }
     return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
         .thenApply(
@@ -78,9 +92,14 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
         .exceptionally(RestResponse::ofError)
         .thenApply(
             response -> {
-              budget.reserveBytes((long) response.buffer().length + response.length());
+              budget.reserveBytes(estimateHeapBytes(response));
               return response;
             });
+  }
+
+  /** An item's response is copied once more, into the whole response. */
+  private static long estimateHeapBytes(RestResponse response) {
+    return (long) response.buffer().length + response.length();
   }
 
   private static RestResponse renderResponses(RestRequest request, List<RestResponse> responses) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -56,16 +57,27 @@ final class ReadExecutor implements Executor, AutoCloseable {
     scheduler =
         new SearchScheduler(
             NodeExecutors.CORE_COUNT,
-            pool,
+            this::startThread,
             task -> {
               var _ =
                   timer.schedule(task, SearchScheduler.FIRST_QUANTUM_NANOS, TimeUnit.NANOSECONDS);
             },
             System::nanoTime);
     executors.registerQueue("search-levels", scheduler::countWaitingTasks);
+    // Waiters may overfill a level, for which the scheduler has one spare thread per core.
+    var memoryWaiters =
+        new SearchMemoryWaiters(
+            budgets.searches.getLimitBytes(),
+            NodeExecutors.CORE_COUNT,
+            scheduler::isSchedulerThread,
+            System::nanoTime);
+    executors.registerQueue("search-memory", memoryWaiters::countWaiters);
     resources =
         new SearchResources(
-            budgets.searches, new CountCache(budgets.searchCacheBytes), scheduler::checkPreemption);
+            budgets.searches,
+            new CountCache(budgets.searchCacheBytes),
+            scheduler::checkPreemption,
+            memoryWaiters);
   }
 
   /** Two token buckets of an I/O thread, each as the time at which it is no longer empty. */
@@ -150,6 +162,9 @@ final class ReadExecutor implements Executor, AutoCloseable {
   }
 
   private <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> read, Executor executor) {
+    if (pool.isShutdown()) {
+      throw createStoppingError();
+    }
     if (!permits.tryAcquire()) {
       throw ConvoyException.overloaded(
           "this node already has [" + MAX_ACTIVE_READS + "] reads in progress");
@@ -157,6 +172,19 @@ final class ReadExecutor implements Executor, AutoCloseable {
     return CompletableFuture.completedFuture(read)
         .thenComposeAsync(Supplier::get, executor)
         .whenComplete((_, _) -> permits.release());
+  }
+
+  private void startThread(Runnable task) {
+    try {
+      pool.execute(task);
+    } catch (RejectedExecutionException shutdown) {
+      throw createStoppingError();
+    }
+  }
+
+  /** The coordinator then tries another copy. */
+  private static ConvoyException createStoppingError() {
+    return ConvoyException.shardUnavailable("the node is stopping");
   }
 
   /** Runs the next step of a read that was admitted. */

@@ -39,9 +39,12 @@ record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
   public PartialResult execute(ShardBatches shards, SearchBudget budget) {
     try (SearchBudget checkedBudget = budget.createChild(new RetiredTailCheck(shards, budget))) {
       var execution = new SearchExecution(request, checkedBudget);
+      int searchedCount = 0;
       while (true) {
         for (OpenShard shard : shards.getBatch()) {
           execution.searchShard(shard.index(), shard.getSnapshot());
+          budget.checkProjection(
+              execution.getAggregationBytes(), ++searchedCount, shards.getTargetCount());
         }
         if (shards.isLastBatch()) {
           break;

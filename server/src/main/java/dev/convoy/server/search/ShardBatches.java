@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardBatches implements AutoCloseable {
   private final Iterator<ShardTarget> targets;
   private final Supplier<Opener> openers;
+  private final int targetCount;
   private final long maxBatchBytes;
   private final List<OpenShard> batch = new ArrayList<>();
   private final List<ShardFailure> failures = new ArrayList<>();
@@ -36,6 +37,7 @@ final class ShardBatches implements AutoCloseable {
    */
   ShardBatches(List<ShardTarget> targets, Supplier<Opener> openers, long maxBatchBytes) {
     this.targets = targets.iterator();
+    this.targetCount = targets.size();
     this.openers = openers;
     this.maxBatchBytes = maxBatchBytes;
   }
@@ -43,6 +45,10 @@ final class ShardBatches implements AutoCloseable {
   /** Returns the open shards. The list is valid until {@link #openNextBatch}. */
   List<OpenShard> getBatch() {
     return batch;
+  }
+
+  int getTargetCount() {
+    return targetCount;
   }
 
   boolean isLastBatch() {

@@ -185,6 +185,10 @@ final class ReadCluster implements AutoCloseable {
     return modules.get(node).warmUp(routers.get(node));
   }
 
+  void stopSearchModule(String node) {
+    modules.get(node).close();
+  }
+
   NettyTransport getTransport(String node) {
     return transports.get(node);
   }

@@ -94,6 +94,13 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   }
 
   @Test
+  void stoppingNodeFailsReadsWithARetryableError() {
+    cluster.stopSearchModule("b");
+    assertThat(cluster.sendRequest("b", "GET /events/_doc/first", "").status()).isEqualTo(503);
+    assertThat(searchStream("").listHitIds()).containsExactly("first");
+  }
+
+  @Test
   void unavailableShardFailsSearchUnlessPartialResultsAreAllowed() throws IOException {
     cluster.rollOver(2);
     cluster.metadata.setPrimary(2, 2, "c");

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class OverloadSoakTest {
   private static final Duration DURATION = Duration.ofSeconds(Long.getLong("soak.seconds", 30));
+  private static final Duration REFUSAL_TARGET = Duration.ofSeconds(1);
   private static final long SEED = Long.getLong("soak.seed", 1);
   private static final int CLIENT_COUNT = Integer.getInteger("soak.clients", 12);
   private static final Pattern KINDS = Pattern.compile(System.getProperty("soak.kinds", ""));
@@ -164,6 +165,11 @@ class OverloadSoakTest {
     }
   }
 
+  private static String extractReason(Outcome outcome) {
+    int start = outcome.responseStart().indexOf("\"reason\"");
+    return start < 0 ? "" : outcome.responseStart().substring(start).replaceAll("\\s+", " ");
+  }
+
   private void printSummary() {
     Map<String, List<Long>> millisByOutcome = new TreeMap<>();
     Map<String, String> examples = new HashMap<>();
@@ -174,10 +180,17 @@ class OverloadSoakTest {
         millisByOutcome
             .computeIfAbsent(key, _ -> new ArrayList<>())
             .add(outcome.latency().toMillis());
-        int reasonStart = outcome.responseStart().indexOf("\"reason\"");
-        if (reasonStart >= 0) {
-          examples.put(key, outcome.responseStart().substring(reasonStart).replaceAll("\\s+", " "));
+        if (!extractReason(outcome).isEmpty()) {
+          examples.put(key, extractReason(outcome));
         }
+      }
+    }
+    for (Exchange exchange : exchanges) {
+      Outcome outcome = exchange.outcome;
+      if (outcome.status() == 429 && outcome.latency().compareTo(REFUSAL_TARGET) > 0) {
+        System.out.printf(
+            "soak: late refusal %-22s %5d ms %.160s%n",
+            exchange.kind, outcome.latency().toMillis(), extractReason(outcome));
       }
     }
     millisByOutcome.forEach(

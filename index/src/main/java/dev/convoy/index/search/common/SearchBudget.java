@@ -3,6 +3,8 @@ package dev.convoy.index.search.common;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.MemoryAccount;
+import dev.convoy.model.MemoryBudget;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,15 @@ public final class SearchBudget implements AutoCloseable {
   private static final long MIN_STEP_BYTES = 16 << 10;
   private static final long MAX_STEP_BYTES = 256 << 10;
 
+  /** Less says too little about the rest of a request. */
+  private static final long MIN_PROJECTION_SAMPLE_BYTES = 256 << 10;
+
+  /** The node counts as short of heap for this long after a refusal. */
+  private static final long SHORTAGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final SearchResources resources;
+  private final @Nullable SearchBudget parent;
+  private final long startNanos;
   private final MemoryAccount memory;
   private final BooleanSupplier cancellation;
   private final long deadlineNanos;
@@ -33,7 +43,17 @@ public final class SearchBudget implements AutoCloseable {
 
   /** {@code cancellation} returns whether the result is no longer needed. */
   public SearchBudget(SearchResources resources, long deadlineNanos, BooleanSupplier cancellation) {
+    this(resources, null, deadlineNanos, cancellation);
+  }
+
+  private SearchBudget(
+      SearchResources resources,
+      @Nullable SearchBudget parent,
+      long deadlineNanos,
+      BooleanSupplier cancellation) {
     this.resources = resources;
+    this.parent = parent;
+    this.startNanos = parent == null ? System.nanoTime() : parent.startNanos;
     this.memory = new MemoryAccount(resources.memory(), ErrorCode.SEARCH_MEMORY_EXHAUSTED);
     this.deadlineNanos = deadlineNanos;
     this.cancellation = cancellation;
@@ -55,6 +75,7 @@ public final class SearchBudget implements AutoCloseable {
     var child =
         new SearchBudget(
             resources,
+            this,
             deadlineNanos,
             () -> {
               check.run();
@@ -123,17 +144,72 @@ public final class SearchBudget implements AutoCloseable {
     resources.preemptionPoint().run();
   }
 
-  /** Accounts for heap that stays in use until {@link #close}, or throws a 429. */
+  /** Accounts for heap that stays in use until {@link #close}, or throws a 429. May block. */
   public void reserveBytes(long byteCount) {
-    if (takeBytes(byteCount) > MIN_STEP_BYTES) {
+    long stepBytes = 0;
+    try {
+      stepBytes = takeBytes(byteCount);
+    } catch (ConvoyException refusal) {
+      if (!resources.memoryWaiter().waitForMemory(this, byteCount, () -> tryTakeBytes(byteCount))) {
+        throw refusal;
+      }
+    }
+    if (stepBytes > MIN_STEP_BYTES) {
       checkDeadline();
     }
+  }
+
+  /**
+   * Throws a 429 if {@code totalCount} parts like the {@code sampleCount} that took {@code
+   * sampleBytes} exceed the whole budget. The parts may differ, so this applies only while the node
+   * is short of heap, and does not prolong that time.
+   */
+  public void checkProjection(long sampleBytes, int sampleCount, int totalCount) {
+    long projectedBytes = sampleBytes / sampleCount * totalCount;
+    MemoryBudget shared = resources.memory();
+    if (sampleBytes >= MIN_PROJECTION_SAMPLE_BYTES
+        && projectedBytes > shared.getLimitBytes()
+        && shared.hasRefusedSince(System.nanoTime() - SHORTAGE_NANOS)) {
+      throw new ConvoyException(
+          ErrorCode.SEARCH_MEMORY_EXHAUSTED,
+          "[%s] can hold %d bytes and this request needs about %d, judging by %d of its %d parts"
+              .formatted(
+                  shared.getName(),
+                  shared.getLimitBytes(),
+                  projectedBytes,
+                  sampleCount,
+                  totalCount));
+    }
+  }
+
+  /** Returns the budget of the whole request. */
+  public SearchBudget getRoot() {
+    return parent == null ? this : parent.getRoot();
+  }
+
+  /** Returns when {@link #getRoot} was created. */
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  /** Returns the heap that this budget and its ancestors hold. */
+  public long getHeldBytes() {
+    return memory.getHeldBytes() + (parent == null ? 0 : parent.getHeldBytes());
   }
 
   @Override
   public void close() {
     closed = true;
     memory.close();
+  }
+
+  private boolean tryTakeBytes(long byteCount) {
+    try {
+      takeBytes(byteCount);
+      return true;
+    } catch (ConvoyException refusal) {
+      return false;
+    }
   }
 
   /** Returns the number of bytes that it had to reserve in the shared budget. */
