@@ -2,6 +2,7 @@ package dev.convoy.model;
 
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.format.VersionRange;
+import dev.convoy.model.proto.IndexOrigin;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param epoch at most the epoch in which any of the writes was logged
  * @param committedEnds the end of each shard's log after the writes. A forked log can reach it with
  *     other operations, and a merged log can hold the writes without reaching it.
+ * @param indexOrigins for each branch that created any of the indices, the latest of their origins.
+ *     A catalog's marks tell from them whether an absent index was deleted or never arrived.
  * @param hasPositions whether some writes are known by {@code committedEnds} alone, because they
  *     come from a token of version 1
  */
@@ -27,6 +30,7 @@ public record CheckpointToken(
     long epoch,
     Map<ShardId, Long> committedEnds,
     Map<ShardId, HighWaterMarks> marks,
+    List<IndexOrigin> indexOrigins,
     boolean hasPositions) {
   private static final int POSITIONS_VERSION = 1;
   private static final int MARKS_VERSION = 2;
@@ -36,7 +40,7 @@ public record CheckpointToken(
 
   /** Creates a token of version 1. */
   public CheckpointToken(long epoch, Map<ShardId, Long> committedEnds) {
-    this(epoch, committedEnds, Map.of(), !committedEnds.isEmpty());
+    this(epoch, committedEnds, Map.of(), List.of(), !committedEnds.isEmpty());
   }
 
   /** Parses one token, or several separated by commas. Malformed text fails with status 400. */
@@ -70,7 +74,8 @@ public record CheckpointToken(
   }
 
   private String formatToken(int version, Consumer<ByteWriter> entryWriter) {
-    var output = new ByteWriter((committedEnds.size() + 3) * TYPICAL_ENTRY_BYTES);
+    var output =
+        new ByteWriter((committedEnds.size() + indexOrigins.size() + 3) * TYPICAL_ENTRY_BYTES);
     output.writeByte(version);
     output.writeVarLong(epoch);
     entryWriter.accept(output);
@@ -94,6 +99,13 @@ public record CheckpointToken(
           branch.writeTo(output);
           writeEnds(ends, output);
         });
+    output.writeVarLong(indexOrigins.size());
+    for (IndexOrigin origin : indexOrigins) {
+      output.writeVarLong(origin.getEpoch());
+      output.writeVarLong(origin.getIncarnation());
+      output.writeString(origin.getClusterUuid());
+      output.writeVarLong(origin.getVersion());
+    }
   }
 
   private static void writeEnds(Collection<Map.Entry<ShardId, Long>> ends, ByteWriter output) {
@@ -113,6 +125,15 @@ public record CheckpointToken(
         builder.addShard(input.readShardId(), branch, input.readVarLong());
       }
     }
+    for (int remaining = hasBranches ? input.readCount() : 0; remaining > 0; remaining--) {
+      builder.addIndexOrigin(
+          IndexOrigin.newBuilder()
+              .setEpoch(input.readVarLong())
+              .setIncarnation(input.readVarLong())
+              .setClusterUuid(input.readString())
+              .setVersion(input.readVarLong())
+              .build());
+    }
     long expectedChecksum = computeChecksum(input.array(), input.position());
     if (input.readVarLong() != expectedChecksum || input.remaining() != 0) {
       throw new CorruptDataException("checksum mismatch");
@@ -125,10 +146,31 @@ public record CheckpointToken(
     return checksum.getValue();
   }
 
+  /** A catalog's branch. {@code clusterUuid} is empty unless the branch has no incarnation. */
+  private record CatalogBranch(long epoch, long incarnation, String clusterUuid, boolean isLocal) {
+    static CatalogBranch of(IndexOrigin origin) {
+      return new CatalogBranch(
+          origin.getEpoch(),
+          origin.getIncarnation(),
+          origin.getIncarnation() == 0 ? origin.getClusterUuid() : "",
+          origin.getVersion() == 0);
+    }
+
+    IndexOrigin createOrigin(long version) {
+      return IndexOrigin.newBuilder()
+          .setEpoch(epoch)
+          .setIncarnation(incarnation)
+          .setClusterUuid(clusterUuid)
+          .setVersion(version)
+          .build();
+    }
+  }
+
   /** Collects the shards of one token. Not thread-safe. */
   public static final class Builder {
     private final Map<ShardId, Long> committedEnds = new LinkedHashMap<>();
     private final Map<ShardId, HighWaterMarks> marks = new LinkedHashMap<>();
+    private final Map<CatalogBranch, Long> catalogVersions = new LinkedHashMap<>();
     private long epoch;
     private boolean hasPositions;
 
@@ -150,19 +192,29 @@ public record CheckpointToken(
       }
     }
 
+    /** Call it for the index of each shard that is added with a branch. */
+    public void addIndexOrigin(IndexOrigin origin) {
+      catalogVersions.merge(CatalogBranch.of(origin), origin.getVersion(), Math::max);
+    }
+
     public void addToken(CheckpointToken token) {
       epoch = Math.min(epoch, token.epoch);
       token.committedEnds.forEach((shardId, end) -> committedEnds.merge(shardId, end, Math::max));
       token.marks.forEach((shardId, added) -> marks.merge(shardId, added, HighWaterMarks::union));
+      token.indexOrigins.forEach(this::addIndexOrigin);
       hasPositions |= token.hasPositions;
     }
 
     /** Returns a token of version 1 unless {@code usesMarks} is set. */
     public CheckpointToken build(boolean usesMarks) {
       Map<ShardId, Long> ends = Collections.unmodifiableMap(committedEnds);
-      return usesMarks
-          ? new CheckpointToken(epoch, ends, Collections.unmodifiableMap(marks), hasPositions)
-          : new CheckpointToken(epoch, ends);
+      if (!usesMarks) {
+        return new CheckpointToken(epoch, ends);
+      }
+      List<IndexOrigin> origins = new ArrayList<>(catalogVersions.size());
+      catalogVersions.forEach((branch, version) -> origins.add(branch.createOrigin(version)));
+      return new CheckpointToken(
+          epoch, ends, Collections.unmodifiableMap(marks), List.copyOf(origins), hasPositions);
     }
   }
 }

@@ -3,7 +3,10 @@ package dev.convoy.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.proto.IndexOrigin;
+import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 
 class CheckpointTokenTest {
@@ -62,6 +65,26 @@ class CheckpointTokenTest {
     assertThat(token.hasPositions()).isTrue();
     assertThat(token.marks()).isEqualTo(marked.marks());
     assertThat(CheckpointToken.parse(token.toString())).isEqualTo(token);
+  }
+
+  @Test
+  void keepsTheLatestIndexOriginOfEachCatalogBranch() {
+    IndexOrigin released =
+        IndexOrigin.newBuilder().setEpoch(1).setClusterUuid("home").setVersion(1L << 40).build();
+    IndexOrigin local =
+        IndexOrigin.newBuilder().setEpoch(1).setIncarnation(Branch.MIN_INCARNATION).build();
+    IndexOrigin earlier = local.toBuilder().setVersion(3).build();
+    IndexOrigin later = local.toBuilder().setVersion(8).build();
+    var text = new StringJoiner(",");
+    for (IndexOrigin origin : List.of(released, later, local, earlier)) {
+      var builder = new CheckpointToken.Builder(1);
+      builder.addToken(createToken(new Branch(1, Branch.MIN_INCARNATION), 1));
+      builder.addIndexOrigin(origin);
+      text.add(builder.build(/* usesMarks= */ true).toString());
+    }
+
+    assertThat(CheckpointToken.parse(text.toString()).indexOrigins())
+        .containsExactly(released, later, local);
   }
 
   private static CheckpointToken createToken(Branch branch, long end) {

@@ -84,6 +84,7 @@ record ReadChecker(World world) {
                 write.branch.epoch(),
                 Map.of(copy.shardId, write.getEnd()),
                 Map.of(copy.shardId, HighWaterMarks.EMPTY.raise(write.branch, write.getEnd())),
+                List.of(),
                 false));
     Invariant.NO_SILENT_GAP.check(
         !MinCheckpoint.isReached(

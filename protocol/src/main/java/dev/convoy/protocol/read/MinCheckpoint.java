@@ -9,6 +9,7 @@ import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Leadership;
@@ -51,7 +52,8 @@ public record MinCheckpoint(CheckpointToken token) {
 
   /**
    * Returns whether {@code state} may lack an index of the token. One that a complete catalog from
-   * after the request still lacks was deleted, or is not followed.
+   * after the request still lacks, although its marks cover the index's origin, was deleted or is
+   * not followed.
    *
    * @param requestAgeNanos the time from the request's arrival to the assessment of {@code catalog}
    */
@@ -65,6 +67,7 @@ public record MinCheckpoint(CheckpointToken token) {
     for (ShardId shardId : token.committedEnds().keySet()) {
       if (!hasIndex(state, shardId.indexUuid())
           && (catalog.stalenessNanos() > requestAgeNanos
+              || !coversIndexOrigins(state.cluster())
               || !wouldList(state.cluster(), catalog, shardId))) {
         return true;
       }
@@ -105,6 +108,19 @@ public record MinCheckpoint(CheckpointToken token) {
                     !catalog.incomplete()
                         && branch.incarnation() <= cluster.getIncarnation()
                         && EpochProofs.isAccountedFor(cluster, branch.epoch()));
+  }
+
+  /**
+   * A follower's local index has version 0 and no mark. Only the incarnation that created it is
+   * known not to have forgotten it.
+   */
+  private boolean coversIndexOrigins(ClusterInfo cluster) {
+    return token.indexOrigins().stream()
+        .allMatch(
+            origin ->
+                origin.getVersion() == 0
+                    ? origin.getIncarnation() == cluster.getIncarnation()
+                    : CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), origin));
   }
 
   private HighWaterMarks getOwnMarks(ShardId shardId) {

@@ -208,6 +208,7 @@ public final class BulkWrite {
   private void recordProgress(ShardBatch batch) {
     if (batch.commit != null && batch.commit.committedEnd() > 0) {
       token.addShard(batch.shardId, batch.commit.branch(), batch.commit.committedEnd());
+      token.addIndexOrigin(batch.index.getOrigin());
     }
     resetDeadline();
   }

@@ -11,6 +11,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.MetadataDelta;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +66,8 @@ class MinCheckpointTest {
         ClusterState.EMPTY.apply(
             MetadataDelta.newBuilder().setVersion(1).setCluster(cluster).build());
     HighWaterMarks marks = HighWaterMarks.EMPTY.raise(new Branch(EPOCH, INCARNATION), 1);
-    var token = new CheckpointToken(EPOCH, Map.of(SHARD_ID, 1L), Map.of(SHARD_ID, marks), false);
+    var token =
+        new CheckpointToken(EPOCH, Map.of(SHARD_ID, 1L), Map.of(SHARD_ID, marks), List.of(), false);
     return new MinCheckpoint(token).mayLackIndex(state, Freshness.CURRENT, 1);
   }
 }
