@@ -126,10 +126,10 @@ public final class CatalogMirror {
         transaction.removeResource(existing);
       }
     }
-    update
-        .getResourcesList()
-        .forEach(
-            resource -> transaction.putResource(resource.toBuilder().setFollowed(true).build()));
+    for (Resource resource : update.getResourcesList()) {
+      LocalPolicies.preserveRetention(transaction, resource);
+      transaction.putResource(resource.toBuilder().setFollowed(true).build());
+    }
   }
 
   private List<IndexInfo> listDeletedIndices(boolean isSnapshot) {

@@ -100,7 +100,7 @@ public final class LifecyclePolicies {
     }
   }
 
-  private Stream<IndexInfo> listIndices(String policyName) {
+  Stream<IndexInfo> listIndices(String policyName) {
     return state.indicesByName().values().stream()
         .filter(index -> getPolicyName(index.getSettingsMap()).equals(policyName));
   }

@@ -244,6 +244,17 @@ class RetentionTest {
   }
 
   @Test
+  void localIndexKeepsItsRetentionWhenTheLeaderHasAShorterPolicyOfThatName() {
+    putPolicy(home, "audit", formatDeletePhase("1h"));
+    ControllerFixture east = createFollower(Duration.ZERO);
+    putPolicy(east, "audit", formatDeletePhase("100h"));
+    east.create("local");
+    east.putIndexSetting("local", IndexSettings.LIFECYCLE_NAME, "audit");
+    east.follow(home, "events-*");
+    assertDeletedAfter(east, "local", Duration.ofHours(100));
+  }
+
+  @Test
   void eachGenerationObeysItsOwnPolicy() {
     putPolicy(home, "short", formatDeletePhase("1h"));
     home.rollOver("events-0");
