@@ -47,6 +47,10 @@ Two versions of this were wrong, and both were found by working through chains o
 - The second decided from the leader's own shards, and relied on other holders offering the index again. A member that had already reported does not; it mirrors the deletion, with the writes that only it held.
   The deletion now waits for the tails of such members.
 
+That wait blocked the index's writes for good if the holder's region went dark. Ending it on `accept_loss` would need a second call if the deletion arrived later, and sparing the index would undo
+the deletion. Instead, after 10 s without an answer the leader requests the member's report again and deletes the index. That alone loses the writes, because a member that already follows the epoch
+keeps mirroring while it reports. A member whose catalog was outstanding at a deletion therefore gets none until it has handed over its own (`DeletionHolders`).
+
 ## Plain indices of one name
 
 The direct way is to make the other cluster's index a tail source of the leader's. The holder then needs a new rule for how long to keep an index that the leader does not list, and one cluster can hold tails of

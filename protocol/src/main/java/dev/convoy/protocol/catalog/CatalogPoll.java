@@ -11,6 +11,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.controller.CatalogExport;
 import dev.convoy.protocol.controller.CatalogMarks;
+import dev.convoy.protocol.controller.DeletionHolders;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.RoleChanges;
 import java.time.Duration;
@@ -40,7 +41,10 @@ public record CatalogPoll(
       return source.getLeader().equals(reader);
     }
     // A reader that already follows this epoch continues while it reports again.
-    boolean followsEpoch = request.getKnownVersion() != 0 && request.getSeenVersionsCount() > 0;
+    boolean followsEpoch =
+        request.getKnownVersion() != 0
+            && request.getSeenVersionsCount() > 0
+            && !DeletionHolders.mayHoldDeletedIndex(source, reader);
     return !revealsTail(source)
         && (followsEpoch || !source.getFailover().getUnadoptedClustersList().contains(reader));
   }

@@ -11,6 +11,7 @@ import dev.convoy.protocol.controller.CatalogChanges;
 import dev.convoy.protocol.controller.CatalogMirror;
 import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.controller.DeletionHolders;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.MemberReports;
@@ -88,6 +89,7 @@ public final class CatalogPoller {
         if (CatalogAdoption.awaitsChanges(cluster, member)
             || (controller.isTailPending(member) && !RoleChanges.isPending(cluster))) {
           pollIfDue(state, member);
+          checkResponseTimeout(controller, member);
         }
       }
     } else if (!Leadership.isJoining(cluster) && !RoleChanges.isPending(cluster)) {
@@ -104,6 +106,15 @@ public final class CatalogPoller {
     }
     Following.offerLocalIndices(transaction);
     PendingDeletions.deleteChecked(transaction);
+  }
+
+  private void checkResponseTimeout(Controller controller, String member) {
+    Source source = sources.get(member);
+    if (source != null && effects.getNanoTime() >= source.responseDeadlineNanos) {
+      controller.update(
+          effects.getWallTimeMillis(),
+          transaction -> DeletionHolders.stopAwaitingTails(transaction, member));
+    }
   }
 
   private void pollIfDue(ClusterState state, String name) {
@@ -123,6 +134,8 @@ public final class CatalogPoller {
       return;
     }
     source.inFlightCount++;
+    source.responseDeadlineNanos =
+        Math.min(source.responseDeadlineNanos, nowNanos + DeletionHolders.RESPONSE_TIMEOUT_NANOS);
     source.nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
     if (source.isUnchanged) {
       effects.scheduleTick(POLL_INTERVAL_NANOS);
@@ -153,6 +166,7 @@ public final class CatalogPoller {
       Controller controller, Source source, CatalogResponse response, long sentAtNanos) {
     boolean isLeader = Leadership.isLeader(controller.getState().cluster());
     boolean isApplied = false;
+    source.responseDeadlineNanos = Long.MAX_VALUE;
     try {
       isApplied =
           controller.compute(
@@ -238,6 +252,7 @@ public final class CatalogPoller {
     long knownVersionTag;
     long retryAtNanos = Long.MIN_VALUE;
     long nextPollNanos;
+    long responseDeadlineNanos = Long.MAX_VALUE;
     int inFlightCount;
 
     /** Whether the latest response changed nothing. */

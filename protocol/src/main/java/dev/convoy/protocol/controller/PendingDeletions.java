@@ -118,7 +118,7 @@ public final class PendingDeletions {
         () -> {
           state.indicesByName().values().stream()
               .filter(index -> index.getStream().isEmpty() && isChecked(transaction, index))
-              .forEach(index -> Indices.remove(transaction, index));
+              .forEach(index -> DeletionHolders.removeIndex(transaction, index));
           state.streams().values().forEach(stream -> deleteGenerations(transaction, stream));
         });
   }
@@ -138,29 +138,13 @@ public final class PendingDeletions {
     } else if (transaction.getWriteIndex(stream).hasPendingDeletion()) {
       Streams.appendWriteIndex(transaction, stream);
     }
-    pending.forEach(index -> Indices.remove(transaction, index));
+    pending.forEach(index -> DeletionHolders.removeIndex(transaction, index));
   }
 
   private static boolean isChecked(Transaction transaction, IndexInfo index) {
     return !index.hasFollow()
         && index.getPendingDeletion().getCheckedShardsCount() == index.getShardCount()
-        && transaction.listShards(index).stream()
-            .noneMatch(shard -> awaitsTail(transaction.getState(), shard));
-  }
-
-  /**
-   * Returns whether a member that has listed the shard may hold later writes. It would mirror the
-   * deletion. A member that has yet to report offers the index again instead. An accepted loss does
-   * not end the wait, because a returning member is still excluded while its tails arrive.
-   */
-  private static boolean awaitsTail(ClusterState state, ShardPlacement shard) {
-    IndexInfo index = requireNonNull(state.indices().get(shard.getKey().getIndexUuid()));
-    return Stream.concat(Stream.of(index.getUuid()), index.getMergedUuidsList().stream())
-        .map(
-            uuid ->
-                requireNonNull(state.shards().get(new ShardId(uuid, shard.getKey().getShard()))))
-        .flatMap(placement -> placement.getTailSourcesList().stream())
-        .anyMatch(source -> !source.getTransportAddress().isEmpty() || source.getIndexUuid() != 0);
+        && !DeletionHolders.awaitsTail(transaction, index);
   }
 
   private static boolean precedes(IndexInfo index, IndexOrigin tombstone) {

@@ -33,6 +33,12 @@ final class CatalogExchangeFixture implements CatalogPoller.Effects {
 
   /** Makes {@code members} follow {@code leader}, and polls until their catalogs are stable. */
   static void exchangeCatalogs(ControllerFixture leader, ControllerFixture... members) {
+    exchangeCatalogs(ROUND_COUNT, leader, members);
+  }
+
+  /** Each round takes one second. */
+  static void exchangeCatalogs(
+      int roundCount, ControllerFixture leader, ControllerFixture... members) {
     ClusterInfo info = leader.getState().cluster();
     Map<String, CatalogExchangeFixture> peers = new TreeMap<>();
     peers.put(info.getName(), new CatalogExchangeFixture(leader, peers));
@@ -42,7 +48,7 @@ final class CatalogExchangeFixture implements CatalogPoller.Effects {
         member.enterEpochOf(leader);
       }
     }
-    for (int round = 0; round < ROUND_COUNT; round++) {
+    for (int round = 0; round < roundCount; round++) {
       peers.values().forEach(CatalogExchangeFixture::tick);
     }
   }

@@ -247,6 +247,32 @@ class CatalogMergeTest {
   }
 
   @Test
+  void deletionProceedsWithoutAnUnreachableHolderWhoseLaterWritesStillSurvive() {
+    long uuid = home.getIndex("orders").getUuid();
+    west.follow(home, "*");
+    home.deleteIndex("orders");
+    east.promote(2);
+    west.promote(3);
+    exchangeCatalogs(west, home, east);
+    checkDeletions(west, _ -> false);
+
+    exchangeCatalogs(west, home);
+    assertThat(west.getIndex("orders").hasPendingDeletion()).isTrue();
+    exchangeCatalogs(12, west, home);
+    assertThat(west.getState().indices()).doesNotContainKey(uuid);
+    west.create("orders");
+
+    exchangeCatalogs(west, home, east);
+    recoverTails(west);
+    checkDeletions(west, _ -> true);
+    exchangeCatalogs(west, home, east);
+
+    assertThat(east.getState().indices()).containsKey(uuid);
+    assertThat(home.getState().indices().get(uuid).getName()).startsWith("orders-recovered-");
+    assertThat(east.getIndex("orders").getUuid()).isEqualTo(west.getIndex("orders").getUuid());
+  }
+
+  @Test
   void recreatedIndexTakesTheNameOnceTheDeletedOneIsGone() {
     home.deleteIndex("orders");
     home.create("orders");
