@@ -46,6 +46,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: The 99th percentile of bulk latency exceeds 100 ms.}
+      - alert: ConvoyDiskStalled
+        expr: convoy_health_problem{check="disk_stalled"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The write-ahead log of {{ $labels.node }} waits for its disk. Stop that node."}
       - alert: ConvoyHealthProblem
         expr: convoy_health_problem == 1
         for: 5m

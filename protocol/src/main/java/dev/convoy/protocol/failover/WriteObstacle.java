@@ -14,7 +14,7 @@ public enum WriteObstacle {
   HANDOVER("this cluster has stopped writes for a successor"),
   NO_LEASE("no majority of the failover group grants the write lease"),
   NO_WRITABLE_SHARD(
-      "no shard of a write index has an active primary and a majority with free disk space");
+      "no shard of a write index is known to have an active primary and a majority with working disks and free space");
 
   /** Outlasts the replacement of a Raft leader, during which writes continue. */
   private static final long CONTROLLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);

@@ -23,6 +23,9 @@ public interface ShardService {
 
   Collection<? extends LocalCopy> listCopies();
 
+  /** Returns whether a write of the node's log has waited so long that it counts as failing. */
+  boolean isLogStalled();
+
   /** One copy on this node. */
   interface LocalCopy {
     ShardId getShardId();

@@ -36,7 +36,7 @@ final class ShardSampler {
       throw ConvoyException.shardUnavailable(
           "node [%s] lacks state version %d".formatted(nodeName, request.getMinStateVersion()));
     }
-    ShardSurvey.Builder survey = ShardSurvey.newBuilder();
+    ShardSurvey.Builder survey = ShardSurvey.newBuilder().setLogStalled(shards.isLogStalled());
     Map<ShardId, ShardSample> samples = new HashMap<>();
     for (ShardService.LocalCopy copy : shards.listCopies()) {
       ShardSample end =

@@ -4,7 +4,6 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.model.proto.ShardSurveyRequest;
 import dev.convoy.protocol.controller.Controller;
-import dev.convoy.protocol.controller.Transaction;
 import dev.convoy.protocol.controller.WriteTargets;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.transport.Action;
@@ -21,13 +20,11 @@ final class ShardSurveyor {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long END_SURVEY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** The time for a primary to win its election and be sampled. */
-  private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final Transport transport;
   private final CommitLoop loop;
+  private final WriteTargets writeTargets = new WriteTargets(System.nanoTime());
   private final Set<String> nodesInFlight = new HashSet<>();
 
   /** The nodes whose last response arrived, so that they need to send only what changed. */
@@ -35,8 +32,6 @@ final class ShardSurveyor {
 
   private long lastSampleNanos = System.nanoTime();
   private long nextEndSurveyNanos = Long.MIN_VALUE;
-  private long primarySeenAtNanos = System.nanoTime();
-  private volatile boolean noWritableShard;
 
   ShardSurveyor(Transport transport, CommitLoop loop) {
     this.transport = transport;
@@ -45,12 +40,14 @@ final class ShardSurveyor {
 
   /** Any thread may call it. */
   boolean lacksWritableShard() {
-    return noWritableShard;
+    return writeTargets.lacksWritableShard(System.nanoTime());
   }
 
   /** Collects the samples for lifecycle policies and load balancing. */
   void tick(Controller controller) {
-    controller.update(System.currentTimeMillis(), this::checkWriteTargets);
+    controller.update(
+        System.currentTimeMillis(),
+        transaction -> writeTargets.checkShards(transaction, System.nanoTime()));
     if (System.nanoTime() - lastSampleNanos < SAMPLE_INTERVAL_NANOS) {
       return;
     }
@@ -65,6 +62,7 @@ final class ShardSurveyor {
               nodesInFlight.remove(node.getName());
               if (survey.isPresent()) {
                 synchronizedNodes.add(node.getName());
+                writeTargets.setLogStalled(node.getName(), survey.get().getLogStalled());
                 controller.recordSamples(survey.get().getSamplesList(), System.currentTimeMillis());
               }
             });
@@ -92,15 +90,6 @@ final class ShardSurveyor {
                   .map(CompletableFuture::resultNow)
                   .toList());
         });
-  }
-
-  private void checkWriteTargets(Transaction transaction) {
-    if (WriteTargets.hasWritableShard(transaction, /* requiresSample= */ true)) {
-      primarySeenAtNanos = System.nanoTime();
-    }
-    noWritableShard =
-        System.nanoTime() - primarySeenAtNanos > ELECTION_TIMEOUT_NANOS
-            || !WriteTargets.hasWritableShard(transaction, /* requiresSample= */ false);
   }
 
   private CompletableFuture<ShardSurvey> sendRequest(

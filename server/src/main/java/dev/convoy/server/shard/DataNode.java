@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
 public final class DataNode implements ShardService, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataNode.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration LOG_STALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final ShardContext context;
   private final WriteQueue writeQueue;
@@ -87,6 +88,13 @@ public final class DataNode implements ShardService, Closeable {
     this.monitor = new ReplicationMonitor(registry, metadata);
     this.diskThread = executors.createScheduler("shard-disk");
     this.recovery = new DiskRecovery(context);
+    registry.addHealthCheck(
+        "disk_stalled",
+        () ->
+            isLogStalled()
+                ? "a write or fsync of the write-ahead log has waited for more than %d s"
+                    .formatted(LOG_STALL_TIMEOUT.toSeconds())
+                : null);
   }
 
   /** Replays the log and returns. Copies appear once the controller has registered this boot. */
@@ -171,6 +179,15 @@ public final class DataNode implements ShardService, Closeable {
   @Override
   public Collection<? extends LocalCopy> listCopies() {
     return context.copies.listAll();
+  }
+
+  @Override
+  public boolean isLogStalled() {
+    WriteAheadLog startedLog = log;
+    // The wait for disk space is reported as a full disk.
+    return startedLog != null
+        && startedLog.getWriteWaitNanos() > LOG_STALL_TIMEOUT.toNanos()
+        && !context.diskSpace.isWriteBlocked();
   }
 
   public DiskSpace getDiskSpace() {

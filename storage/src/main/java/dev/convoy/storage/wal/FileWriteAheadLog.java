@@ -33,6 +33,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
   /** The log fails beyond this backlog. Callers apply backpressure well before it. */
   static final long MAX_QUEUED_BYTES = 1L << 30;
 
+  private static final long NO_WRITE = Long.MIN_VALUE;
   private static final int TARGET_BATCH_BYTES = 8 << 20;
   private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofMillis(200);
   private static final Logger LOG = LoggerFactory.getLogger(FileWriteAheadLog.class);
@@ -63,6 +64,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
   private volatile @Nullable IOException failure;
 
   private volatile boolean isClosing;
+  private volatile long writeStartNanos = NO_WRITE;
 
   // Confined to writeExecutor.
   private SegmentWriter writer;
@@ -169,6 +171,12 @@ public final class FileWriteAheadLog implements WriteAheadLog {
     return currentSegment;
   }
 
+  @Override
+  public long getWriteWaitNanos() {
+    long startNanos = writeStartNanos;
+    return startNanos == NO_WRITE ? 0 : System.nanoTime() - startNanos;
+  }
+
   /** The deletion starts only after every frame appended before this call is durable. */
   @Override
   public void deleteSegmentsBefore(long segment) {
@@ -270,9 +278,11 @@ public final class FileWriteAheadLog implements WriteAheadLog {
   }
 
   private void retryOnFullDisk(RepeatableWrite write) throws IOException {
+    writeStartNanos = System.nanoTime();
     while (true) {
       try {
         write.run();
+        writeStartNanos = NO_WRITE;
         setWaitingForSpace(false);
         return;
       } catch (IOException e) {

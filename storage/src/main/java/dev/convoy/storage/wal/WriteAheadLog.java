@@ -21,6 +21,9 @@ public interface WriteAheadLog extends Closeable {
   /** Returns the number of the segment that the next frame goes to. */
   long getCurrentSegment();
 
+  /** Returns how long the current write or fsync has taken, or 0. Any thread may call it. */
+  long getWriteWaitNanos();
+
   /** Deletes the segments below {@code segment}, oldest first, in the background. */
   void deleteSegmentsBefore(long segment);
 
