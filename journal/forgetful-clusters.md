@@ -54,8 +54,15 @@ leader remembers the first UUID under each name and waives the wait for it. A cl
 recorded it by then. Ending the wait early once all members have answered looked safe too, but the model does not cover it, so it was not built.
 
 **Followers that the leader has no seeds for.** They could be promoted without having granted a read lease. The first version refused their
-promotion without `force`, which broke two existing tests and so presumably users. Such a follower now announces its addresses, and becomes a
-member once it has answered there. Only one that the leader cannot reach still needs `force`.
+promotion without `force`, which broke two existing tests and so presumably users. In the second version such a follower announced its
+addresses, and became a member once it had answered there. That left three faults. A follower behind a firewall needed `force`, which its operator
+would learn during the outage. Removing a dark follower's seeds made the leader complete, although that follower could still be promoted. And a
+promoted follower did not await another follower that it had no seeds for.
+
+Membership without a group now does not depend on addresses. A follower is a member from its first request until it leaves, or until it has no
+seeds and its loss is accepted. The price is that a leader which cannot connect to a follower is `incomplete` from the setup on, until the network
+is repaired or one `accept_loss` excludes that follower. The manual has always required connections in both directions. Grants could travel in the
+follower's own requests instead, but reports could not, since the leader pulls tails. Each boot would then need another `accept_loss`.
 
 **Switchover.** The leader releases its lease only to a successor that names the fence it has caught up with. Resuming a paused follower
 automatically would have let more calls succeed, but a failed call would then have changed something. It fails at once instead.

@@ -88,17 +88,6 @@ public final class Completeness {
     trackLineage(transaction);
     LeadershipInfo source = leader.getLeadership();
     EpochProofs.mergeRecords(transaction, source.getEpochsList());
-    source
-        .getMembersMap()
-        .forEach(
-            (name, member) -> {
-              ClusterInfo cluster = transaction.getCluster();
-              if (Members.hasSeeds(cluster, name)
-                  && !cluster.getLeadership().containsMembers(name)) {
-                Members.updateMember(
-                    transaction, name, added -> added.setFirstUuid(member.getFirstUuid()));
-              }
-            });
     transaction.updateCluster(
         cluster ->
             cluster
@@ -108,6 +97,7 @@ public final class Completeness {
                 .clearExcludedMembers()
                 .addAllExcludedMembers(
                     Lists.copyWithout(source.getExcludedMembersList(), cluster.getName())));
+    Members.copyFromLeader(transaction, leader);
   }
 
   public static void markIncomplete(Transaction transaction) {

@@ -4,6 +4,7 @@ import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Member;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** The other clusters of this cluster's lineage, and the boot in which each was last seen. */
@@ -14,10 +15,15 @@ public final class Members {
     return cluster.getLeadership().getMembersOrDefault(name, Member.getDefaultInstance());
   }
 
-  /** Returns whether {@code cluster} can send requests to {@code name}, as it must to a member. */
-  public static boolean hasSeeds(ClusterInfo cluster, String name) {
-    return hasConfiguredSeeds(cluster, name)
-        || cluster.getLeadership().containsAnnouncedSeeds(name);
+  /**
+   * Returns whether a message from {@code sender} counts as a member's. A follower learns of a
+   * member without seeds only from its leader.
+   */
+  public static boolean acceptsSender(ClusterInfo cluster, String sender) {
+    return mayBeMember(cluster, sender)
+        && (Leadership.isLeader(cluster)
+            || hasSeeds(cluster, sender)
+            || cluster.getLeadership().containsMembers(sender));
   }
 
   public static boolean hasConfiguredSeeds(ClusterInfo cluster, String name) {
@@ -95,11 +101,11 @@ public final class Members {
     }
   }
 
-  /** Forgets the members outside the failover group whose seeds an operator has removed. */
+  /** Forgets the clusters for which {@link #mayBeMember} no longer holds. */
   public static void removeUnreachable(Transaction transaction) {
     ClusterInfo cluster = transaction.getCluster();
     for (String name : cluster.getLeadership().getMembersMap().keySet()) {
-      if (!hasSeeds(cluster, name)) {
+      if (!mayBeMember(cluster, name)) {
         removeMember(transaction, name);
       } else if (cluster.getLeadership().containsAnnouncedSeeds(name)
           && hasConfiguredSeeds(cluster, name)) {
@@ -121,9 +127,44 @@ public final class Members {
     }
   }
 
+  /** On a follower, takes over the members of {@code leader}, which a promotion must await. */
+  static void copyFromLeader(Transaction transaction, ClusterInfo leader) {
+    ClusterInfo cluster = transaction.getCluster();
+    Map<String, Member> known = cluster.getLeadership().getMembersMap();
+    Map<String, Member> listed = leader.getLeadership().getMembersMap();
+    listed.forEach(
+        (name, member) -> {
+          if (!known.containsKey(name) && mayBeMember(cluster, name)) {
+            updateMember(transaction, name, added -> added.setFirstUuid(member.getFirstUuid()));
+          }
+        });
+    for (String name : known.keySet()) {
+      // Only the leader can tell that a member without seeds here has left.
+      if (!listed.containsKey(name) && !name.equals(leader.getName()) && !hasSeeds(cluster, name)) {
+        removeMember(transaction, name);
+      }
+    }
+  }
+
   static void updateMember(
       Transaction transaction, String name, UnaryOperator<Member.Builder> change) {
     Member member = change.apply(getMember(transaction.getCluster(), name).toBuilder()).build();
     transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().putMembers(name, member));
+  }
+
+  /**
+   * Returns whether {@code name} is recorded as a member once it is known. Without a group any
+   * follower could be promoted, so one without seeds is a member too, until its loss is accepted.
+   */
+  private static boolean mayBeMember(ClusterInfo cluster, String name) {
+    return Completeness.isTracked(cluster)
+        && !name.equals(cluster.getName())
+        && (hasSeeds(cluster, name)
+            || !(Leadership.hasGroup(cluster) || MemberReports.isExcluded(cluster, name)));
+  }
+
+  private static boolean hasSeeds(ClusterInfo cluster, String name) {
+    return hasConfiguredSeeds(cluster, name)
+        || cluster.getLeadership().containsAnnouncedSeeds(name);
   }
 }

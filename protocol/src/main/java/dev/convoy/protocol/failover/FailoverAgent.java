@@ -63,6 +63,11 @@ public final class FailoverAgent {
     return authority;
   }
 
+  /** On the leader, returns the members whose grants it awaits. */
+  public List<String> listMissingGrantors(ClusterInfo cluster, long nowNanos) {
+    return leases.listMissingGrantors(cluster, nowNanos);
+  }
+
   /** Starts a manual promotion. With {@code force} it leaves the group and needs no vote. */
   public void requestPromotion(boolean force, long nowNanos) {
     if (promotion == null || force) {
@@ -233,12 +238,7 @@ public final class FailoverAgent {
     if (!observeMessage(transaction, response, /* isResponse= */ true, nowNanos)) {
       return false;
     }
-    boolean wasUnlisted = transaction.getCluster().getLeadership().getUnlisted();
     MemberDiscovery.recordDescription(transaction, response);
-    if (!wasUnlisted && transaction.getCluster().getLeadership().getUnlisted()) {
-      // The next request announces this cluster's addresses.
-      peers.resetIntervals();
-    }
     return true;
   }
 

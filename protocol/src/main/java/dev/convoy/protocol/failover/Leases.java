@@ -50,6 +50,14 @@ final class Leases {
     return getExpiryNanos(cluster, grantor, false) > nowNanos;
   }
 
+  /** Returns the grantors that are not excluded and whose grant this cluster does not hold. */
+  List<String> listMissingGrantors(ClusterInfo cluster, long nowNanos) {
+    return Members.listGrantors(cluster).stream()
+        .filter(grantor -> !MemberReports.isExcluded(cluster, grantor))
+        .filter(grantor -> !holdsGrant(cluster, grantor, nowNanos))
+        .toList();
+  }
+
   /** Extends the held lease to what the recorded grants allow, if this cluster can add its own. */
   void renewLease(Transaction transaction, OwnGrant ownGrant, long nowNanos) {
     ClusterInfo cluster = transaction.getCluster();

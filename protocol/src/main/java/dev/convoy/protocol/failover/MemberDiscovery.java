@@ -25,7 +25,7 @@ final class MemberDiscovery {
     ClusterInfo cluster = transaction.getCluster();
     String sender = message.getCluster();
     Member member = Members.getMember(cluster, sender);
-    if (!mayBeMember(cluster, sender, false)) {
+    if (!Members.acceptsSender(cluster, sender)) {
       return;
     }
     if (message.getLineage().isEmpty()) {
@@ -66,7 +66,7 @@ final class MemberDiscovery {
         transaction.updateCluster(updated -> updated.getLeadershipBuilder().clearUnlisted());
       }
     }
-    if (!mayBeMember(cluster, sender, isResponse)) {
+    if (!Members.acceptsSender(transaction.getCluster(), sender)) {
       return;
     }
     Incarnations.observeIncarnation(transaction, message.getIncarnation());
@@ -113,17 +113,6 @@ final class MemberDiscovery {
       transaction.updateCluster(
           cluster -> cluster.getLeadershipBuilder().setUnlisted(response.getReceiverIsUnlisted()));
     }
-  }
-
-  /**
-   * A follower that cannot be reached could never grant or report, so announced seeds need an
-   * answer.
-   */
-  private static boolean mayBeMember(ClusterInfo cluster, String sender, boolean hasAnswered) {
-    return Completeness.isTracked(cluster)
-        && ((hasAnswered || cluster.getLeadership().containsMembers(sender))
-            ? Members.hasSeeds(cluster, sender)
-            : Members.hasConfiguredSeeds(cluster, sender));
   }
 
   private static void recordAnnouncedSeeds(Transaction transaction, FailoverMessage request) {

@@ -103,7 +103,7 @@ final class FailoverDriver {
         client
             .request(
                 Action.FAILOVER,
-                remotes.announceControllers(request.message()).toByteArray(),
+                remotes.announceControllers(request).toByteArray(),
                 REQUEST_TIMEOUT)
             .thenApply(bytes -> MetadataCodec.parse(FailoverMessage.parser(), bytes)),
         (controller, response) -> {
@@ -151,7 +151,7 @@ final class FailoverDriver {
     promotionResults.clear();
   }
 
-  private static void logChanges(ClusterInfo before, ClusterInfo after) {
+  private void logChanges(ClusterInfo before, ClusterInfo after) {
     if (after.getEpoch() != before.getEpoch() || !after.getLeader().equals(before.getLeader())) {
       LOGGER.info(
           "cluster [{}] leads epoch {}", after.getLeader(), Epochs.format(after.getEpoch()));
@@ -167,6 +167,10 @@ final class FailoverDriver {
     }
     if (Completeness.mayLackWrites(after) != Completeness.mayLackWrites(before)) {
       LOGGER.info("reads are {}", Completeness.mayLackWrites(after) ? "incomplete" : "complete");
+      List<String> missing = getAgent().listMissingGrantors(after, System.nanoTime());
+      if (Leadership.isLeader(after) && !missing.isEmpty()) {
+        LOGGER.info("the members {} grant no lease", missing);
+      }
     }
   }
 
@@ -187,7 +191,7 @@ final class FailoverDriver {
               "it did not get every write of [%s] within %d s, so that cluster resumes"
                   .formatted(leader, ManualPromotion.DRAIN_TIMEOUT.toSeconds());
           case UNLISTED ->
-              "[%s] has never reached it or omits it from its group, and would go on answering complete reads; stop that cluster and set [force=true]"
+              "it is outside the group of [%s] or has a restricted certificate, so that cluster would go on answering complete reads; stop that cluster and set [force=true]"
                   .formatted(leader);
         };
   }

@@ -2,6 +2,7 @@ package dev.convoy.server.metadata;
 
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.protocol.controller.ClusterSettings;
+import dev.convoy.protocol.failover.PeerRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +29,14 @@ final class RemoteClusters {
     return remote.client();
   }
 
-  /** Adds this cluster's addresses to {@code request} while the leader may have none. */
-  FailoverMessage announceControllers(FailoverMessage request) {
-    return context.history().getState().cluster().getLeadership().getUnlisted()
-        ? request.toBuilder()
+  /** Adds this cluster's addresses to a request for the leader, which may have no seeds for it. */
+  FailoverMessage announceControllers(PeerRequest request) {
+    FailoverMessage message = request.message();
+    return request.cluster().equals(message.getLeader())
+        ? message.toBuilder()
             .addAllControllerAddresses(context.controllers().getAddresses().values())
             .build()
-        : request;
+        : message;
   }
 
   private record Remote(List<String> seeds, LeaderClient client) {}

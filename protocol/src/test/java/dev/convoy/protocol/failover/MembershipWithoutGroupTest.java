@@ -1,0 +1,198 @@
+package dev.convoy.protocol.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.ControllerFixture;
+import dev.convoy.protocol.controller.Following;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.MemberReports;
+import dev.convoy.protocol.controller.Members;
+import dev.convoy.protocol.controller.Transaction;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Without a group, no leader answers as complete beside a follower that could be promoted. */
+class MembershipWithoutGroupTest {
+  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Map<String, Cluster> clusters = new LinkedHashMap<>();
+  private long nowNanos;
+
+  @Test
+  void followerThatItsLeaderNeverReachedIsAwaitedAndNeedsNoForce() {
+    var home = new Cluster("home");
+    Cluster east = startFollower("east");
+    east.acceptsRequests = false;
+    runSeconds(5);
+    assertThat(home.isIncomplete()).isTrue();
+
+    home.acceptsRequests = false;
+    east.agent.requestPromotion(false, nowNanos);
+    runSeconds(7);
+
+    assertThat(east.getInfo()).matches(Leadership::isLeader);
+  }
+
+  @Test
+  void exclusionOfAnUnreachableFollowerOutlastsItsRequestsAndBoots() {
+    var home = new Cluster("home");
+    Cluster east = startFollower("east");
+    east.acceptsRequests = false;
+    runSeconds(5);
+
+    home.acceptLoss();
+    east.boot();
+    home.boot();
+    runSeconds(10);
+
+    assertThat(home.isIncomplete()).isFalse();
+    assertThat(MemberReports.isExcluded(home.getInfo(), "east")).isTrue();
+  }
+
+  @Test
+  void darkFollowerWhoseSeedsAreRemovedIsAwaitedUntilItsLossIsAccepted() {
+    var home = new Cluster("home", "east");
+    startFollower("east");
+    runSeconds(5);
+    assertThat(home.isIncomplete()).isFalse();
+
+    clusters.remove("east");
+    home.fixture.execute(
+        Command.newBuilder()
+            .setUpdateClusterSettings(
+                SettingsChange.newBuilder().addRemoved("cluster.remote.east.seeds")));
+    runSeconds(10);
+    assertThat(home.isIncomplete()).isTrue();
+
+    home.acceptLoss();
+    assertThat(home.isIncomplete()).isFalse();
+    assertThat(Members.listGrantors(home.getInfo())).isEmpty();
+  }
+
+  @Test
+  void promotedFollowerAwaitsAnotherFollowerThatItHasNoSeedsFor() {
+    var home = new Cluster("home");
+    Cluster east = startFollower("east");
+    startFollower("west");
+    runSeconds(5);
+    assertThat(home.isIncomplete()).isFalse();
+
+    home.acceptsRequests = false;
+    east.agent.requestPromotion(false, nowNanos);
+    runSeconds(10);
+    home.acceptsRequests = true;
+    runSeconds(10);
+
+    assertThat(MemberReports.isOutstanding(east.getInfo(), "home")).isFalse();
+    assertThat(east.getInfo()).matches(Leadership::isLeader).matches(Completeness::mayLackWrites);
+  }
+
+  @Test
+  void followerForgetsAMemberWithoutSeedsThatHasLeftTheLeader() {
+    var home = new Cluster("home");
+    Cluster east = startFollower("east");
+    startFollower("west");
+    runSeconds(5);
+    assertThat(Members.listGrantors(east.getInfo())).contains("west");
+
+    clusters.remove("west");
+    home.commit(transaction -> Members.removeMember(transaction, "west"));
+    runSeconds(1);
+
+    assertThat(Members.listGrantors(east.getInfo())).containsExactly("home");
+  }
+
+  private Cluster startFollower(String name) {
+    var follower = new Cluster(name, "home");
+    follower.commit(transaction -> Following.join(transaction, "home"));
+    return follower;
+  }
+
+  private void runSeconds(int seconds) {
+    for (long end = nowNanos + TimeUnit.SECONDS.toNanos(seconds); nowNanos < end; ) {
+      nowNanos += STEP_NANOS;
+      clusters.values().forEach(Cluster::tick);
+    }
+  }
+
+  /** A cluster without indices, on a network without delay. */
+  private final class Cluster {
+    final ControllerFixture fixture;
+    FailoverAgent agent;
+    boolean acceptsRequests = true;
+
+    Cluster(String name, String... remotes) {
+      fixture = new ControllerFixture(name, 1, remotes);
+      agent =
+          fixture
+              .getController()
+              .compute(0, transaction -> new FailoverAgent(transaction, false, nowNanos));
+      commit(transaction -> Boots.beginBoot(transaction, true));
+      clusters.put(name, this);
+    }
+
+    ClusterInfo getInfo() {
+      return fixture.getState().cluster();
+    }
+
+    boolean isIncomplete() {
+      return Completeness.mayLackWrites(getInfo());
+    }
+
+    void boot() {
+      agent =
+          fixture
+              .getController()
+              .compute(0, transaction -> new FailoverAgent(transaction, true, nowNanos));
+    }
+
+    void acceptLoss() {
+      fixture.execute(Command.newBuilder().setAcceptLoss(true));
+      runSeconds(1);
+    }
+
+    void commit(Consumer<Transaction> change) {
+      fixture.getController().update(0, change);
+    }
+
+    void tick() {
+      fixture
+          .getController()
+          .compute(0, transaction -> agent.tick(transaction, nowNanos, () -> false))
+          .forEach(this::sendRequest);
+    }
+
+    private void sendRequest(PeerRequest request) {
+      Cluster target = clusters.get(request.cluster());
+      if (target == null || !target.acceptsRequests) {
+        commit(transaction -> agent.handleResponse(transaction, request, null, nowNanos));
+        return;
+      }
+      FailoverMessage message =
+          request.message().toBuilder().addControllerAddresses("controller:9300").build();
+      FailoverMessage response =
+          target
+              .fixture
+              .getController()
+              .compute(
+                  0,
+                  transaction ->
+                      target.agent.handleRequest(transaction, message, nowNanos, nowNanos));
+      commit(transaction -> agent.handleResponse(transaction, request, response, nowNanos));
+      if (Leadership.isLeader(getInfo())) {
+        commit(transaction -> MemberReports.onCatalogMerged(transaction, target.getInfo()));
+      } else if (Leadership.isLeader(target.getInfo())) {
+        commit(transaction -> Completeness.copyFromLeader(transaction, target.getInfo()));
+      }
+    }
+  }
+}
