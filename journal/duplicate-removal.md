@@ -21,7 +21,8 @@ which also missed a restored leader that went on writing to its old write index.
 column against the recorded ranges, which a leader without this cluster's tail may have reported. It reads its history only if the ranges were
 wrong, overlap the other generation's, or one generation is in the other's retry window.
 
-Reading the code showed three more ways to lose a pending removal. No seed had failed for them; `TailSourcesTest` covers each.
+Reading the code showed three more ways to lose a pending removal. `TailSourcesTest` covers each. Three of the next
+300,000 seeds at 68f96b46 then failed for the second one (2122900, 2131510, 2198640), and one for wrong ranges (2073315).
 
 | Counterexample | Rule |
 |---|---|
@@ -30,6 +31,20 @@ Reading the code showed three more ways to lose a pending removal. No seed had f
 | The delayed report of one removal ends the next | Each request has a round, which the report must name |
 
 Every earlier epoch ends in a proof or an accepted loss, so one of the first two rules applies to it.
+
+## Two copies of one branch
+
+Seed 2177790 lost both copies of an event. A leader stored a joiner's event in the same branch as a client's replay, and removed it because
+its generation was the earlier one. The joiner was then restored and promoted, so its index entered the catalog again, now as the later
+generation. The removed copy's record then removed the other copy.
+
+Within a branch, copies are now ordered by their indices' origins, which all leaders share, and not by their position in the stream. If one index
+has entered the catalog anew since, the order that the branch's leader used is unknown, and neither copy removes the other. That leaves a duplicate
+if no leader had removed it before the joiner was restored and promoted.
+
+The first idea was to keep the document in the index with the higher UUID. But a delete must be ordered by generation, and the two orders
+form a cycle: a delete removes the joiner's copy, which removes a later create. Ignoring removed records is not enough either, since two leaders
+can each remove one copy before they merge.
 
 ## Options
 

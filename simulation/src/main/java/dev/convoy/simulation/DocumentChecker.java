@@ -11,7 +11,9 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.merge.Conflict;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,8 +53,11 @@ final class DocumentChecker {
   /** {@code target} is the name of a stream or a plain index. */
   private record Key(String target, String id) {}
 
-  /** {@code log} ends with the operation's record. */
-  private record Write(ShardId shardId, History log, Operation operation) {
+  /**
+   * {@code log} ends with the operation's record. {@code generation} is a backing index's origin at
+   * that time.
+   */
+  private record Write(ShardId shardId, IndexOrigin generation, History log, Operation operation) {
     boolean isDelete() {
       return operation.type == WriteItem.Type.DELETE;
     }
@@ -77,7 +82,14 @@ final class DocumentChecker {
     for (Operation operation : operations) {
       writesByKey
           .computeIfAbsent(new Key(target, operation.id), _ -> new ArrayList<>())
-          .add(new Write(shardId, log, operation));
+          .add(
+              new Write(
+                  shardId,
+                  index.getStream().isEmpty()
+                      ? IndexOrigin.getDefaultInstance()
+                      : index.getOrigin(),
+                  log,
+                  operation));
     }
   }
 
@@ -162,6 +174,7 @@ final class DocumentChecker {
         Comparator.comparing(
                 (Write write) ->
                     Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet()))
+            .thenComparing(Write::generation, CatalogMarks.ORIGIN_ORDER)
             .thenComparingInt(write -> findGeneration(state, write.shardId)));
     Predicate<Write> hasIndex = write -> findVisibleIndex(state, write.shardId) != null;
     List<ObjectNode> actual =
@@ -288,7 +301,7 @@ final class DocumentChecker {
     return field.getValue().equals(Json.MAPPER.readTree(source.toByteArray()).get(field.getKey()));
   }
 
-  /** Returns -1 for a plain index. A lost generation follows the retained ones of its branch. */
+  /** Returns -1 for a plain index. A lost generation follows the retained ones of its origin. */
   private static int findGeneration(ClusterState state, ShardId shardId) {
     IndexInfo index = state.indices().get(shardId.indexUuid());
     return index == null

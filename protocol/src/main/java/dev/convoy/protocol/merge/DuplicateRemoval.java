@@ -140,7 +140,9 @@ final class DuplicateRemoval {
     List<IndexInfo> candidates =
         EventCopy.listOtherGenerations(state, index).stream()
             .filter(other -> other.getOrigin().getEpoch() != task.epoch())
-            .filter(other -> !formerBranches.stream().allMatch(getOriginBranch(other)::equals))
+            .filter(
+                other ->
+                    !formerBranches.stream().allMatch(EventCopy.getOriginBranch(other)::equals))
             .toList();
     if (!candidates.isEmpty()
         && index.getFinishedShardsList().contains(task.shardId().shard())
@@ -162,10 +164,6 @@ final class DuplicateRemoval {
           source = started;
           next.run();
         });
-  }
-
-  private static Branch getOriginBranch(IndexInfo index) {
-    return new Branch(index.getOrigin().getEpoch(), index.getOrigin().getIncarnation());
   }
 
   private static boolean mayShareEvents(ClusterState state, IndexInfo first, IndexInfo second) {

@@ -2,6 +2,7 @@ package dev.convoy.protocol.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Origin;
 import dev.convoy.model.RetryWindow;
@@ -12,6 +13,7 @@ import dev.convoy.model.proto.DocumentRecordMessage;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.CatalogMarks;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +61,10 @@ record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecor
         .toList();
   }
 
+  static Branch getOriginBranch(IndexInfo index) {
+    return new Branch(index.getOrigin().getEpoch(), index.getOrigin().getIncarnation());
+  }
+
   EventVersion getEvent() {
     return record.origins().event();
   }
@@ -73,8 +79,34 @@ record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecor
   boolean supersedes(ClusterState state, EventCopy other) {
     return other.record.isLive()
         && getEvent().isPresent()
-        && isLater(getEvent().origin(), other, other.record.origins().base())
+        && takesPrecedence(other)
         && (getEvent().timestampMillis() == other.getEvent().timestampMillis()
             || RetryWindow.areCheckedById(state, index, other.index));
+  }
+
+  /**
+   * Every leader must decide alike, or each would remove the copy that another one kept. Their
+   * streams can list the generations in different orders.
+   */
+  private boolean takesPrecedence(EventCopy other) {
+    Branch branch = getEvent().origin().branch();
+    int branchOrder = branch.compareTo(other.record.origins().base().branch());
+    if (branchOrder != 0) {
+      return branchOrder > 0;
+    }
+    if (!hadOriginIn(branch) || !other.hadOriginIn(branch)) {
+      // Such an index is ordered only among those that entered the catalog with it.
+      return getOriginBranch(index).equals(getOriginBranch(other.index))
+          && generation > other.generation;
+    }
+    int originOrder = CatalogMarks.ORIGIN_ORDER.compare(index.getOrigin(), other.index.getOrigin());
+    return originOrder != 0 ? originOrder > 0 : generation > other.generation;
+  }
+
+  /** Returns whether the leader of {@code branch} knew this index under its current origin. */
+  private boolean hadOriginIn(Branch branch) {
+    Branch creator = getOriginBranch(index);
+    boolean isOffered = index.getFromJoiner() && creator.incarnation() == 0;
+    return !isOffered && creator.compareTo(branch) <= 0;
   }
 }

@@ -42,6 +42,8 @@ import java.util.Queue;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader of epoch 3 checks a generation without knowing what its predecessors merged. */
 class DuplicateRemovalTest implements MergeHost {
@@ -74,9 +76,7 @@ class DuplicateRemovalTest implements MergeHost {
   void findsEventsOfAJoinerThatWereStoredInTheBranchOfTheirOtherCopies() throws IOException {
     var earlier = new Generation(SECOND, SECOND, MILLIS);
     var joined = new Generation(SECOND, SECOND, MILLIS);
-    joined.lineage =
-        joined.lineage.addMarks(
-            new JoinerProgress(joined.shardId, joined.lineage).computeMarks(IDS.size()));
+    joined.markJoined();
 
     checkAllGenerations();
 
@@ -115,6 +115,36 @@ class DuplicateRemovalTest implements MergeHost {
   }
 
   @Test
+  void leaderWithAnotherOrderOfGenerationsKeepsTheSameCopy() throws IOException {
+    var joined = new Generation(SECOND, SECOND, MILLIS);
+    var retried = new Generation(SECOND, SECOND, MILLIS);
+    joined.markJoined();
+    checkAllGenerations();
+
+    joined.index.getOriginBuilder().setEpoch(CURRENT.epoch()).setIncarnation(CURRENT.incarnation());
+    reverseGenerations();
+    checkAllGenerations();
+
+    assertThat(joined.countLiveEvents()).isZero();
+    assertThat(retried.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reorderedGenerationDoesNotDeleteALaterCreate(boolean hasNewOrigin) throws IOException {
+    var deleted = new Generation(hasNewOrigin ? SECOND : FIRST, RESTORED, MILLIS);
+    deleted.records.replaceAll(
+        (_, record) -> record.withOrigins(record.origins().applyDelete(new Origin(RESTORED, 9))));
+    var created = new Generation(RESTORED, RESTORED, MILLIS);
+
+    reverseGenerations();
+    checkAllGenerations();
+
+    assertThat(pageCount).isPositive();
+    assertThat(created.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
+  @Test
   void readsNoHistoryUnlessGenerationsOfDifferentBranchesOverlap() throws IOException {
     var _ = new Generation(FIRST, FIRST, MILLIS);
     var _ = new Generation(FIRST, FIRST, MILLIS);
@@ -124,6 +154,11 @@ class DuplicateRemovalTest implements MergeHost {
 
     assertThat(pageCount).isZero();
     assertThat(commands).isEmpty();
+  }
+
+  private void reverseGenerations() {
+    List<Long> uuids = snapshot.getStreams(0).getIndexUuidsList();
+    snapshot.getStreamsBuilder(0).clearIndexUuids().addAllIndexUuids(uuids.reversed());
   }
 
   private void checkAllGenerations() throws IOException {
@@ -230,6 +265,10 @@ class DuplicateRemovalTest implements MergeHost {
             DocumentOrigins.NONE.applyPut(origin, new EventVersion(origin, millis));
         records.put(id, new DocumentRecord(id, origins, 1, ByteString.copyFromUtf8("{}")));
       }
+    }
+
+    void markJoined() {
+      lineage = lineage.addMarks(new JoinerProgress(shardId, lineage).computeMarks(IDS.size()));
     }
 
     long countLiveEvents() {
