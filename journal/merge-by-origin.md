@@ -81,6 +81,13 @@ Seeds 1004320 and 1041940 at 68f96b46 reported marks that cover a write without 
 had deleted the id again before it joined, and a joiner's tombstone is not stored, so the checker was wrong. It now accepts a missing record only if
 the marks also cover such a delete, later in the same log.
 
+Seed 2244680 undid an acknowledged delete. A joiner was promoted before any leader had adopted its index, and took the group's writes in it. The next
+leader still saw a joiner's index, so it ignored the tombstones and stored the documents as new writes. An index now stops being a joiner's as soon
+as it is visible on a leader (`JoinerIndexTest`). Its earlier tombstones then count too, as they already did on that leader.
+
+Three seeds (2287990, 2158295, 2212025) reported a fast-forward that violated the mapping. The simulated join had stored a field without mapping it,
+which the real parser never does. `TailImportTest` now shows the real behavior, and the simulator imitates it.
+
 ## Generated ids of the other index
 
 A generated id names its shard, but only an index that knew the id's UUID read it that way. Until the catalogs had merged, the new leader's index

@@ -11,7 +11,9 @@ import dev.convoy.protocol.controller.VoterCounts;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.ConflictErasure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -103,15 +105,18 @@ record ConvergenceChecker(World world) {
     if (entries.isEmpty()) {
       return;
     }
-    var host =
-        new SimulatedMergeHost(
-            Objects.requireNonNull(world.findLeader().machines.getFirst().getProcess()));
-    var erasure = new ConflictErasure(host, List.copyOf(entries));
+    // A switchover that was requested during the faults can still change the leader.
+    Map<NodeProcess, SimulatedMergeHost> hosts = new HashMap<>();
     List<List<Conflict>> results = new ArrayList<>();
     boolean isFinished =
         world.scheduler.runUntil(
             () -> {
+              SimulatedMergeHost host =
+                  hosts.computeIfAbsent(
+                      Objects.requireNonNull(world.findLeader().machines.getFirst().getProcess()),
+                      SimulatedMergeHost::new);
               if (results.isEmpty() && host.isIdle()) {
+                var erasure = new ConflictErasure(host, List.copyOf(entries));
                 host.runStep(() -> erasure.findErasedEntries(results::add));
               }
               return !results.isEmpty();

@@ -50,6 +50,15 @@ final class SimulatedMappings {
     return Command.newBuilder().setPutMapping(update).build();
   }
 
+  /** Maps the fields of {@code record} that {@code types} lacks, as the real parser does. */
+  static void addDynamicFields(DocumentRecord record, Map<String, String> types) {
+    Json.MAPPER
+        .readTree(record.source().toByteArray())
+        .propertyStream()
+        .filter(field -> field.getKey().startsWith(FIELD_PREFIX))
+        .forEach(field -> types.putIfAbsent(field.getKey(), field.getValue().asString()));
+  }
+
   static boolean isValid(DocumentRecord record, Map<String, String> types) {
     return Json.MAPPER
         .readTree(record.source().toByteArray())

@@ -167,6 +167,7 @@ final class SimulatedRecord implements MergeWriter {
       world.countEvent("documents that violate the leader's mapping");
       throw new ConvoyException(ErrorCode.MAPPER_PARSING, DocumentChecker.MAPPING_VIOLATION);
     }
+    SimulatedMappings.addDynamicFields(record, mapping);
   }
 
   private void addOperation(WriteItem.Type type, DocumentRecord current, ByteString content) {

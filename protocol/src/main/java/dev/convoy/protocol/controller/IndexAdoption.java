@@ -73,6 +73,7 @@ final class IndexAdoption {
         mergeMapping(remote.getUuid(), remote);
         IndexAges.mergeAges(transaction, remote.getUuid(), source.cluster(), remote);
         Generations.mergeTimeRanges(transaction, remote);
+        IndexMerges.inheritEndOfJoin(transaction, remote);
         TailSources.inheritDuplicateCheck(transaction, remote);
       }
     }
@@ -264,6 +265,7 @@ final class IndexAdoption {
   /** The index takes the overrides of {@code neighbor}, and is placed next to it. */
   private void addIndex(IndexInfo.Builder builder, IndexInfo remote, @Nullable IndexInfo neighbor) {
     ClusterInfo cluster = transaction.getCluster();
+    IndexMerges.endJoinIfVisible(builder);
     // The members that have reported did not have this index. Any other may hold more of it.
     List<String> holders = cluster.getFailover().getUnadoptedClustersList();
     List<String> excluded =

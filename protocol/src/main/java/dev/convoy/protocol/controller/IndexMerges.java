@@ -27,6 +27,24 @@ final class IndexMerges {
         && PendingDeletions.findTombstone(state, adopted).isEmpty();
   }
 
+  /**
+   * Call it for an index that this cluster begins to lead. A visible one takes the group's writes
+   * from now on, so a later merge must honor its origins and tombstones.
+   */
+  static void endJoinIfVisible(IndexInfo.Builder index) {
+    if (index.getMergedInto() == 0) {
+      index.clearFromJoiner();
+    }
+  }
+
+  /** Repeats {@link #endJoinIfVisible} if a member's entry of a shared index shows its effect. */
+  static void inheritEndOfJoin(Transaction transaction, IndexInfo remote) {
+    IndexInfo local = transaction.getIndex(remote.getUuid());
+    if (local.getFromJoiner() && !remote.getFromJoiner()) {
+      transaction.putIndex(local.toBuilder().clearFromJoiner().build());
+    }
+  }
+
   /** Call it after a tail source of the shard {@code key} was removed. */
   static void onTailRecovered(Transaction transaction, ShardKey key) {
     IndexInfo index = transaction.getIndex(key.getIndexUuid());

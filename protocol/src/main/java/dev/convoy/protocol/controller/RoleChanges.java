@@ -99,6 +99,7 @@ public final class RoleChanges {
       // A local index enters the shared catalog only now.
       updated.setOrigin(transaction.createOrigin());
     }
+    IndexMerges.endJoinIfVisible(updated);
     List<String> formerLeaders =
         Lists.computeUnion(
             index.getIncompleteClustersList(),

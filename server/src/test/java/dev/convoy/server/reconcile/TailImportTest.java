@@ -92,6 +92,21 @@ class TailImportTest extends ThreeRegionTestCase {
   }
 
   @Test
+  void joinMapsAFieldThatTheCatalogOfTheHolderLacks() throws IOException {
+    home.startEpoch(1);
+    promoteEast();
+    home.write(INDEX, "word", "{'weight':'heavy'}");
+    west.follow(home, ALL_RECORDS);
+    east.write(INDEX, "fork", "{}");
+
+    east.importTail(west);
+
+    try (ShardSnapshot snapshot = east.index.acquireSnapshot()) {
+      assertThat(snapshot.getMapping().json()).contains("weight", "text");
+    }
+  }
+
+  @Test
   void updatesJoinByFieldAndANoopCounts() throws IOException {
     home.startEpoch(1);
     var created = (WriteResult.Success) home.write(INDEX, "a", "{'x':0,'y':0,'z':{'p':1.50}}");

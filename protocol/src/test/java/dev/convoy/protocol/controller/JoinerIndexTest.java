@@ -1,0 +1,67 @@
+package dev.convoy.protocol.controller;
+
+import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.IndexInfo;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A joiner's index in which a leader has taken writes is merged by origin, with its tombstones. */
+class JoinerIndexTest {
+  private final ControllerFixture home = new ControllerFixture("home", 3, "east", "west");
+  private final ControllerFixture east = new ControllerFixture("east", 3, "home", "west");
+  private final ControllerFixture west = new ControllerFixture("west", 3, "home", "east");
+  private long offeredUuid;
+
+  @BeforeEach
+  void offerIndexOfWest() {
+    home.create("other");
+    east.follow(home, "*");
+    west.create("orders");
+    offeredUuid = west.getIndex("orders").getUuid();
+    west.follow(home, "*");
+    west.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster ->
+                    cluster
+                        .getFailoverBuilder()
+                        .addAllGroup(List.of("home", "east", "west"))
+                        .setGroupConfirmed(true)));
+    west.update(Following::offerLocalIndices);
+    assertThat(west.getIndex("orders").getFromJoiner()).isTrue();
+  }
+
+  @Test
+  void indexThatNoLeaderHasListedIsStoredAsNewWrites() {
+    assertThat(mergeIntoEast(west).getFromJoiner()).isTrue();
+  }
+
+  @Test
+  void promotionOfTheJoinerEndsTheJoin() {
+    west.promote(2);
+
+    assertThat(mergeIntoEast(west).getFromJoiner()).isFalse();
+  }
+
+  @Test
+  void adoptionEndsTheJoinEvenIfTheJoinerOffersTheIndexAgain() {
+    var beforeAdoption = west.getState();
+    exchangeCatalogs(home, west);
+    west.restoreState(beforeAdoption);
+
+    assertThat(mergeIntoEast(west, home).getFromJoiner()).isFalse();
+  }
+
+  private IndexInfo mergeIntoEast(ControllerFixture... holders) {
+    east.promote(3);
+    east.create("orders");
+    for (ControllerFixture holder : holders) {
+      exchangeCatalogs(east, holder);
+    }
+    assertThat(east.getIndex("orders").getMergedUuidsList()).containsExactly(offeredUuid);
+    return east.getState().indices().get(offeredUuid);
+  }
+}
