@@ -327,6 +327,8 @@ final class WriteOperation {
           });
       // Grows slowly: after a rollover, the new primaries become active within milliseconds.
       backoffMillis = Math.min(MAX_BACKOFF_MILLIS, backoffMillis * 4 / 3);
+      // A 429 must be quick, and this write has now waited for a third of a second or more.
+      waitsOnOverload |= backoffMillis == MAX_BACKOFF_MILLIS;
     }
   }
 

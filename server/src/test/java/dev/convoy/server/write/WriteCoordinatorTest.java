@@ -124,6 +124,17 @@ class WriteCoordinatorTest {
   }
 
   @Test
+  void writeThatHasWaitedLongIsNotRefusedForOverload() throws InterruptedException {
+    startWrite("events");
+    for (int retry = 0; retry < 15; retry++) {
+      attempts.take().answer(new ShardWriteResponse.Retry(false));
+    }
+    attempts.take().answer(new ShardWriteResponse.Failed(ConvoyException.overloaded("busy")));
+    attempts.take().commit(1);
+    assertThat(awaitStatuses()).containsExactly(201);
+  }
+
+  @Test
   void reportsAConflictOnlyIfNoEarlierRetryCanStillBeLogged() throws InterruptedException {
     var conflict = new WriteResult.Failure(WriteErrors.createExistenceConflict("1", 1));
     for (int lostCount : List.of(1, 2)) {
