@@ -26,7 +26,9 @@ public final class RetainedMemory {
   public synchronized void replaceParts(List<Part> oldParts, List<Part> newParts) {
     long addedBytes = addReferences(newParts) - removeReferences(oldParts);
     try {
-      if (addedBytes > 0) {
+      if (addedBytes > 0 && oldParts.isEmpty()) {
+        budget.reserveWithHeadroom(addedBytes);
+      } else if (addedBytes > 0) {
         budget.reserve(addedBytes);
       } else {
         budget.release(-addedBytes);

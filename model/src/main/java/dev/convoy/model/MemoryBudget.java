@@ -36,6 +36,11 @@ public final class MemoryBudget {
     reserve(bytes, /* leavesHeadroom= */ false, ErrorCode.OVERLOADED);
   }
 
+  /** Like {@link #reserve(long)}, but leaves the last sixteenth of each limit to small requests. */
+  public void reserveWithHeadroom(long bytes) {
+    reserve(bytes, /* leavesHeadroom= */ true, ErrorCode.OVERLOADED);
+  }
+
   void reserve(long bytes, boolean leavesHeadroom, ErrorCode refusalCode) {
     MemoryBudget exhausted = reserveOrFindExhausted(bytes, leavesHeadroom);
     if (exhausted != null) {

@@ -125,6 +125,7 @@ final class EngineMemoryTest {
             })
         .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
     assertThat(pins).hasSizeGreaterThan(10);
+    assertThat(budget.getUsedBytes()).isLessThanOrEqualTo(100_000 / 16 * 15);
     pins.forEach(PinnedSnapshot::close);
     assertThat(budget.getUsedBytes()).isZero();
   }
