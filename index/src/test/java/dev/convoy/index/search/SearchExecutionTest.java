@@ -249,6 +249,20 @@ final class SearchExecutionTest {
     }
   }
 
+  @Test
+  void projectionRefusesOnlyAfterTheBudgetWasExhausted() {
+    var memory = new MemoryBudget("searches", 32 << 20);
+    var resources = new SearchResources(memory, new CountCache(0), () -> {});
+    try (var budget = new SearchBudget(resources, System.nanoTime(), () -> false)) {
+      budget.checkProjection(1 << 20, 1, 33);
+      assertThat(memory.tryReserve(33 << 20)).isFalse();
+
+      assertThatThrownBy(() -> budget.checkProjection(1 << 20, 1, 33))
+          .hasFieldOrPropertyWithValue("status", 429);
+      budget.checkProjection(1 << 20, 1, 32);
+    }
+  }
+
   private void assertRejected(String body, String cause) {
     assertThatThrownBy(() -> shard.search(body))
         .hasFieldOrPropertyWithValue("status", 400)

@@ -64,20 +64,9 @@ final class ReadExecutor implements Executor, AutoCloseable {
             },
             System::nanoTime);
     executors.registerQueue("search-levels", scheduler::countWaitingTasks);
-    // Waiters may overfill a level, for which the scheduler has one spare thread per core.
-    var memoryWaiters =
-        new SearchMemoryWaiters(
-            budgets.searches.getLimitBytes(),
-            NodeExecutors.CORE_COUNT,
-            scheduler::isSchedulerThread,
-            System::nanoTime);
-    executors.registerQueue("search-memory", memoryWaiters::countWaiters);
     resources =
         new SearchResources(
-            budgets.searches,
-            new CountCache(budgets.searchCacheBytes),
-            scheduler::checkPreemption,
-            memoryWaiters);
+            budgets.searches, new CountCache(budgets.searchCacheBytes), scheduler::checkPreemption);
   }
 
   /** Two token buckets of an I/O thread, each as the time at which it is no longer empty. */

@@ -15,15 +15,13 @@ public final class SearchBudget implements AutoCloseable {
   private static final long MIN_STEP_BYTES = 16 << 10;
   private static final long MAX_STEP_BYTES = 256 << 10;
 
-  /** Less says too little about the rest of a request. */
+  /** A smaller sample is too imprecise for {@link #checkProjection}. */
   private static final long MIN_PROJECTION_SAMPLE_BYTES = 256 << 10;
 
   /** The node counts as short of heap for this long after a refusal. */
   private static final long SHORTAGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final SearchResources resources;
-  private final @Nullable SearchBudget parent;
-  private final long startNanos;
   private final MemoryAccount memory;
   private final BooleanSupplier cancellation;
   private final long deadlineNanos;
@@ -43,17 +41,7 @@ public final class SearchBudget implements AutoCloseable {
 
   /** {@code cancellation} returns whether the result is no longer needed. */
   public SearchBudget(SearchResources resources, long deadlineNanos, BooleanSupplier cancellation) {
-    this(resources, null, deadlineNanos, cancellation);
-  }
-
-  private SearchBudget(
-      SearchResources resources,
-      @Nullable SearchBudget parent,
-      long deadlineNanos,
-      BooleanSupplier cancellation) {
     this.resources = resources;
-    this.parent = parent;
-    this.startNanos = parent == null ? System.nanoTime() : parent.startNanos;
     this.memory = new MemoryAccount(resources.memory(), ErrorCode.SEARCH_MEMORY_EXHAUSTED);
     this.deadlineNanos = deadlineNanos;
     this.cancellation = cancellation;
@@ -75,7 +63,6 @@ public final class SearchBudget implements AutoCloseable {
     var child =
         new SearchBudget(
             resources,
-            this,
             deadlineNanos,
             () -> {
               check.run();
@@ -144,17 +131,9 @@ public final class SearchBudget implements AutoCloseable {
     resources.preemptionPoint().run();
   }
 
-  /** Accounts for heap that stays in use until {@link #close}, or throws a 429. May block. */
+  /** Accounts for heap that stays in use until {@link #close}, or throws a 429. */
   public void reserveBytes(long byteCount) {
-    long stepBytes = 0;
-    try {
-      stepBytes = takeBytes(byteCount);
-    } catch (ConvoyException refusal) {
-      if (!resources.memoryWaiter().waitForMemory(this, byteCount, () -> tryTakeBytes(byteCount))) {
-        throw refusal;
-      }
-    }
-    if (stepBytes > MIN_STEP_BYTES) {
+    if (takeBytes(byteCount) > MIN_STEP_BYTES) {
       checkDeadline();
     }
   }
@@ -182,34 +161,10 @@ public final class SearchBudget implements AutoCloseable {
     }
   }
 
-  /** Returns the budget of the whole request. */
-  public SearchBudget getRoot() {
-    return parent == null ? this : parent.getRoot();
-  }
-
-  /** Returns when {@link #getRoot} was created. */
-  public long getStartNanos() {
-    return startNanos;
-  }
-
-  /** Returns the heap that this budget and its ancestors hold. */
-  public long getHeldBytes() {
-    return memory.getHeldBytes() + (parent == null ? 0 : parent.getHeldBytes());
-  }
-
   @Override
   public void close() {
     closed = true;
     memory.close();
-  }
-
-  private boolean tryTakeBytes(long byteCount) {
-    try {
-      takeBytes(byteCount);
-      return true;
-    } catch (ConvoyException refusal) {
-      return false;
-    }
   }
 
   /** Returns the number of bytes that it had to reserve in the shared budget. */
