@@ -125,3 +125,15 @@ The new leader could report the last epoch of each log and be promoted again abo
 then. Instead no followed log gets ahead of its cluster. A subscription names the follower's epoch, in the field that carried a term which the
 source never read, and a source serves only its own epoch. A rebuild reads the source's newest commit later, so it checks the epoch again before
 it installs. A candidate also proposes an epoch above every epoch record that it has, and not only above the one that it is in.
+
+## A switchover that compared the ends of two histories
+
+One of 300,000 seeds restored the leader and then switched over. The successor had handed over its tail, but had not yet replaced its
+forked log. That log ended at 129 and the leader's at 116, so it counted as caught up, inherited the leader's completeness, and answered
+without the leader's newest writes. The rule against forked logs required a match with the upstream in the shard's current term. A
+leader's restore starts no term on a follower, so the match from before the restore still counted.
+
+Comparing the last branch of both logs would be exact, but reads a file for each shard that was not opened since its node started, while
+writes are stopped. Forgetting the match when a subscription closes misses a node that has not noticed the leader's restart. A match now
+counts only under the leader's branch in which it was made, and a node subscribes again when the catalog names a new one. The survey
+accepts only nodes that have the fenced leader's catalog.

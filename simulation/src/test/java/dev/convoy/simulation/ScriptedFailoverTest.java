@@ -7,6 +7,8 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.Command;
+import dev.convoy.protocol.controller.EpochProofs;
+import dev.convoy.protocol.controller.MemberReports;
 import dev.convoy.simulation.Network.Disruption;
 import dev.convoy.simulation.Network.Effect;
 import org.junit.jupiter.api.Test;
@@ -87,6 +89,27 @@ class ScriptedFailoverTest extends ScriptedTestCase {
               .isEqualTo(west.getState().cluster().getEpoch())
               .isLessThan(home.getState().cluster().getEpoch());
           heal.run();
+        });
+  }
+
+  @Test
+  void switchoverSucceedsAfterTheLeaderHasBegunAnIncarnationWithoutNewTerms() {
+    runScript(
+        3,
+        () -> {
+          scheduler.runFor(3 * SECOND);
+          ControllerProcess process = home.getController();
+          process.loop.execute(
+              () ->
+                  process.submitTask(
+                      () ->
+                          process.controller.update(
+                              process.loop.getWallTimeMillis(), MemberReports::requestAfterLoss)));
+          scheduler.runFor(3 * SECOND);
+
+          promoteRegion(east);
+
+          assertThat(EpochProofs.listUnproven(east.getState().cluster())).isEmpty();
         });
   }
 

@@ -52,7 +52,8 @@ public final class EndSurvey {
       return null;
     }
     // A forked follower log can be as long as the leader's without holding its operations.
-    long followedEnd = status.isPrefixOfUpstream(placement.getTerm()) ? appliedEnd : 0;
+    long followedEnd =
+        status.isPrefixOfUpstream(placement.getTerm(), state.cluster()) ? appliedEnd : 0;
     return ShardSample.newBuilder()
         .setKey(placement.getKey())
         .setTerm(placement.getTerm())

@@ -90,11 +90,7 @@ public final class FailoverAgent {
     if (fenceVersion != 0) {
       return new EndSurvey(state, fenceVersion, result -> fence.recordSurvey(fenceVersion, result));
     }
-    ManualPromotion current = promotion;
-    long version = current == null ? 0 : current.getUndrainedVersion(state.cluster());
-    return current == null || version == 0
-        ? null
-        : new EndSurvey(state, 0, result -> current.recordLocalEnds(version, state, result.ends()));
+    return promotion == null ? null : promotion.planEndSurvey(state);
   }
 
   /**

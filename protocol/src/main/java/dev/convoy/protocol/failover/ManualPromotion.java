@@ -36,6 +36,10 @@ public final class ManualPromotion {
   private @Nullable Long drainStartNanos;
   private long switchoverVersion;
   private @Nullable ShardSurvey finalEnds;
+
+  /** A local state version with the fenced leader's catalog, and so with its last branch, or 0. */
+  private long minStateVersion;
+
   private boolean caughtUp;
   private boolean followsEveryShard;
   private boolean leaderSilent;
@@ -145,17 +149,24 @@ public final class ManualPromotion {
         : Leadership.Handover.DRAINED;
   }
 
-  /** Returns the switchover for which {@link #recordLocalEnds} needs a survey, or 0. */
-  long getUndrainedVersion(ClusterInfo cluster) {
-    return finalEnds != null
-            && !caughtUp
-            && CatalogMirror.getAppliedVersion(cluster) >= switchoverVersion
-        ? switchoverVersion
-        : 0;
+  /** Returns a survey of the local ends if they have yet to reach the leader's, or else null. */
+  @Nullable EndSurvey planEndSurvey(ClusterState state) {
+    long surveyedVersion = switchoverVersion;
+    if (finalEnds == null
+        || caughtUp
+        || CatalogMirror.getAppliedVersion(state.cluster()) < surveyedVersion) {
+      return null;
+    }
+    if (minStateVersion == 0) {
+      minStateVersion = state.version();
+    }
+    return new EndSurvey(
+        state, minStateVersion, result -> recordLocalEnds(surveyedVersion, state, result.ends()));
   }
 
   /** Compares the leader's final ends with those of a survey that began in {@code state}. */
-  void recordLocalEnds(long surveyedVersion, ClusterState state, Map<ShardId, Long> localEnds) {
+  private void recordLocalEnds(
+      long surveyedVersion, ClusterState state, Map<ShardId, Long> localEnds) {
     if (finalEnds == null || surveyedVersion != switchoverVersion) {
       return;
     }
@@ -176,6 +187,7 @@ public final class ManualPromotion {
     if (response.hasFinalEnds()) {
       switchoverVersion = response.getSwitchoverVersion();
       finalEnds = response.getFinalEnds();
+      minStateVersion = 0;
       caughtUp = false;
     }
   }

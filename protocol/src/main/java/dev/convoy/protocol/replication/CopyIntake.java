@@ -130,7 +130,7 @@ final class CopyIntake {
   /** A follower's primary keeps its own terms, and its log is already known to be a prefix. */
   void adoptUpstreamLog(FeedStart start) {
     catchUpEnd = start.catchUpEnd();
-    copy.status.recordUpstreamMatch(copy.getPlacement().getTerm());
+    copy.status.recordUpstreamMatch(copy.getPlacement().getTerm(), node.state.cluster());
   }
 
   void adoptSourceLog(FeedStart start) {

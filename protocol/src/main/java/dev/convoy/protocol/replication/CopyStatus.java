@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexOrigin;
 import org.jspecify.annotations.Nullable;
 
 /** What readers may know about one copy. The protocol thread writes; any thread reads. */
@@ -11,7 +13,7 @@ public final class CopyStatus {
   private volatile long knownCommittedEnd;
   private volatile boolean stale;
   private volatile boolean activePrimary;
-  private volatile long upstreamMatchedTerm;
+  private volatile @Nullable UpstreamMatch upstreamMatch;
   private volatile long followerEnd;
 
   // The last term in which this copy became the active primary, and its log end at that time.
@@ -25,6 +27,8 @@ public final class CopyStatus {
   private long pendingEnd;
   private long minFreshAtNanos = NEVER;
   private @Nullable IdleGroup idleGroup;
+
+  private record UpstreamMatch(long term, IndexOrigin leaderBranch) {}
 
   /** Returns whether a copy that has applied up to {@code appliedEnd} has caught up once. */
   public boolean isReadable(long appliedEnd) {
@@ -51,14 +55,15 @@ public final class CopyStatus {
 
   /**
    * Returns whether this follower primary found its log to be a prefix of its upstream's in {@code
-   * term}. Until then its end says nothing about which of the leader's operations it holds.
+   * term}, and since {@code cluster} has had the catalog of the leader's current branch. Otherwise
+   * its end says nothing about which of the leader's operations it holds.
    */
-  public boolean isPrefixOfUpstream(long term) {
-    return upstreamMatchedTerm == term;
+  public boolean isPrefixOfUpstream(long term, ClusterInfo cluster) {
+    return new UpstreamMatch(term, cluster.getCatalog().getLatestBranch()).equals(upstreamMatch);
   }
 
-  void recordUpstreamMatch(long term) {
-    upstreamMatchedTerm = term;
+  void recordUpstreamMatch(long term, ClusterInfo cluster) {
+    upstreamMatch = new UpstreamMatch(term, cluster.getCatalog().getLatestBranch());
   }
 
   /** Returns the highest end that a follower of this primary has committed in its cluster, or 0. */

@@ -86,6 +86,13 @@ final class ReceiverSession {
     output.writeLong(lastVouchNanos);
   }
 
+  /** A leader in a new branch may have lost records, so each follower compares its log again. */
+  void onLeaderBranchChanged() {
+    if (crossCluster) {
+      restart();
+    }
+  }
+
   boolean isUnused() {
     return subscriptions.isEmpty();
   }

@@ -12,6 +12,7 @@ import dev.convoy.model.proto.FollowInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.failover.EndSurvey;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +75,24 @@ class CopyReplacementTest {
     assertThat(follower.events).anyMatch(event -> event.detail().contains("later epoch 2"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void switchoverCountsALogOnlyIfItMatchesTheLeadersCurrentBranch(
+      boolean isRestored, long expectedEnd) {
+    TestNetwork.TestNode follower = startFollowerWithOneRecord();
+    follower.ownMarks = HighWaterMarks.EMPTY.raise(new Branch(1, 1), 1);
+    assertThat(sampleEnd(follower)).isOne();
+
+    if (isRestored) {
+      startLeader();
+    }
+    follower.setLeaderIncarnation(2);
+    assertThat(sampleEnd(follower)).isZero();
+    network.advanceTime(Duration.ofSeconds(5));
+
+    assertThat(sampleEnd(follower)).isEqualTo(expectedEnd);
+  }
+
   @Test
   void violatedInvariantSetsOnlyThatCopyAside() {
     TestNetwork.TestNode leader = startLeader();
@@ -114,6 +133,12 @@ class CopyReplacementTest {
     leader.joinCluster("home", createIndex(), ShardPlacement.newBuilder().addVoters("leader"));
     network.advanceTime(Duration.ofSeconds(1));
     return leader;
+  }
+
+  private static long sampleEnd(TestNetwork.TestNode follower) {
+    NodeContext node = follower.replication.node;
+    CopyStatus status = node.copies.get(SHARD_ID).status;
+    return EndSurvey.sampleEnd(node.state, SHARD_ID, status, follower.appliedCount).getEnd();
   }
 
   private static IndexInfo.Builder createIndex() {

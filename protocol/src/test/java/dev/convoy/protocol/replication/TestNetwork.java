@@ -112,6 +112,13 @@ final class TestNetwork {
       applyDelta(MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(cluster));
     }
 
+    /** Applies a catalog that the leader exported in {@code incarnation}. */
+    void setLeaderIncarnation(long incarnation) {
+      ClusterInfo.Builder cluster = state.cluster().toBuilder();
+      cluster.getCatalogBuilder().getLatestBranchBuilder().setIncarnation(incarnation);
+      applyDelta(MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(cluster));
+    }
+
     /** Gives every shard {@code term}, with the same primary. */
     void startTerm(long term) {
       var delta =
