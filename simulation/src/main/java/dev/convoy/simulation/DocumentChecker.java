@@ -224,13 +224,27 @@ final class DocumentChecker {
       }
       if (!isCovered.test(write)) {
         next.addAll(outcomes);
-        if (removedIds.contains(write.operation.id)) {
+        if (removedIds.contains(write.operation.id) && countHoldingRegions(write) > 1) {
           next.add(List.of());
         }
       }
       outcomes = next;
     }
     return outcomes;
+  }
+
+  /**
+   * Counts the regions that ever committed a write to a stream, as logged or as a joined record.
+   */
+  private long countHoldingRegions(Write write) {
+    String id = write.operation.id;
+    return requireNonNull(streamRecordsById.get(id)).entrySet().stream()
+        .filter(record -> record.getValue().equals(write.shardId))
+        .map(Map.Entry::getKey)
+        .filter(log -> log.findRecord(id).origins().event().origin().equals(write.operation.origin))
+        .flatMap(log -> log.committedRegions.stream())
+        .distinct()
+        .count();
   }
 
   private static List<ObjectNode> applyWrite(List<ObjectNode> documents, Write write) {
