@@ -108,6 +108,30 @@ merges, so merging a hidden index, or a forked tail, from before the deletion sp
 One of those traces showed a second fault. East deleted the index while it was cut off, and was replaced. Its successor merged the deletion after it had begun to write, and then polled east with marks
 that covered it. East counted that poll as a majority and acknowledged, 15 s after the request, although any write of the successor would have voided the deletion. Only polls of the change's own epoch count now.
 
+In 300,000 further seeds, eight had the first cause. Their traces with and without the fix are equal up to the primary's answer. Two other seeds, and reading the code around them, showed that renamed and
+hidden indices escaped the rules for deletions:
+
+| Counterexample | Rule |
+|---|---|
+| A leader adopted a deleted index under a `-recovered-` name, and its successor found a later write in it. The first leader was promoted again, finished its own check and deleted the index. The new name had no tombstone, so the successor's copy counted as expired, and its writes were lost. | The tombstone passes to the new name, and the index keeps its order relative to tombstones. |
+| One leader renamed an index, and the next, which had not mirrored that, deleted it. It returned under the new name. | A deletion also leaves a tombstone for the `-recovered-` name. One by UUID would grow without bound when a name is reused. |
+| A member's index was declined because of a tombstone, and then adopted from another member under a new name. The first member never became a tail source, and kept a write that the leader lacked. | Adopting a renamed or once deleted index requests the other reports again. Doing so for every index would restart the recoveries of each ordinary failover. |
+| Only the target of a hidden index is marked as pending. A leader that adopted both took the hidden one for spared, and showed its documents under a `-recovered-` name. | A hidden index shares its target's pending deletion, and is adopted as hidden. |
+| A hidden index that is newer than the tombstone was deleted with its target, although an unreported member could hold its writes. | Such a target stays, as it does when the newer index is the visible one. |
+
+The checker had accepted any later write as the reason for a deleted name's return. It now also requires that the earlier documents are gone, except after a restore or without a group.
+
+## Partial followers
+
+After a restore, the checker excused every change that only a partial follower or a set of detached disks held. It now reads each disk's change records, and checks a partial follower's credentials
+and aliases for freshness too. Direct tests showed two faults in that gap, which 800 seeds of region faults did not reach:
+
+- A partial follower's alias change was skipped because the restored leader lacked the target. The follower then mirrored the leader, before another member brought the target. Such a change is now merged at once.
+- A promoted partial follower adopted a stream that it had skipped, and entered it into a template's alias from which a user had removed it.
+
+Two seeds ended without streams. All three regions had been emptied in turn before either rebuilt one had mirrored the catalog, which no protocol survives. The simulated operator now creates the streams again
+in exactly that case.
+
 ## Several targets during an upgrade
 
 Batches first waited for the feature level, so a rejected `DELETE` could still delete its first targets throughout an upgrade. Refusing such requests would break cleanup jobs for hours. A controller

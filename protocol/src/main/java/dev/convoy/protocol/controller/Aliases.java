@@ -64,10 +64,14 @@ public final class Aliases {
 
   /**
    * Enters an adopted index or stream into the aliases of a new one called {@code originalName}. An
-   * adoption must not fail, so an alias that cannot be created is skipped.
+   * adoption must not fail, so an alias that cannot be created is skipped. So is one for which the
+   * catalog already records a change of this target.
    */
   static void addAdoptedTarget(Transaction transaction, String name, String originalName) {
     for (String alias : listTemplateAliases(transaction.getState(), originalName)) {
+      if (transaction.getState().changes().containsKey(ChangeKeys.forAlias(alias, name))) {
+        continue;
+      }
       try {
         transaction.runAtomically(
             transaction.getNowMillis(), _ -> addTarget(transaction, alias, name));

@@ -117,11 +117,16 @@ public final class CatalogChanges {
       IndexInfo index = before.indices().get(uuid);
       if (index != null) {
         // One tombstone covers all generations of a deleted stream.
-        keys.add(
-            ChangeKeys.forDeletion(
-                after.streams().containsKey(index.getStream())
-                    ? index.getName()
-                    : ClusterState.getAccessName(index)));
+        String name =
+            after.streams().containsKey(index.getStream())
+                ? index.getName()
+                : ClusterState.getAccessName(index);
+        keys.add(ChangeKeys.forDeletion(name));
+        // Another leader may hold the same index under the name that an adoption gives it.
+        String recoveredName = Names.formatRecoveredName(name, index.getOrigin());
+        if (!Names.isUsed(after, recoveredName)) {
+          keys.add(ChangeKeys.forDeletion(recoveredName));
+        }
       }
     }
   }

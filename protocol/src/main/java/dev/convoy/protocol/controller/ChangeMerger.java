@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
@@ -57,6 +58,7 @@ final class ChangeMerger {
       case SETTING -> copySetting(key.getIndexUuid(), key.item());
       case ALIAS ->
           isLaterThan(change, ChangeKeys.forDeletion(key.owner()))
+              && mayTargetExist(key.owner(), change)
               && copyAliasTarget(key.item(), key.owner());
     };
   }
@@ -82,9 +84,19 @@ final class ChangeMerger {
     return true;
   }
 
+  /**
+   * A partial catalog has the aliases of targets that it skipped. Another member may bring such a
+   * target after the holder of {@code change} has mirrored this catalog.
+   */
+  private boolean mayTargetExist(String target, CatalogChange change) {
+    CatalogInfo local = transaction.getCluster().getCatalog();
+    return Names.isUsed(transaction.getState(), target)
+        || ((local.getPartial() || source.cluster().getCatalog().getPartial())
+            && !CatalogMarks.covers(local.getSeenVersionsMap(), change.getOrigin()));
+  }
+
   private boolean copyAliasTarget(String alias, String target) {
-    if (!Names.isUsed(transaction.getState(), target)
-        || Names.isUsed(transaction.getState(), alias)) {
+    if (Names.isUsed(transaction.getState(), alias)) {
       return false;
     }
     Aliases.changeTarget(

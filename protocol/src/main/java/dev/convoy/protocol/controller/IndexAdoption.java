@@ -47,7 +47,8 @@ final class IndexAdoption {
     member = source.cluster().getName();
     for (IndexInfo remote : source.indices().values()) {
       if (!transaction.getState().indices().containsKey(remote.getUuid())) {
-        selectForAdoption(remote).ifPresent(index -> missingIndices.put(index.getUuid(), index));
+        selectForAdoption(inheritPendingDeletion(remote))
+            .ifPresent(index -> missingIndices.put(index.getUuid(), index));
       }
     }
   }
@@ -80,6 +81,12 @@ final class IndexAdoption {
   }
 
   void adoptIndices() {
+    if (missingIndices.values().stream().anyMatch(this::mayHaveBeenDeclined)) {
+      ClusterInfo cluster = transaction.getCluster();
+      Members.listAll(cluster).stream()
+          .filter(other -> !cluster.getFailover().getUnadoptedClustersList().contains(other))
+          .forEach(other -> MemberReports.requestReport(transaction, other));
+    }
     missingIndices.values().stream()
         .filter(index -> index.getStream().isEmpty())
         .sorted(Comparator.comparing(index -> !ClusterState.isVisible(index)))
@@ -95,6 +102,23 @@ final class IndexAdoption {
     }
   }
 
+  /** A hidden index is deleted with its target, and only that one is marked. */
+  private IndexInfo inheritPendingDeletion(IndexInfo remote) {
+    IndexInfo target = source.indices().get(remote.getMergedInto());
+    return target != null && target.hasPendingDeletion()
+        ? remote.toBuilder().setPendingDeletion(target.getPendingDeletion()).build()
+        : remote;
+  }
+
+  /**
+   * Returns whether {@link #selectForAdoption} may have declined another member's copy of {@code
+   * remote}, which had another name or no sign of a later write.
+   */
+  private boolean mayHaveBeenDeclined(IndexInfo remote) {
+    return PendingDeletions.findTombstone(transaction.getState(), remote).isPresent()
+        || Names.isRecoveredName(ClusterState.getAccessName(remote));
+  }
+
   /** Returns nothing if {@code remote} is absent here because it was deleted. */
   private Optional<IndexInfo> selectForAdoption(IndexInfo remote) {
     Optional<IndexOrigin> tombstone =
@@ -102,7 +126,8 @@ final class IndexAdoption {
             ? Optional.empty()
             : PendingDeletions.findTombstone(transaction.getState(), remote);
     if (tombstone.isEmpty()) {
-      // A renamed index has no tombstone, so only its pending deletion asks for another check.
+      // A renamed generation may have no tombstone, so only its pending deletion asks for another
+      // check.
       return isKnown(remote) && !remote.hasPendingDeletion()
           ? Optional.empty()
           : Optional.of(PendingDeletions.clearChecks(remote));
@@ -143,17 +168,31 @@ final class IndexAdoption {
 
   private void adoptPlainIndex(IndexInfo remote) {
     IndexInfo.Builder index = convertIndex(remote);
-    IndexInfo target = transaction.getState().indicesByName().get(remote.getName());
-    if (target != null && IndexMerges.isMergeable(transaction.getState(), target, index.build())) {
-      addIndex(index.setMergedInto(target.getUuid()), remote, target);
+    IndexInfo target = findMergeTarget(index.build(), remote.getMergedInto());
+    if (target != null) {
+      index.setName(target.getName()).setMergedInto(target.getUuid()).clearPendingDeletion();
+      addIndex(recordRename(index, remote), remote, target);
       transaction.putIndex(target.toBuilder().addMergedUuids(remote.getUuid()).build());
       mergeMapping(target.getUuid(), remote);
       IndexAges.mergeAges(transaction, target.getUuid(), source.cluster(), remote);
     } else {
       index.setName(selectFreeName(remote.getName(), remote));
-      addIndex(renewOriginIfRenamed(index, remote), remote, null);
+      addIndex(recordRename(index, remote), remote, null);
       Aliases.addAdoptedTarget(transaction, index.getName(), remote.getName());
     }
+  }
+
+  /** A hidden index keeps its target, unless only that one is about to be deleted. */
+  private @Nullable IndexInfo findMergeTarget(IndexInfo adopted, long formerTargetUuid) {
+    ClusterState state = transaction.getState();
+    IndexInfo former = state.indices().get(formerTargetUuid);
+    if (former != null
+        && ClusterState.isVisible(former)
+        && (adopted.hasPendingDeletion() || !former.hasPendingDeletion())) {
+      return former;
+    }
+    IndexInfo target = state.indicesByName().get(adopted.getName());
+    return target != null && IndexMerges.isMergeable(state, target, adopted) ? target : null;
   }
 
   private void adoptGenerations(StreamInfo remote, List<IndexInfo> generations) {
@@ -167,7 +206,7 @@ final class IndexAdoption {
           convertIndex(generation)
               .setStream(name)
               .setName(selectFreeName(generation.getName(), generation));
-      renewOriginIfRenamed(index, generation);
+      recordRename(index, generation);
       int position = uuids.size();
       while (position > 0
           && CatalogMarks.ORIGIN_ORDER.compare(
@@ -242,14 +281,20 @@ final class IndexAdoption {
   }
 
   /**
-   * A later leader may have deleted the index under its former name. It finds no tombstone under
-   * the new one, and would take the old origin for that of an expired index, whatever was written
-   * since.
+   * A renamed index gets a new origin, so that no leader takes it for an expired one. It keeps its
+   * order relative to tombstones, and the one of its former name passes to the new name.
    */
-  private IndexInfo.Builder renewOriginIfRenamed(IndexInfo.Builder index, IndexInfo remote) {
-    return ClusterState.getAccessName(index.build()).equals(ClusterState.getAccessName(remote))
-        ? index
-        : index.setOrigin(transaction.createOrigin()).clearStreamOrigin();
+  private IndexInfo.Builder recordRename(IndexInfo.Builder index, IndexInfo remote) {
+    String name = ClusterState.getAccessName(index.build());
+    if (name.equals(ClusterState.getAccessName(remote))) {
+      return index;
+    }
+    if (!isOffered(remote)) {
+      PendingDeletions.copyTombstone(transaction, remote, name);
+    }
+    return index
+        .setStreamOrigin(PendingDeletions.getFirstOrigin(index.build()))
+        .setOrigin(transaction.createOrigin());
   }
 
   private String selectFreeName(String name, IndexInfo remote) {

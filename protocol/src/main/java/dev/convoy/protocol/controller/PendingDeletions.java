@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.ShardKey;
@@ -38,7 +39,10 @@ public final class PendingDeletions {
         .max(CatalogMarks.ORIGIN_ORDER);
   }
 
-  /** Starts the deletion of what precedes {@code tombstone} in the stream or index {@code name}. */
+  /**
+   * Starts the deletion of what precedes {@code tombstone} in the stream or index {@code name}. An
+   * index stays if a later one is merged into it, because that one's writes may be in any member.
+   */
   static void markTarget(Transaction transaction, String name, IndexOrigin tombstone) {
     StreamInfo stream = transaction.getState().streams().get(name);
     Stream<IndexInfo> indices =
@@ -47,6 +51,10 @@ public final class PendingDeletions {
             : stream.getIndexUuidsList().stream().map(transaction::getIndex);
     indices
         .filter(index -> precedes(index, tombstone))
+        .filter(
+            index ->
+                index.getMergedUuidsList().stream()
+                    .allMatch(uuid -> precedes(transaction.getIndex(uuid), tombstone)))
         .forEach(index -> markIndex(transaction, index, tombstone));
   }
 
@@ -65,6 +73,20 @@ public final class PendingDeletions {
             .allMatch(uuid -> requireNonNull(state.indices().get(uuid)).hasPendingDeletion())) {
       index.setPendingDeletion(previous.getPendingDeletion().toBuilder().clearCheckedShards());
     }
+  }
+
+  /** Gives {@code newName} the tombstone of {@code index}, unless it has a later one. */
+  static void copyTombstone(Transaction transaction, IndexInfo index, String newName) {
+    ClusterState state = transaction.getState();
+    String key = ChangeKeys.forDeletion(newName);
+    findTombstone(state, index)
+        .filter(
+            origin ->
+                CatalogMarks.ORIGIN_ORDER.compare(origin, CatalogChanges.getOrigin(state, key)) > 0)
+        .ifPresent(
+            origin ->
+                transaction.putChange(
+                    CatalogChange.newBuilder().setKey(key).setOrigin(origin).build()));
   }
 
   /** A check describes one leader's copies, and another cluster's may hold later writes. */
@@ -151,7 +173,7 @@ public final class PendingDeletions {
     return CatalogMarks.ORIGIN_ORDER.compare(getFirstOrigin(index), tombstone) < 0;
   }
 
-  private static IndexOrigin getFirstOrigin(IndexInfo index) {
+  static IndexOrigin getFirstOrigin(IndexInfo index) {
     return index.hasStreamOrigin() ? index.getStreamOrigin() : index.getOrigin();
   }
 

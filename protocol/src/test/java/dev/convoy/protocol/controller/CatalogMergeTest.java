@@ -213,6 +213,46 @@ class CatalogMergeTest {
   }
 
   @Test
+  void renamedIndexThatAnotherLeaderSparedSurvivesAnOutdatedCheck() {
+    long sparedUuid = home.getIndex("orders").getUuid();
+    home.deleteIndex("orders");
+    home.create("orders");
+    east.promote(2);
+    home.promote(3);
+    exchangeCatalogs(home, east);
+    east.promote(4);
+    checkDeletions(east, _ -> true);
+    home.promote(5);
+    checkDeletions(home, _ -> false);
+    exchangeCatalogs(home);
+    assertThat(home.getState().indices()).doesNotContainKey(sparedUuid);
+
+    exchangeCatalogs(home, east);
+
+    assertThat(home.getState().indices()).containsKey(sparedUuid);
+  }
+
+  @Test
+  void deletionCoversTheNameUnderWhichAnotherLeaderAdoptedTheIndex() {
+    home.deleteIndex("orders");
+    home.create("orders");
+    long deletedUuid = home.getIndex("orders").getUuid();
+    east.promote(2);
+    mergeChanges(east, home);
+    checkDeletions(east, _ -> true);
+    home.enterEpochOf(east);
+    east.adopt(home);
+    assertThat(east.getState().indices().get(deletedUuid).getName()).contains("-recovered-");
+    home.promote(3);
+    home.deleteIndex("orders");
+
+    exchangeCatalogs(home, east);
+
+    assertThat(home.getState().indices()).doesNotContainKey(deletedUuid);
+    assertThat(east.getState().indices()).doesNotContainKey(deletedUuid);
+  }
+
+  @Test
   void promotedMemberChecksAPendingDeletionAgain() {
     home.deleteIndex("orders");
     west.follow(home, "*");
@@ -306,12 +346,8 @@ class CatalogMergeTest {
 
   @Test
   void plainIndicesOfOneNameAreMergedAndDeletedTogether() {
-    home.create("hourly");
-    long hiddenUuid = home.getIndex("hourly").getUuid();
-    east.promote(2);
-    east.create("hourly");
+    long hiddenUuid = mergeHourlyIndices();
 
-    exchangeCatalogs(east, home);
     recoverTails(east);
     assertThat(east.getShard("hourly").getTailSourcesList())
         .map(RemoteShard::getIndexUuid)
@@ -334,6 +370,108 @@ class CatalogMergeTest {
     east.deleteIndex("hourly");
     exchangeCatalogs(east, home);
     assertThat(home.getState().indices()).doesNotContainKey(hiddenUuid);
+  }
+
+  @Test
+  void hiddenIndexSharesThePendingDeletionOfItsTarget() {
+    long hiddenUuid = mergeHourlyIndices();
+    east.deleteIndex("hourly");
+    home.promote(3);
+    mergeChanges(home, east);
+    east.promote(4);
+
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getIndex("hourly").hasPendingDeletion()).isTrue();
+    assertThat(east.getIndex("hourly").getMergedUuidsList()).containsExactly(hiddenUuid);
+  }
+
+  @Test
+  void hiddenIndexOfASparedTargetIsNotAdoptedAsASecondIndex() {
+    long hiddenUuid = mergeHourlyIndices();
+    east.deleteIndex("hourly");
+    home.promote(3);
+    mergeChanges(home, east);
+    checkDeletions(home, _ -> true);
+    east.promote(4);
+
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getIndex("hourly").getMergedUuidsList()).containsExactly(hiddenUuid);
+  }
+
+  @Test
+  void deletionSparesAnIndexIntoWhichALaterOneIsMerged() {
+    ClusterState backup = home.getState();
+    home.create("hourly");
+    exchangeCatalogs(home, east);
+    home.deleteIndex("hourly");
+    west.follow(home, "*");
+    home.restoreState(backup);
+    home.promote(2);
+    home.create("hourly");
+    east.promote(3);
+    exchangeCatalogs(east, home);
+
+    exchangeCatalogs(east, west);
+
+    assertThat(east.getIndex("hourly").getMergedUuidsCount()).isOne();
+    assertThat(east.getIndex("hourly").hasPendingDeletion()).isFalse();
+  }
+
+  @Test
+  void memberWhoseIndexWasDeclinedIsATailSourceOnceAnotherOffersIt() {
+    long uuid = home.getIndex("orders").getUuid();
+    west.follow(home, "*");
+    home.deleteIndex("orders");
+    east.promote(2);
+    setGroup(home);
+    home.promote(3);
+    west.enterEpochOf(home);
+    home.adopt(west);
+    assertThat(home.getState().indices()).doesNotContainKey(uuid);
+
+    exchangeCatalogs(home, east);
+
+    assertThat(home.getShard("orders").getTailSourcesList())
+        .map(RemoteShard::getCluster)
+        .contains("east", "west");
+  }
+
+  @Test
+  void aliasChangeOfAPartialFollowerWaitsForItsTarget() {
+    ClusterState backup = home.getState();
+    home.create("invoices");
+    exchangeCatalogs(home, east);
+    addAlias(home, "all", "invoices");
+    west.follow(home, "events-*");
+    home.restoreState(backup);
+
+    exchangeCatalogs(home, west);
+    exchangeCatalogs(home, east);
+
+    assertThat(listTargets(home)).contains("invoices");
+  }
+
+  @Test
+  void adoptedStreamStaysOutOfAnAliasFromWhichItWasRemoved() {
+    home.create("events-1");
+    Command.Builder removal = Command.newBuilder();
+    removal
+        .getUpdateAliasesBuilder()
+        .addChangesBuilder()
+        .setAlias("all")
+        .setTarget("events-1")
+        .setRemove(true);
+    home.execute(removal);
+    west.follow(home, "events-0");
+    setGroup(west);
+    west.promote(2);
+
+    west.adopt(home);
+
+    assertThat(west.getState().streams()).containsKey("events-1");
+    assertThat(listTargets(west)).containsExactly("events-0");
   }
 
   @Test
@@ -572,6 +710,22 @@ class CatalogMergeTest {
     home.update(transaction -> followers.tick(transaction, TimeUnit.MINUTES.toNanos(1)));
 
     assertThat(statuses).containsExactly(503);
+  }
+
+  /** Lets east lead, with an index of home merged into its own. Returns the hidden one's UUID. */
+  private long mergeHourlyIndices() {
+    home.create("hourly");
+    east.promote(2);
+    east.create("hourly");
+    exchangeCatalogs(east, home);
+    return east.getIndex("hourly").getMergedUuids(0);
+  }
+
+  private static void mergeChanges(ControllerFixture leader, ControllerFixture member) {
+    leader.update(
+        transaction ->
+            CatalogAdoption.applyChanges(
+                transaction, CatalogExport.exportChanges(member.getState(), Map.of())));
   }
 
   private static void setGroup(ControllerFixture cluster) {
