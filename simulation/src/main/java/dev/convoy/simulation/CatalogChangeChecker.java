@@ -6,7 +6,11 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.controller.Leadership;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -40,9 +45,20 @@ final class CatalogChangeChecker {
   /** Whether a region has forgotten changes, or has led without a failover group. */
   private boolean mayLeaderLackChanges;
 
-  /** {@code leader} is the cluster directly after the change. */
+  /**
+   * One change on one leader.
+   *
+   * @param leader the cluster directly after the change
+   * @param records the origins that the change stored in the catalog
+   * @param earlierWriteCount the number of writes that were logged before it
+   */
   private record AppliedChange(
-      int sequenceNumber, CatalogWorkload.Change change, ClusterInfo leader) {
+      int sequenceNumber,
+      CatalogWorkload.Change change,
+      ClusterInfo leader,
+      List<CatalogChange> records,
+      Set<Long> deletedUuids,
+      int earlierWriteCount) {
     Branch getBranch() {
       return new Branch(leader.getEpoch(), leader.getIncarnation());
     }
@@ -57,9 +73,21 @@ final class CatalogChangeChecker {
   }
 
   /** Records a change that {@code process} has just applied, and returns its acknowledgement. */
-  Runnable recordChange(ControllerProcess process, CatalogWorkload.Change change) {
+  Runnable recordChange(
+      ControllerProcess process,
+      CatalogWorkload.Change change,
+      IndexOrigin origin,
+      ClusterState before) {
     ClusterState state = process.controller.getState();
-    var applied = new AppliedChange(appliedChanges.size(), change, state.cluster());
+    Set<Long> deletedUuids = new HashSet<>(before.indices().keySet());
+    deletedUuids.removeAll(state.indices().keySet());
+    List<CatalogChange> records =
+        state.changes().values().stream()
+            .filter(record -> record.getOrigin().equals(origin))
+            .toList();
+    var applied =
+        new AppliedChange(
+            appliedChanges.size(), change, state.cluster(), records, deletedUuids, writes.size());
     appliedChanges.add(applied);
     return () -> {
       process.region.world.countEvent("acknowledged catalog changes");
@@ -80,7 +108,8 @@ final class CatalogChangeChecker {
       String documentId,
       BooleanSupplier isCommitted) {
     // It precedes every deletion of its own branch.
-    appliedChanges.add(new AppliedChange(-1, existence, leader));
+    appliedChanges.add(
+        new AppliedChange(-1, existence, leader, List.of(), Set.of(), writes.size()));
     writes.add(new Write(appliedChanges.getLast(), documentId, isCommitted));
   }
 
@@ -93,16 +122,15 @@ final class CatalogChangeChecker {
   }
 
   /** Call it when a controller starts. A change is lost once no region's disks hold it. */
-  void recordStart(String region, ClusterInfo cluster) {
-    ClusterInfo previous = latestClusters.put(region, cluster);
+  void recordStart(Region region, List<ClusterState> storedStates) {
+    ClusterInfo cluster = region.getState().cluster();
+    ClusterInfo previous = latestClusters.put(region.name, cluster);
     if (previous != null && !previous.equals(cluster)) {
       mayLeaderLackChanges = true;
       acknowledgedChanges
           .values()
           .removeIf(
-              applied ->
-                  latestClusters.values().stream()
-                      .noneMatch(holder -> holdsChange(holder, applied)));
+              applied -> storedStates.stream().noneMatch(holder -> holdsChange(holder, applied)));
     }
   }
 
@@ -111,15 +139,17 @@ final class CatalogChangeChecker {
    * true time for which a controller vouches for {@code state}.
    */
   void checkFreshState(ClusterState state, long freshAtNanos) {
-    // Without a group, a follower's local index may hold a name of the leader.
-    if (!isChecked(state.cluster()) || state.cluster().getCatalog().getPartial()) {
+    if (!isChecked(state.cluster())) {
       return;
     }
+    // Without a group, a follower's local index may hold a name of the leader.
+    boolean mayLackIndices = state.cluster().getCatalog().getPartial();
     long incarnation = state.cluster().getCatalog().getLatestBranch().getIncarnation();
     Set<String> checkedKeys = new HashSet<>();
     for (AppliedChange applied :
         acknowledgedChanges.headMap(freshAtNanos, false).descendingMap().values()) {
       if ((!mayLeaderLackChanges || applied.leader().getIncarnation() == incarnation)
+          && (!mayLackIndices || applied.change().isResource())
           && checkedKeys.add(applied.change().key())) {
         checkChange(state, applied);
       }
@@ -131,29 +161,34 @@ final class CatalogChangeChecker {
     for (Region region : world.regions) {
       acknowledgedChanges.values().forEach(applied -> checkChange(region.getState(), applied));
     }
+    acknowledgedChanges
+        .values()
+        .forEach(applied -> checkDeletedDocuments(world.findLeader(), applied));
     for (Write write : writes) {
       Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
           !write.isCommitted().getAsBoolean()
-              || isDeletedLater(write)
-              || holdsDocument(world.findLeader(), write.documentId()),
+              || appliedChanges.stream().anyMatch(applied -> deletes(applied, write))
+              || holdsDocument(world.findLeader(), _ -> true, write.documentId()),
           () -> "no later deletion explains the loss of " + write.documentId());
     }
   }
 
-  private boolean isDeletedLater(Write write) {
-    CatalogWorkload.Change existence = write.existence().change();
-    // Within one branch, a primary may log a write before it learns of the deletion.
-    return appliedChanges.stream()
-        .filter(
-            other ->
-                other.change().key().equals(existence.key())
-                    && !other.change().value().equals(existence.value()))
-        .anyMatch(deletion -> deletion.getBranch().compareTo(write.existence().getBranch()) >= 0);
+  /** Within one branch, a primary may log a write before it learns of the deletion. */
+  private static boolean deletes(AppliedChange applied, Write write) {
+    return reverses(applied, write.existence())
+        && applied.getBranch().compareTo(write.existence().getBranch()) >= 0;
   }
 
-  private static boolean holdsDocument(Region leader, String documentId) {
+  private static boolean reverses(AppliedChange first, AppliedChange second) {
+    return first.change().key().equals(second.change().key())
+        && !first.change().value().equals(second.change().value());
+  }
+
+  private static boolean holdsDocument(
+      Region leader, Predicate<IndexInfo> isSearched, String documentId) {
     ClusterState state = leader.getState();
     return state.indicesByName().values().stream()
+        .filter(isSearched)
         .map(index -> new ShardId(index.getUuid(), 0))
         .flatMap(
             shardId ->
@@ -163,14 +198,54 @@ final class CatalogChangeChecker {
         .anyMatch(primary -> primary.getApplied().findRecord(documentId).isLive());
   }
 
-  private static boolean holdsChange(ClusterInfo holder, AppliedChange applied) {
-    // The marks of a partial follower also cover the indices that it skipped.
-    return !holder.getCatalog().getPartial()
-        && applied.leader().getCatalog().getSeenVersionsMap().entrySet().stream()
-            .allMatch(
-                mark ->
-                    holder.getCatalog().getSeenVersionsOrDefault(mark.getKey(), 0)
-                        >= mark.getValue());
+  /**
+   * Marks do not decide this. Those of a partial follower cover the settings of indices that it
+   * skipped, and a leader merges changes before their marks.
+   */
+  private static boolean holdsChange(ClusterState holder, AppliedChange applied) {
+    return applied.records().stream()
+        .allMatch(
+            record ->
+                CatalogMarks.ORIGIN_ORDER.compare(
+                        holder
+                            .changes()
+                            .getOrDefault(record.getKey(), CatalogChange.getDefaultInstance())
+                            .getOrigin(),
+                        record.getOrigin())
+                    >= 0);
+  }
+
+  /** A later write explains that a deleted name exists again, but not that its documents do. */
+  private void checkDeletedDocuments(Region leader, AppliedChange acknowledged) {
+    // An index that was renamed at its adoption is no target of a later deletion of its former
+    // name.
+    Predicate<IndexInfo> isTarget =
+        index ->
+            ClusterState.getAccessName(index).equals(acknowledged.change().key())
+                || acknowledged.deletedUuids().contains(index.getUuid());
+    for (Write write : writes.subList(0, acknowledged.earlierWriteCount())) {
+      Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY.check(
+          !deletes(acknowledged, write)
+              || !holdsDocument(leader, isTarget, write.documentId())
+              || mayBeVoid(acknowledged),
+          () ->
+              "%s acknowledged the deletion of %s, but %s has its document %s"
+                  .formatted(
+                      acknowledged.leader().getName(),
+                      acknowledged.change().key(),
+                      leader.name,
+                      write.documentId()));
+    }
+  }
+
+  /** Returns whether a later branch may have used the deleted name before it knew of that. */
+  private boolean mayBeVoid(AppliedChange deletion) {
+    return mayLeaderLackChanges
+        && appliedChanges.stream()
+            .anyMatch(
+                other ->
+                    reverses(other, deletion)
+                        && other.getBranch().compareTo(deletion.getBranch()) > 0);
   }
 
   private void checkChange(ClusterState state, AppliedChange acknowledged) {

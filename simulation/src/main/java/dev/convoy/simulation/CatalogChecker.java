@@ -7,6 +7,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.RoleChanges;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -21,6 +22,9 @@ final class CatalogChecker {
   /** The indices that a region created before it joined. They are local until it offers them. */
   final Set<Long> indicesOfJoiners = new HashSet<>();
 
+  /** Whether every disk that held the catalog was lost before a rebuilt region had mirrored it. */
+  boolean wereAllIndicesDestroyed;
+
   private final Set<List<Long>> leaderOrders = new HashSet<>();
   private final Map<Long, String> leadersByEpoch = new HashMap<>();
   private final IdentityHashMap<ClusterState, Integer> versionTags = new IdentityHashMap<>();
@@ -28,6 +32,21 @@ final class CatalogChecker {
   /** Returns a number that no other committed state has, not even one of the same version. */
   long getVersionTag(ClusterState state) {
     return versionTags.computeIfAbsent(state, _ -> versionTags.size() + 1);
+  }
+
+  /** Call it when a controller starts, and when a region's disks were replaced. */
+  void recordStart(Region region) {
+    List<ClusterState> storedStates = new ArrayList<>();
+    for (Region holder : region.world.regions) {
+      storedStates.add(holder.getState());
+      if (holder.intactDisks != null) {
+        storedStates.add(holder.intactDisks.metadata().getLatestState());
+      }
+    }
+    changes.recordStart(region, storedStates);
+    wereAllIndicesDestroyed |=
+        region.world.faultsStarted
+            && storedStates.stream().allMatch(state -> state.indices().isEmpty());
   }
 
   void checkState(ClusterState previous, ClusterState state) {

@@ -38,7 +38,7 @@ final class CatalogHost implements CatalogPoller.Effects {
     this.process = process;
     region = process.region;
     loop = process.loop;
-    region.world.catalogs.changes.recordStart(region.name, region.getState().cluster());
+    region.world.catalogs.recordStart(region);
   }
 
   /** Returns the time for which the leader last vouched, or NEVER. */

@@ -45,10 +45,11 @@ final class CatalogWorkload {
 
   /** One change, with the value that {@code readValue} returns while it is in effect. */
   record Change(
-      String key,
-      String value,
-      Function<ClusterState, String> readValue,
-      Command.Builder command) {}
+      String key, String value, Function<ClusterState, String> readValue, Command.Builder command) {
+    boolean isResource() {
+      return command.hasPutResource() || command.hasDeleteResource() || command.hasUpdateAliases();
+    }
+  }
 
   /** {@code indexName} is the index whose settings and aliases change. */
   CatalogWorkload(World world, String indexName) {
@@ -96,7 +97,8 @@ final class CatalogWorkload {
     }
     world.scheduler.trace(
         process.loop.host, () -> "sets " + change.key() + " to " + change.value());
-    Runnable onAcknowledged = world.catalogs.changes.recordChange(process, change);
+    Runnable onAcknowledged =
+        world.catalogs.changes.recordChange(process, change, result.getCatalogOrigin(), state);
     // The creation of a target is acknowledged without a majority, and promises nothing here.
     if (!change.command().hasAutoCreate()) {
       process.runAfterCommit(() -> process.catalog.waitForMajority(result, onAcknowledged));

@@ -151,7 +151,7 @@ final class Region {
     }
     committedMarks.clear();
     committedMarks.putAll(disks.committedMarks);
-    world.catalogs.changes.recordStart(name, getState().cluster());
+    world.catalogs.recordStart(this);
   }
 
   @Override

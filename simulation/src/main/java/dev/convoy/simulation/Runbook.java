@@ -41,6 +41,11 @@ final class Runbook {
     if (!hasLeader && !newestInfo.getFailover().getGroupConfirmed()) {
       newest.getController().failover.requestPromotion(false);
     }
+    if (world.catalogs.wereAllIndicesDestroyed
+        && hasLeader
+        && leader.getState().indices().isEmpty()) {
+      operator.createIndices(leader);
+    }
     // Only an epoch whose leader has another UUID by now can never be proven.
     if (EpochProofs.listUnproven(leaderInfo).stream()
         .anyMatch(
