@@ -8,8 +8,8 @@ import dev.convoy.model.proto.CommandBatch;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.Resources;
-import java.net.HttpURLConnection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -22,6 +22,12 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class CommandBatches {
   /** How a controller of the first release refuses a batch. */
   private static final String UNKNOWN_KIND_REASON = "the command has no known kind";
+
+  private static final Set<ErrorCode> MISSING_TARGET_CODES =
+      Set.of(
+          ErrorCode.INDEX_NOT_FOUND,
+          ErrorCode.INDEX_TEMPLATE_MISSING,
+          ErrorCode.RESOURCE_NOT_FOUND);
 
   private CommandBatches() {}
 
@@ -85,8 +91,7 @@ public final class CommandBatches {
   /** The request has had an effect, so it must not look rejected. */
   private static CommandResult handleLaterFailure(Throwable failure) {
     Throwable cause = Async.unwrapFailure(failure);
-    if (cause instanceof ConvoyException error
-        && error.getStatus() == HttpURLConnection.HTTP_NOT_FOUND) {
+    if (cause instanceof ConvoyException error && MISSING_TARGET_CODES.contains(error.getCode())) {
       // Another request or retention has deleted the target since the validation.
       return CommandResult.getDefaultInstance();
     }
