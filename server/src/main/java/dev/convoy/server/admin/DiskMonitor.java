@@ -84,7 +84,7 @@ public final class DiskMonitor implements Closeable {
   private void checkDisk() {
     try {
       freeBytes = fileStore.getUsableSpace();
-      totalBytes = fileStore.getTotalSpace();
+      totalBytes = DiskWatermarks.measureCapacity(config.dataDir().toFile());
       DiskWatermarks watermarks = DiskWatermarks.compute(config.limits(), totalBytes);
       // A quota fails writes although the file system has space.
       long usableBytes = space.isWriteBlocked() ? 0 : freeBytes;

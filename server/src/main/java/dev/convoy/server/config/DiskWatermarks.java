@@ -1,6 +1,7 @@
 package dev.convoy.server.config;
 
 import dev.convoy.model.proto.NodeInfo.DiskLevel;
+import java.io.File;
 import java.util.Objects;
 
 /**
@@ -18,7 +19,12 @@ public record DiskWatermarks(long lowFreeBytes, long minFreeBytes) {
 
   /** Returns the watermarks for the present size of the data directory's file system. */
   public static DiskWatermarks measure(NodeConfig config) {
-    return compute(config.limits(), config.dataDir().toFile().getTotalSpace());
+    return compute(config.limits(), measureCapacity(config.dataDir().toFile()));
+  }
+
+  /** Returns the size of a file system without its reserved blocks, which the node cannot use. */
+  public static long measureCapacity(File directory) {
+    return directory.getTotalSpace() - directory.getFreeSpace() + directory.getUsableSpace();
   }
 
   public static DiskWatermarks compute(NodeConfig.Limits limits, long totalBytes) {

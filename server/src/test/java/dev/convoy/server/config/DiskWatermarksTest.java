@@ -3,6 +3,8 @@ package dev.convoy.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.NodeInfo.DiskLevel;
+import java.io.File;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,5 +41,28 @@ class DiskWatermarksTest {
   void defaultsScaleWithTheDisk(long totalMebibytes, long lowMebibytes, long minMebibytes) {
     assertThat(DiskWatermarks.compute(new NodeConfig.Limits(1, null, null), totalMebibytes << 20))
         .isEqualTo(new DiskWatermarks(lowMebibytes << 20, minMebibytes << 20));
+  }
+
+  @Test
+  void reservedBlocksAreNotCapacity() {
+    var directory =
+        new File("data") {
+          @Override
+          public long getTotalSpace() {
+            return 250;
+          }
+
+          @Override
+          public long getFreeSpace() {
+            return 243;
+          }
+
+          @Override
+          public long getUsableSpace() {
+            return 25;
+          }
+        };
+
+    assertThat(DiskWatermarks.measureCapacity(directory)).isEqualTo(32);
   }
 }
