@@ -31,6 +31,12 @@ final class SearchScheduler implements Executor {
   /** One per level, and one for tasks that overfill a level because they cannot be preempted. */
   static final int THREADS_PER_CORE = 4;
 
+  /**
+   * A pause of the JVM or the thread can demote a cheap search. It finishes within this many
+   * deadline checks, instead of waiting for the quantum of an expensive one.
+   */
+  private static final int MAX_OVERFULL_CHECKS = 32;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SearchScheduler.class);
 
   private static final ThreadLocal<@Nullable Task> CURRENT_TASK = new ThreadLocal<>();
@@ -63,8 +69,9 @@ final class SearchScheduler implements Executor {
     volatile boolean overfillsLevel;
     long startNanos;
 
-    /** Confined to the task's thread. */
+    // Confined to the task's thread.
     boolean isPreemptible;
+    int overfullCheckCount;
 
     Task(Runnable work, BooleanSupplier isExpired, int level) {
       this.work = work;
@@ -116,7 +123,10 @@ final class SearchScheduler implements Executor {
   /** Ends the calling thread's work if it is preemptible and overfills its level. */
   void checkPreemption() {
     Task task = CURRENT_TASK.get();
-    if (task != null && task.isPreemptible && task.overfillsLevel) {
+    if (task != null
+        && task.isPreemptible
+        && task.overfillsLevel
+        && ++task.overfullCheckCount > MAX_OVERFULL_CHECKS) {
       throw new PreemptedException();
     }
   }

@@ -78,6 +78,24 @@ class SearchSchedulerTest {
   }
 
   @Test
+  void pausedShortSearchFinishesAlthoughTheLowerLevelIsFull() {
+    var _ = startDemotedSearch();
+    var pause = new CompletableFuture<String>();
+    CompletableFuture<String> shortSearch =
+        scheduler.runPreemptibly(
+            () -> {
+              String result = pause.join();
+              scheduler.checkPreemption();
+              return result;
+            },
+            () -> false);
+    nowNanos.addAndGet(SearchScheduler.FIRST_QUANTUM_NANOS);
+    scheduler.runPreemptibly(() -> "done", () -> false).join();
+    pause.complete("done");
+    assertThat(shortSearch).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
   void mediumSearchDoesNotWaitForALongOne() {
     LongSearch longSearch = startDemotedSearch();
     nowNanos.addAndGet(SearchScheduler.SECOND_QUANTUM_NANOS);

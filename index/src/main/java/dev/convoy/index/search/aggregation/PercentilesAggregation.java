@@ -67,6 +67,13 @@ final class PercentilesAggregation implements Aggregation {
             ((Distribution) state).addValue(Double.doubleToLongBits(value), 1, shard.budget));
   }
 
+  /**
+   * The map's hash function collides for keys that end in 32 or more zeros, as rounded doubles do.
+   */
+  private static long toMapKey(long bits) {
+    return Long.reverseBytes(bits);
+  }
+
   private final class Distribution implements State {
     /**
      * Positions in {@link #keys} and {@link #counts}. An object per value would make each garbage
@@ -96,12 +103,12 @@ final class PercentilesAggregation implements Aggregation {
 
     private void incrementCount(long bits, long count) {
       long key = bits & (-1L << droppedBitCount);
-      int slot = indicesByKey.indexOf(key);
+      int slot = indicesByKey.indexOf(toMapKey(key));
       if (indicesByKey.indexExists(slot)) {
         counts[indicesByKey.indexGet(slot)] += count;
       } else {
         int index = indicesByKey.size();
-        indicesByKey.indexInsert(slot, key, index);
+        indicesByKey.indexInsert(slot, toMapKey(key), index);
         keys = ArrayUtil.grow(keys, index + 1);
         counts = ArrayUtil.grow(counts, index + 1);
         keys[index] = key;
@@ -173,7 +180,7 @@ final class PercentilesAggregation implements Aggregation {
         long rank = (long) (percents[i] / 100 * totalCount);
         while (cumulativeCount <= rank && valueIndex + 1 < values.length) {
           cumulativeCount +=
-              counts[indicesByKey.get(Double.doubleToLongBits(values[++valueIndex]))];
+              counts[indicesByKey.get(toMapKey(Double.doubleToLongBits(values[++valueIndex])))];
         }
         results[i] = valueIndex < 0 ? Double.NaN : values[valueIndex];
       }
