@@ -55,6 +55,8 @@ best log does not cover, form a majority. Two damaged copies of three therefore 
   voter that was restored from one used its sequence numbers again on the same branch, so ids could repeat, and a follower's marks
   could not show that it held more. Every election without a reliable majority now begins an incarnation first. Candidates name the
   incarnation in which their term began, so all shards of a restart share one new incarnation.
+- *Comparing a lost log by its term alone.* A copy from the store knows no terms, so one of 117 committed operations did not cover a
+  lost log of 64, and the shard stayed quarantined (seed 2035713 at 68f96b46).
 - *Relying on the invariants that existed.* The simulator missed the mutant that deletes unflushed log segments in the three
   minutes that it ran. The boot now detects the gap and quarantines the shard, which loses availability and shows no wrong answer. A
   check after each deletion, that the disk still holds what each copy has applied, finds it in the first seed.
@@ -66,7 +68,18 @@ best log does not cover, form a majority. Two damaged copies of three therefore 
 ## Unreadable sectors
 
 A bad sector under a mapping raises SIGBUS. The JVM converts it to an `InternalError`, except in the CRC32C intrinsic, where it
-crashes. Checksums now run over 4 KiB copies on the heap. A page is verified once per mapping, so warm searches are unaffected.
+crashes. Checksums now run over 4 KiB copies on the heap.
+
+## Damage after the first read
+
+A page was verified once per mapping, and every test damaged stopped nodes. With one bit flipped per index on a running node, 6 of
+12 indices gave wrong answers. A merge then wrote the damage under new checksums, and a bootstrap copied it to a second node.
+
+| Reader | Rule | Reason |
+|---|---|---|
+| Merge | Verifies its sources before it starts, and again before its file gets a name | The first check keeps garbage from the writer, and the second closes the interval |
+| History for other copies, updates, joins | Verifies the records' pages in every read | What they read is logged |
+| Search | Verifies once; a scrubber repeats that at a bounded rate | A checksum of 64 KiB for each hit would cost more than the hit, and an expiry would make a search verify whole columns |
 
 ## Not built
 

@@ -6,6 +6,7 @@ import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.TimeRangeSet;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,12 @@ public interface ShardIndex extends ShardContents, Closeable {
 
   /** Flushes, then merges down to {@code maxSegmentCount} segments. Blocks. */
   void forceMerge(int maxSegmentCount) throws IOException;
+
+  /**
+   * Verifies again the mapped pages that searches rely on, and throws if one is damaged. Blocks,
+   * and loads no idle shard. {@code pageListener} gets each page's size, and may block.
+   */
+  void reverifyUsedPages(IntConsumer pageListener);
 
   /** Pins the files of the last durable commit, or returns null before the first flush. */
   @Nullable CommitFiles acquireCommit() throws IOException;

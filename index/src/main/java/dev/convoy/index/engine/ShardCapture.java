@@ -30,7 +30,10 @@ record ShardCapture(
   ShardView createView(ShardId shardId, TailIndexer.Scope scope) {
     var leaves = new ArrayList<ShardView.Leaf>(segments.size() + tails.size());
     for (Segment segment : segments) {
-      leaves.add(new ShardView.Leaf(segment.getHistory(), segment, segment.getPurgedCount()));
+      // Updates and joins log what they look up.
+      History history =
+          scope == TailIndexer.Scope.IDS ? segment.getHistory() : segment.getSearchHistory();
+      leaves.add(new ShardView.Leaf(history, segment, segment.getPurgedCount()));
     }
     for (TailView view : tails) {
       leaves.add(

@@ -11,11 +11,13 @@ import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentContent;
+import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.index.engine.segment.SegmentWriter;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.index.write.DocumentLookup;
 import dev.convoy.index.write.PrimaryWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
@@ -30,6 +32,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,6 +275,26 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   @Override
+  public void reverifyUsedPages(IntConsumer pageListener) {
+    List<Segment> segments;
+    stateLock.lock();
+    try {
+      segments = loadedShard == null ? List.of() : List.copyOf(loadedShard.getSegments());
+    } finally {
+      stateLock.unlock();
+    }
+    for (Segment segment : segments) {
+      if (segment.tryRetain()) {
+        try {
+          reverifySegment(segment, pageListener);
+        } finally {
+          segment.release();
+        }
+      }
+    }
+  }
+
+  @Override
   public @Nullable CommitFiles acquireCommit() throws IOException {
     return getFlushedEnd() == 0
         ? null
@@ -503,13 +526,14 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
               frozen.tail().copyReplacedSeqNos(),
               frozen.decoderState());
       directory.prepareFirstSegment();
-      commitSegment(List.of(content), null, LoadedShard::addFlushedSegment);
+      commitSegment(List.of(content), null, () -> {}, LoadedShard::addFlushedSegment);
     }
   }
 
   private void runMerges(Function<LoadedShard, MergeSelector.@Nullable Range> selector)
       throws IOException {
     synchronized (mergeLock) {
+      List<SegmentName> previousSources = List.of();
       while (true) {
         Merge merge =
             this.<@Nullable Merge>readShard(shard -> startMerge(shard, selector.apply(shard)));
@@ -517,8 +541,17 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
           return;
         }
         try {
+          List<SegmentName> sources = merge.sources.stream().map(Segment::getName).toList();
+          if (sources.equals(previousSources)) {
+            throw new CorruptDataException(
+                "a merge cannot purge the deletions of segment " + sources);
+          }
+          previousSources = sources;
+          Runnable verifySources =
+              () -> merge.sources.forEach(source -> reverifySegment(source, _ -> {}));
+          verifySources.run();
           List<SegmentContent> contents = merge.sources.stream().map(Segment::readContent).toList();
-          commitSegment(contents, merge.purge, LoadedShard::addMergedSegment);
+          commitSegment(contents, merge.purge, verifySources, LoadedShard::addMergedSegment);
         } finally {
           merge.sources.forEach(Segment::release);
         }
@@ -534,6 +567,21 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
         .takeWhile(segment -> segment.getName().firstSeqNo() < end)
         .map(segment -> MergeSelector.Candidate.of(segment, deletions))
         .toList();
+  }
+
+  private void reverifySegment(Segment segment, IntConsumer pageListener) {
+    try {
+      segment.reverifyUsedPages(pageListener);
+    } catch (CorruptDataException corruption) {
+      // The cached views hold columns of the damaged pages.
+      stateLock.lock();
+      try {
+        invalidateViews();
+      } finally {
+        stateLock.unlock();
+      }
+      throw corruption;
+    }
   }
 
   private static @Nullable Merge startMerge(
@@ -556,10 +604,12 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private void commitSegment(
       List<SegmentContent> contents,
       SegmentWriter.@Nullable Purge purge,
+      Runnable verifySources,
       BiConsumer<LoadedShard, Segment> install)
       throws IOException {
     Segment segment =
-        resources.segmentWriter.writeSegment(directory.getPath(), shardId, contents, purge);
+        resources.segmentWriter.writeSegment(
+            directory.getPath(), shardId, contents, purge, verifySources);
     try {
       if (searchViews.getIndexedCost() > 0) {
         segment.preloadColumns();

@@ -12,10 +12,12 @@ import dev.convoy.model.CorruptDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
 class CommitVerifierTest {
@@ -52,6 +54,30 @@ class CommitVerifierTest {
       Files.write(file, original);
     }
     assertThat(CommitVerifier.listIntactPrefix(directory, RandomLog.SHARD_ID)).isEqualTo(files);
+  }
+
+  @Test
+  void bitThatFlipsAfterItsFirstReadFailsMergesHistoryReadsAndTheScrub() throws IOException {
+    Path file = files.getFirst();
+    byte[] original = Files.readAllBytes(file);
+    List<ThrowingConsumer<ShardEngine>> readers =
+        List.of(
+            engine -> engine.forceMerge(1),
+            engine -> engine.readHistory(0, 1000),
+            engine -> engine.reverifyUsedPages(_ -> {}));
+    for (ThrowingConsumer<ShardEngine> reader : readers) {
+      try (var engine = ShardEngine.open(file.getParent(), RandomLog.SHARD_ID)) {
+        engine.readHistory(0, 1000);
+        engine.reverifyUsedPages(_ -> {});
+        byte[] damaged = original.clone();
+        damaged[200] ^= 1;
+        Files.write(file, damaged, StandardOpenOption.WRITE);
+
+        assertThatThrownBy(() -> reader.accept(engine)).isInstanceOf(CorruptDataException.class);
+      }
+      Files.write(file, original, StandardOpenOption.WRITE);
+      assertThat(CommitVerifier.listIntactPrefix(directory, RandomLog.SHARD_ID)).isEqualTo(files);
+    }
   }
 
   /** Reading past the end of a mapped file raises SIGBUS, as a bad sector does. */

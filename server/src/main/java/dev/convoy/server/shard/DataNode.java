@@ -53,6 +53,8 @@ public final class DataNode implements ShardService, Closeable {
   /** Changes the boot record and the damage directory. */
   private final ScheduledExecutorService diskThread;
 
+  private final SegmentScrubber scrubber;
+
   /** Null once the boot is complete, because it holds the replayed log. */
   private volatile @Nullable DiskRecovery recovery;
 
@@ -95,6 +97,7 @@ public final class DataNode implements ShardService, Closeable {
                 ? "a write or fsync of the write-ahead log has waited for more than %d s"
                     .formatted(LOG_STALL_TIMEOUT.toSeconds())
                 : null);
+    this.scrubber = new SegmentScrubber(context.copies, executors.createScheduler("segment-scrub"));
   }
 
   /** Replays the log and returns. Copies appear once the controller has registered this boot. */
@@ -212,6 +215,7 @@ public final class DataNode implements ShardService, Closeable {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted while stopping replication", interrupted);
     }
+    scrubber.close();
     diskThread.close();
     try {
       IOUtils.close(log);

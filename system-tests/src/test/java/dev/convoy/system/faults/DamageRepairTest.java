@@ -37,15 +37,25 @@ class DamageRepairTest extends FaultScenario {
     getHome().post("/parcels/_flush", null);
     DiskFaults.corruptFiles(cluster.getDataDirectory(primary), SEGMENTS, length -> length / 4 * 3);
     control.start("home-store");
-    waitUntilAsserted(
-        () ->
-            assertThat(fetchMetrics(primary))
-                .containsPattern("convoy_replication_events_total.*type=.repair.*} 1"));
+    waitForRepair(primary);
     getHome().post("/parcels/_flush", null);
     replaceDisk(backup);
 
     waitForCountOnEveryCopy(20_000);
     assertThat(cluster.listRunningNodes()).hasSize(3);
+  }
+
+  @Test
+  void runningNodeReplacesACopyWhosePageChangedAfterItsFirstRead() throws IOException {
+    createIndex(2);
+    String backup = findHolder(1);
+    writeDocuments(1000);
+    cluster.waitUntilConverged("parcels");
+    getHome().post("/parcels/_flush", null);
+    getHome().get("/parcels/_search?preference=_only_nodes:" + backup);
+    DiskFaults.corruptFiles(cluster.getDataDirectory(backup), SEGMENTS);
+    waitForRepair(backup);
+    waitForCountOnEveryCopy(1000);
   }
 
   @Test
@@ -63,7 +73,10 @@ class DamageRepairTest extends FaultScenario {
     String node = writeOnlyCopy();
     Path dataDirectory = cluster.getDataDirectory(node);
     control.kill(node);
-    List<Path> logSegments = DiskFaults.listFiles(dataDirectory.resolve("wal"));
+    List<Path> logSegments =
+        DiskFaults.listFiles(dataDirectory.resolve("wal")).stream()
+            .filter(file -> file.toString().endsWith(".wal"))
+            .toList();
     corruptTrailers(dataDirectory, SEGMENTS);
     DiskFaults.corruptFiles(cluster.getStoreDirectory("home"), "**");
     control.start(node);
@@ -225,6 +238,13 @@ class DamageRepairTest extends FaultScenario {
     getHome()
         .post(
             "/" + index + "/_doc?refresh=true", Map.of("value", HexFormat.of().formatHex(filler)));
+  }
+
+  private void waitForRepair(String node) {
+    waitUntilAsserted(
+        () ->
+            assertThat(fetchMetrics(node))
+                .containsPattern("convoy_replication_events_total.*type=.repair.*} 1"));
   }
 
   private void waitForQuarantine() {

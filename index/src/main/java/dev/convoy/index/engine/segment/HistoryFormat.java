@@ -8,13 +8,19 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /** Writes and reads the {@link History} of a segment: the verbatim records, then their indexes. */
 final class HistoryFormat {
   private HistoryFormat() {}
 
-  /** The indexes of {@code history} lie in a range of the file that the caller must verify. */
-  record Unverified(History history, int indexStart, int indexEnd) {}
+  /**
+   * The indexes of both histories lie in a range of the file that the caller must verify.
+   *
+   * @param history verifies the records in every read
+   * @param searchHistory verifies each page once
+   */
+  record Unverified(History history, History searchHistory, int indexStart, int indexEnd) {}
 
   static Unverified read(SegmentInput input, ByteReader metadata) {
     long firstSeqNo = metadata.readVarLong();
@@ -36,17 +42,22 @@ final class HistoryFormat {
         _ ->
             new History.Origin(
                 metadata.readVarLong(), metadata.readVarLong(), metadata.readVarLong()));
-    var history =
-        new History(
-            firstSeqNo,
-            operationCount,
-            endDigest,
-            end - start,
-            (from, to) -> input.copyRange(start + from, start + to),
-            operationOffsets,
-            seekPoints,
-            List.of(origins));
-    return new Unverified(history, end, indexEnd);
+    Function<History.ByteSource, History> createHistory =
+        file ->
+            new History(
+                firstSeqNo,
+                operationCount,
+                endDigest,
+                end - start,
+                (from, to) -> file.copyRange(start + from, start + to),
+                operationOffsets,
+                seekPoints,
+                List.of(origins));
+    return new Unverified(
+        createHistory.apply(input::copyReverifiedRange),
+        createHistory.apply(input::copyRange),
+        end,
+        indexEnd);
   }
 
   /** Writes the concatenation of adjacent histories. */

@@ -23,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A mapped segment file. It starts with one reference and is unmapped when none is left. */
@@ -150,6 +151,30 @@ public final class Segment implements ColumnSet {
       isHistoryVerified = true;
     }
     return storedHistory.history();
+  }
+
+  /**
+   * Is faster for small reads than {@link #getHistory}, but must not feed a log or another file.
+   */
+  public History getSearchHistory() {
+    getHistory();
+    return storedHistory.searchHistory();
+  }
+
+  /**
+   * Checks that no page has changed since its first use, as one can that the kernel reads again
+   * from a faulty disk. After a failure every page counts as unused. {@code pageListener} gets each
+   * page's size.
+   */
+  public void reverifyUsedPages(IntConsumer pageListener) {
+    try {
+      input.reverifyUsedPages(pageListener);
+    } catch (CorruptDataException corruption) {
+      input.forgetVerifiedPages();
+      isHistoryVerified = false;
+      columns.values().forEach(lazy -> lazy.column = null);
+      throw corruption;
+    }
   }
 
   public long getEndDigest() {

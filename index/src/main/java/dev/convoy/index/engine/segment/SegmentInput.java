@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -79,6 +81,32 @@ final class SegmentInput implements Closeable {
   byte[] copyRange(int from, int to) {
     verifyRange(from, to);
     return copyUnverified(from, to);
+  }
+
+  /** Like {@link #copyRange}, but also notices damage since a page's first use. */
+  byte[] copyReverifiedRange(int from, int to) {
+    byte[] bytes = copyUnverified(from, to);
+    for (int page = from / PAGE_BYTES; from < to && page < Math.ceilDiv(to, PAGE_BYTES); page++) {
+      verifyPage(page);
+    }
+    return bytes;
+  }
+
+  /**
+   * Verifies every page again that has been used, and passes each one's size to {@code
+   * pageListener}.
+   */
+  void reverifyUsedPages(IntConsumer pageListener) {
+    for (int page = 0; page < verifiedPages.length; page++) {
+      if (verifiedPages[page]) {
+        verifyPage(page);
+        pageListener.accept(PAGE_BYTES);
+      }
+    }
+  }
+
+  void forgetVerifiedPages() {
+    Arrays.fill(verifiedPages, false);
   }
 
   void verifyRange(int from, int to) {

@@ -46,7 +46,11 @@ public final class SegmentWriter {
    * Durably writes adjacent {@code sources} as one file, which appears atomically, and opens it.
    */
   public Segment writeSegment(
-      Path directory, ShardId shardId, List<SegmentContent> sources, @Nullable Purge purge)
+      Path directory,
+      ShardId shardId,
+      List<SegmentContent> sources,
+      @Nullable Purge purge,
+      Runnable verifySources)
       throws IOException {
     long firstSeqNo = sources.getFirst().history().firstSeqNo();
     long end = sources.getLast().history().end();
@@ -65,6 +69,8 @@ public final class SegmentWriter {
       HistoryFormat.write(sources.stream().map(SegmentContent::history).toList(), output, metadata);
       writeShardState(sources, output, metadata);
       writeColumns(sources, purge, output, metadata);
+      // New checksums would hide any damage to the sources.
+      verifySources.run();
       var name = new SegmentName(firstSeqNo, end, output.finishFile(metadata));
       // The temporary name outlives the fsync, which tells a restart whether it must sync again.
       Files.deleteIfExists(name.resolvePath(directory));
