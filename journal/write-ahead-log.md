@@ -35,6 +35,9 @@ content cannot imitate one. Three cases needed more:
 
 - **The last group** has no successor. After each sync the log writes an unsynced 16-byte marker, which the next group
   overwrites. Its cost is below the noise in the table.
+- **The marker shares a sector with that group.** Zeroing the end of a single node's log removed both, and 100 of 700 documents
+  vanished with green health. The log now also writes the group's offset to a second file, again without a sync. Recording the end
+  at a clean stop would have missed a crash.
 - **Truncation.** Zeros are synced ahead of the data, so a group never reaches the end of the file. The first version
   still treated a length beyond the end as an interrupted write; the test that truncates at every offset found that.
 - **A missing last segment.** A segment is sealed only after its successor exists, so a sealed last segment is an error.

@@ -67,6 +67,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
   private volatile long writeStartNanos = NO_WRITE;
 
   // Confined to writeExecutor.
+  private final SyncedPosition synced;
   private SegmentWriter writer;
   private boolean isWaitingForSpace;
 
@@ -80,7 +81,13 @@ public final class FileWriteAheadLog implements WriteAheadLog {
     this.listener = listener;
     this.oldestSegment = oldestSegment;
     this.currentSegment = currentSegment;
-    this.writer = SegmentWriter.create(directory, currentSegment);
+    this.synced = new SyncedPosition(directory);
+    try {
+      this.writer = SegmentWriter.create(directory, currentSegment);
+    } catch (IOException e) {
+      synced.close();
+      throw e;
+    }
   }
 
   /** A log that has been read but not changed. */
@@ -114,6 +121,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
         }
       } catch (IOException e) {
         log.writer.close();
+        log.synced.close();
         throw e;
       }
       log.writeExecutor.execute(log::runWriter);
@@ -227,7 +235,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
 
   private void runWriter() {
     try {
-      try {
+      try (synced) {
         processOperations();
       } finally {
         writer.close();
@@ -273,7 +281,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
     }
     retryOnFullDisk(() -> writer.writeBatch(frames));
     queuedBytes.addAndGet(-batchBytes);
-    retryOnFullDisk(writer::writeSyncMarker);
+    retryOnFullDisk(() -> writer.writeSyncMarker(synced));
     listener.onDurable(ticket);
   }
 
@@ -337,6 +345,9 @@ public final class FileWriteAheadLog implements WriteAheadLog {
             SegmentFormat.resolvePath(directory, successor) + " is missing");
       }
       if (result != null) {
+        if (SyncedPosition.hasLostEnd(result)) {
+          throw new CorruptDataException(result.path() + " has lost its end");
+        }
         unsealed.add(result);
       }
     }

@@ -30,6 +30,7 @@ final class SegmentWriter implements Closeable {
   private final long salt;
   private final ByteBuffer reusableBuffer = ByteBuffer.allocate(256 << 10);
   private long position;
+  private long lastBatchOffset;
   private long fileSize;
 
   SegmentWriter(Path path, long salt, long position) throws IOException {
@@ -70,12 +71,14 @@ final class SegmentWriter implements Closeable {
     }
     writeAtPosition(length, frames);
     channel.force(false);
+    lastBatchOffset = position;
     position = end;
   }
 
   /** Records, without another sync, that the last batch is durable. */
-  void writeSyncMarker() throws IOException {
+  void writeSyncMarker(SyncedPosition synced) throws IOException {
     writeAtPosition(SegmentFormat.SYNC_MARKER, List.of());
+    synced.recordBatch(salt, lastBatchOffset);
   }
 
   void seal() throws IOException {

@@ -130,6 +130,24 @@ class FileWriteAheadLogTest implements WriteAheadLog.Listener {
   }
 
   @Test
+  void detectsTheLossOfTheLastBatchesTogetherWithTheirMarker() throws Exception {
+    try (WriteAheadLog log = openLog(directory)) {
+      appendDurably(log, "abcd");
+      appendDurably(log, "efgh");
+    }
+    Path segment = SegmentFormat.resolvePath(directory, 1);
+    byte[] content = Files.readAllBytes(segment);
+    int start = SegmentFormat.SEGMENT_HEADER_BYTES;
+    for (int offset = start + 2 * (SegmentFormat.BATCH_HEADER_BYTES + 8) - 1;
+        offset >= start;
+        offset--) {
+      Arrays.fill(content, offset, content.length, (byte) 0);
+      Files.write(segment, content);
+      assertCorrupt(directory);
+    }
+  }
+
+  @Test
   void detectsAMissingSegmentAndALostSegmentEnd() throws Exception {
     try (WriteAheadLog log = openLog(directory)) {
       appendDurably(log, "first");
