@@ -26,6 +26,7 @@ final class Operator {
   private final World world;
   private final Scheduler scheduler;
   private boolean faultsEnded;
+  private int writeCountAfterFaults;
 
   Operator(World world) {
     this.world = world;
@@ -78,7 +79,11 @@ final class Operator {
    * Offers a write to every copy of a random write shard, so that a deposed primary gets it too.
    */
   void sendWrite() {
-    int streamIndex = scheduler.random.nextInt(world.scenario.streamCount() + 1);
+    // The liveness check needs a write to each shard, which a random choice does not guarantee.
+    int selector =
+        faultsEnded ? ++writeCountAfterFaults : scheduler.random.nextInt(Integer.MAX_VALUE);
+    int targetCount = world.scenario.streamCount() + 1;
+    int streamIndex = selector % targetCount;
     for (Region region : world.regions) {
       ClusterState state = region.getState();
       StreamInfo stream = state.streams().get("stream-" + streamIndex);
@@ -87,7 +92,7 @@ final class Operator {
               ? state.indicesByName().get(PLAIN_INDEX)
               : state.indices().get(stream.getIndexUuidsList().getLast());
       if (index != null) {
-        var shardId = new ShardId(index.getUuid(), scheduler.random.nextInt(index.getShardCount()));
+        var shardId = new ShardId(index.getUuid(), selector / targetCount % index.getShardCount());
         for (Machine machine : region.machines) {
           machine.execute(
               node -> {
