@@ -54,7 +54,10 @@ public record LostLog(long lastTerm, long end, long committedEnd, boolean isEsti
 
   /** Returns whether {@code log} would have won an election against the lost log. */
   boolean isCoveredBy(LogSummary log) {
-    return !isEstimate && log.end() >= committedEnd && BY_RECENCY.compare(of(log), this) >= 0;
+    boolean isBootstrappedToEnd = log.getLastTerm() == 0 && log.committedEnd() >= end;
+    return !isEstimate
+        && log.end() >= committedEnd
+        && (isBootstrappedToEnd || BY_RECENCY.compare(of(log), this) >= 0);
   }
 
   @Override

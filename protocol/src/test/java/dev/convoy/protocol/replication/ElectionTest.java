@@ -103,6 +103,16 @@ class ElectionTest {
   }
 
   @Test
+  void bootstrappedLogCoversALostLogByItsCommittedEnd() {
+    LogSummary damaged = createDamagedVote(new LostLog(1, 64, 60));
+    for (long end : List.of(63L, 64L)) {
+      var bootstrapped = new LogSummary(TermHistory.EMPTY, end, end, true, null, 0);
+      assertThat(countVotes(Map.of("a", bootstrapped, "b", damaged, "c", damaged)))
+          .isEqualTo(end == 64 ? new Election.Winner("a") : Election.NoWinner.POSSIBLE_LOSS);
+    }
+  }
+
+  @Test
   void noLogCoversAnEstimatedLostLog() {
     LogSummary damaged = createDamagedVote(new LostLog(1, 12, 10, true));
     assertThat(countVotes(Map.of("a", createVote(1, 12), "b", damaged, "c", damaged)))
