@@ -55,6 +55,12 @@ operator to remove it. Plain Raft would continue, and would lose data if the ret
   committed end counts only from the latest term, or from a log whose term says nothing about its age; a bootstrapped one counts
   up to the stored commit. A replacement that is not longer also needs a new term, or the old logs would win by their ends.
   A generation number on each copy would be exact, but a downloaded copy and a damaged log have nowhere to keep it.
+- An ordinary election reused origins (seed 2078660 at 68f96b46). The successor logged a new record at the sequence number of the
+  former primary's uncommitted one, in the same incarnation. A backup from before the election then committed the old record, and
+  the marks could not tell the two apart. Dropping a minority's records after a restore would remove the protection against one old
+  disk, and an incarnation for each handover would grow every shard's marks. A winner now asks for one only if it lacks the former primary's log.
+- An index that was deleted and followed again started at term 1. A node that had missed both changes still led the old term 1
+  (seed 2098717). Every added index but a stream's new write index now starts at the state's version.
 - Nominating the best of all votes would return a handed-over primary role to the old primary, whose
   uncommitted tail is the longest. A candidate wins if any majority is no better than it.
 - After a follower's primary has rolled back and recorded its commit, an election can pick a backup that

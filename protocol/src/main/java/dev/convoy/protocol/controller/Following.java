@@ -172,8 +172,13 @@ public final class Following {
       Transaction transaction, IndexInfo index, @Nullable IndexInfo neighbor) {
     Indices.add(transaction, index, neighbor);
     // A node that missed an earlier deletion of the index here must see a higher term.
+    boolean isNewWriteIndex =
+        transaction.getState().streams().containsKey(index.getStream())
+            && index.getRolledOverMillis() == 0
+            && index.getOrigin().getEpoch() == transaction.getCluster().getEpoch();
     boolean mayHaveBeenDeleted =
-        index.hasPendingDeletion()
+        !isNewWriteIndex
+            || index.hasPendingDeletion()
             || PendingDeletions.findTombstone(transaction.getState(), index).isPresent();
     for (ShardPlacement shard : transaction.listShards(index)) {
       transaction.putShard(

@@ -1,6 +1,7 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
@@ -20,7 +21,7 @@ final class Candidate implements CopyRole {
   private @Nullable String nominee;
   private boolean reportDue;
   private boolean blockedByLoss;
-  private boolean needsIncarnation;
+  private @Nullable ShardReport incarnationRequest;
   private boolean restoreAttempted;
   private boolean discardsCommit;
 
@@ -42,12 +43,12 @@ final class Candidate implements CopyRole {
 
   /** Returns whether the incarnation that this candidate asked for has begun. */
   boolean isRecountDue() {
-    return needsIncarnation && hasNewIncarnation();
+    return incarnationRequest != null && hasNewIncarnation();
   }
 
   /** Returns whether this copy has won. Otherwise nominates a better voter, if there is one. */
   boolean countVotes() {
-    needsIncarnation = false;
+    incarnationRequest = null;
     ShardPlacement placement = copy.getPlacement();
     NavigableMap<String, LogSummary> votes = collectOtherVotes();
     if (node.damagedShards.isSettingAside(copy.shardId)) {
@@ -83,14 +84,8 @@ final class Candidate implements CopyRole {
       return false;
     }
     if (placement.getTerm() > 1) {
-      // Sequence numbers may be used again, so their origins must differ from those of lost writes.
-      needsIncarnation =
-          !Election.hasReliableMajority(placement, votes)
-              && !copy.getIndex().hasFollow()
-              && FeatureLevel.BRANCHES.isActive(node.state.cluster())
-              && !hasNewIncarnation();
-      if (needsIncarnation) {
-        reportDue = true;
+      requestIncarnationIfNeeded(votes);
+      if (incarnationRequest != null) {
         return false;
       }
       copy.emitEvent(ReplicationEvent.Type.ELECTION, "won with the votes " + votes);
@@ -107,8 +102,8 @@ final class Candidate implements CopyRole {
     if (nominee != null) {
       reports.add(copy.createReport().setNominatePrimary(nominee).build());
     }
-    if (needsIncarnation) {
-      reports.add(copy.createReport().setEndIncarnation(initialIncarnation).build());
+    if (incarnationRequest != null) {
+      reports.add(incarnationRequest);
     }
     if (discardsCommit) {
       reports.add(copy.createReport().setCommit(StoredCommit.getDefaultInstance()).build());
@@ -133,6 +128,34 @@ final class Candidate implements CopyRole {
       restoreAttempted = true;
       copy.intake.startRebuild(
           new RebuildRequest(placement.getTerm(), false, "", null, placement.getCommit()));
+    }
+  }
+
+  /**
+   * Sequence numbers that are used again need new origins. Without a reliable majority they may be
+   * those of lost writes. Without the former primary's log they may be those of its uncommitted
+   * records, which a restore of the cluster can still commit.
+   */
+  private void requestIncarnationIfNeeded(NavigableMap<String, LogSummary> votes) {
+    if (copy.getIndex().hasFollow()
+        || !FeatureLevel.BRANCHES.isActive(node.state.cluster())
+        || hasNewIncarnation()) {
+      return;
+    }
+    String formerPrimary = copy.findPrimaryOfLastTerm();
+    LogSummary formerLog = votes.get(formerPrimary);
+    if (!Election.hasReliableMajority(copy.getPlacement(), votes)) {
+      incarnationRequest = copy.createReport().setEndIncarnation(initialIncarnation).build();
+      reportDue = true;
+    } else if (formerLog == null
+        || formerLog.abstaining()
+        || LogSummary.BY_RECENCY.compare(formerLog, copy.summarizeLog()) > 0) {
+      incarnationRequest =
+          copy.createReport().setObservedIncarnation(initialIncarnation + 1).build();
+      // In a handover the missing vote is about to arrive, so the request waits for the next
+      // repetition.
+      NodeInfo formerNode = node.state.nodes().get(formerPrimary);
+      reportDue |= formerLog != null || formerNode == null || !formerNode.getAlive();
     }
   }
 

@@ -149,6 +149,7 @@ final class CopyIntake {
     catchUpEnd = start.catchUpEnd();
     copy.status.allowReadsFrom(start.catchUpEnd());
     copy.log.reset(start.fromSeqNo(), start.history(), copy::onDurable);
+    copy.recordAdoptedTerm();
   }
 
   void startRebuild(RebuildRequest request) {

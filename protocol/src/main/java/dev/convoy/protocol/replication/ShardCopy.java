@@ -30,6 +30,9 @@ final class ShardCopy {
   /** The kind of {@link #role} at the last {@link #setRole}. */
   private CopyRole.Kind roleKind = role.getKind();
 
+  /** The placement under which the log last adopted a primary's term history, in this boot. */
+  private ShardPlacement adoptedPlacement = ShardPlacement.getDefaultInstance();
+
   private boolean writable;
   private boolean wasRebuilt;
 
@@ -128,6 +131,17 @@ final class ShardCopy {
 
   LogSummary summarizeLog() {
     return log.summarize(intake.isAbstaining(), node.damagedShards.findLostLog(shardId));
+  }
+
+  void recordAdoptedTerm() {
+    adoptedPlacement = placement;
+  }
+
+  /** Returns the primary of the log's last term, or "" if it is unknown. */
+  String findPrimaryOfLastTerm() {
+    return adoptedPlacement.getTerm() == log.getHistory().findTerm(log.getEnd())
+        ? adoptedPlacement.getPrimary()
+        : "";
   }
 
   ShardReport.Builder createReport() {
@@ -377,6 +391,7 @@ final class ShardCopy {
     var primary = new Primary(node, this);
     setRole(primary, false);
     primary.startTerm(history);
+    recordAdoptedTerm();
   }
 
   /** No other primary can have acted between two consecutive terms of this copy. */

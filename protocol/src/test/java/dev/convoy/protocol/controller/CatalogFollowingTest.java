@@ -52,6 +52,14 @@ class CatalogFollowingTest {
   }
 
   @Test
+  void followedIndexStartsAboveAnyTermThatItHadBeforeADeletion() {
+    long version = east.getState().version();
+    home.create("returns");
+    east.mirror(home);
+    assertThat(east.getShard("returns").getTerm()).isGreaterThan(version);
+  }
+
+  @Test
   void updateSizeTracksTheChange() {
     home.rollOver("events-0");
     home.advance(Duration.ofHours(1));

@@ -51,7 +51,7 @@ class CopyReplacementTest {
     ShardCopy replacement = follower.replication.node.copies.get(SHARD_ID);
     assertThat(replacement.getRole().getKind()).isEqualTo(CopyRole.Kind.RESIGNED_PRIMARY);
 
-    follower.startTerm(term);
+    follower.startTerm(term, "follower");
     network.advanceTime(Duration.ofSeconds(1));
     assertThat(replacement.getRole().getKind()).isEqualTo(CopyRole.Kind.ACTIVE_PRIMARY);
     assertThat(replacement.summarizeLog().getLastTerm()).isEqualTo(term);

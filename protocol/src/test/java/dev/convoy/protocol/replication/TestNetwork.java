@@ -119,13 +119,15 @@ final class TestNetwork {
       applyDelta(MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(cluster));
     }
 
-    /** Gives every shard {@code term}, with the same primary. */
-    void startTerm(long term) {
+    void startTerm(long term, String primary) {
       var delta =
           MetadataDelta.newBuilder()
               .setBaseVersion(state.version())
               .setVersion(state.version() + 1);
-      state.shards().values().forEach(shard -> delta.addShards(shard.toBuilder().setTerm(term)));
+      state
+          .shards()
+          .values()
+          .forEach(shard -> delta.addShards(shard.toBuilder().setTerm(term).setPrimary(primary)));
       applyDelta(delta);
     }
 
