@@ -40,6 +40,13 @@ restored at a start. It loses a committed entry if every disk is trusted, and al
 
 If a controller and its witness are both down at once, the evidence is gone and the poll applies as before.
 
+## In the simulator
+
+The simulator used to decide by itself whether a new controller followed a boot, and its metadata log could not forget. It now has three
+controllers per region, each with the real `VoteGuard`, `StopWitness` and `BootDetector`. Ratis has threads and clocks and cannot
+run there. A Raft of real messages would mostly test itself, so elections and appends take no time, and a log is its last entry.
+`VoteGuardTest` still covers the other group sizes.
+
 ## A full disk
 
 Ratis reports corruption through many exception types, so a list of them would be incomplete. The controller tests the disk

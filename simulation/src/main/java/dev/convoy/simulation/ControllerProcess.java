@@ -33,8 +33,8 @@ final class ControllerProcess {
   private static final long NODE_TIMEOUT_NANOS = 1000 * MILLISECOND;
 
   private static final long RAFT_TERM = 1;
-  private static final String RAFT_PEER = "peer";
-  private static final Set<String> RAFT_MEMBERS = Set.of("leader", RAFT_PEER, "unreachable");
+  private static final String RAFT_PEER = RaftGroup.MEMBERS.getLast();
+  private static final Set<String> RAFT_MEMBERS = Set.copyOf(RaftGroup.MEMBERS);
 
   final Region region;
   final EventLoop loop;
@@ -42,7 +42,7 @@ final class ControllerProcess {
   final FailoverHost failover;
   final CatalogHost catalog;
   private final World world;
-  private final boolean isBoot;
+
   private final LeadershipConfirmation confirmation = new LeadershipConfirmation(RAFT_TERM);
   private final long startNanos;
   private final Map<Long, Long> heartbeatNanosBySession = new HashMap<>();
@@ -68,7 +68,7 @@ final class ControllerProcess {
             region.getState(),
             (current, update, _, _) -> SimulatedMappings.mergeJson(current, update),
             world.scheduler.random.split());
-    this.isBoot = isBoot;
+
     region.controllerLoops.add(loop);
     if (region.getState().version() == 0
         && world.scenario.faults().contains(Scenario.Fault.UPGRADE)) {
@@ -165,10 +165,6 @@ final class ControllerProcess {
         .build();
   }
 
-  boolean hasRecordedBoot() {
-    return !isBoot || failover.getAuthority().isBootRecorded();
-  }
-
   boolean isDeposed() {
     return deposed;
   }
@@ -191,6 +187,7 @@ final class ControllerProcess {
   }
 
   private void runMaintenance() {
+    region.raft.answerHeartbeats(this);
     confirmation.recordPeerTerm(RAFT_PEER, deposed ? RAFT_TERM + 1 : RAFT_TERM, loop.getNanoTime());
     updateLeaseHeld();
     for (NodeInfo node : controller.getState().nodes().values()) {
@@ -252,6 +249,7 @@ final class ControllerProcess {
                       Epochs.format(delta.getCluster().getEpoch()),
                       delta.getCluster().getLeader()));
     }
+    region.raft.commitEntry();
     region.metadata.append(delta);
     if (!world.hasJoined(region)) {
       delta.getIndicesList().forEach(index -> world.catalogs.indicesOfJoiners.add(index.getUuid()));

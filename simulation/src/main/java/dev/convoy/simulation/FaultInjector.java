@@ -156,6 +156,7 @@ final class FaultInjector {
       case STORE_DATA_LOSS -> region.store.damageObjects(scheduler);
       case CONTROLLER_FAILOVER ->
           region.replaceController(durationNanos / 4, random.nextBoolean() ? 0 : durationNanos / 2);
+      case CONTROLLER_RESTARTS -> restartControllers(region, durationNanos);
       case DRAIN ->
           region.submitCommand(
               Command.newBuilder()
@@ -199,6 +200,27 @@ final class FaultInjector {
       case FORCED_PROMOTION -> regionFaults.forcePromotion(region);
       case ACCEPTED_LOSS -> Runbook.acceptLoss(world);
       case UPGRADE -> Runbook.raiseFeatureLevel(world);
+    }
+  }
+
+  /**
+   * The restarts overlap at random, so that a lagging controller can meet one with an old or empty
+   * disk.
+   */
+  private void restartControllers(Region region, long durationNanos) {
+    for (int count = random.nextInt(1, 7); count > 0; count--) {
+      String member = scheduler.sampleElement(RaftGroup.MEMBERS);
+      scheduleRepair(
+          random.nextLong(durationNanos),
+          () -> {
+            scheduler.trace(region, () -> "controller " + member + " stops");
+            region.stopController(member, random.nextBoolean());
+            if (random.nextBoolean()) {
+              region.raft.replaceDisk(member);
+            }
+            scheduleRepair(
+                random.nextLong(durationNanos / 2), () -> region.raft.startMember(member));
+          });
     }
   }
 

@@ -22,6 +22,18 @@ enum Invariant {
   NO_SILENT_GAP,
   /** A primary that a majority confirms has every write acknowledged before it asked. */
   REALTIME_READ_IS_CURRENT,
+  /**
+   * A Raft leader has every entry that its cluster committed, whatever disks the controllers return
+   * with.
+   */
+  COMMITTED_METADATA_SURVIVES,
+
+  /**
+   * A Raft leader records a boot after a majority of the controllers was down at once, unless a
+   * leader outlived that.
+   */
+  BOOTS_ARE_DETECTED,
+
   /** An epoch has one leader, and acknowledges no write after a later epoch has. */
   SINGLE_WRITABLE_REGION,
   /**

@@ -8,17 +8,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One cluster with its object store. */
 final class Region {
+  private static final long ELECTION_INTERVAL_NANOS = 100 * Scheduler.MILLISECOND;
+
   final World world;
   final String name;
   final List<Machine> machines;
 
   final ObjectStore store = new ObjectStore();
+  final RaftGroup raft;
   MetadataLog metadata = new MetadataLog();
 
   /** The writes that have committed on this region's disks, for the checkers. */
@@ -49,7 +54,8 @@ final class Region {
     if (world.scenario.hasWrongClocks()) {
       WallClockFaults.skewRegion(world.scheduler, machines);
     }
-    this.controller = new ControllerProcess(this, true);
+    this.raft = new RaftGroup(this, world.scheduler);
+    this.controller = bootControllers();
   }
 
   ClusterState getState() {
@@ -95,20 +101,47 @@ final class Region {
     }
     previous.depose();
     deposedController = previous;
-    int expectedStopCount = stopCount;
-    world.scheduler.schedule(
-        electionNanos,
-        () -> {
-          if (stopCount == expectedStopCount) {
-            controller = new ControllerProcess(this, !previous.hasRecordedBoot());
-          }
-        });
+    scheduleElection(electionNanos);
     world.scheduler.schedule(
         deposedLifetimeNanos,
         () -> {
           previous.loop.kill();
           deposedController = null;
         });
+  }
+
+  /** Stops one member of {@link #raft}. A leader that cannot commit without it ends its term. */
+  void stopController(String member, boolean isClean) {
+    if (raft.isRequiredByLeader(member)) {
+      replaceController(ELECTION_INTERVAL_NANOS, 0);
+    }
+    raft.stopMember(member, isClean);
+  }
+
+  private void scheduleElection(long delayNanos) {
+    int expectedStopCount = stopCount;
+    world.scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (stopCount != expectedStopCount) {
+            return;
+          }
+          ControllerProcess elected = raft.tryElectLeader();
+          if (elected == null) {
+            scheduleElection(ELECTION_INTERVAL_NANOS);
+          } else {
+            controller = elected;
+          }
+        });
+  }
+
+  private ControllerProcess bootControllers() {
+    RaftGroup.MEMBERS.forEach(raft::startMember);
+    return Stream.generate(() -> Optional.ofNullable(raft.tryElectLeader()))
+        .limit(1000)
+        .flatMap(Optional::stream)
+        .findFirst()
+        .orElseThrow();
   }
 
   int getStopCount() {
@@ -123,12 +156,13 @@ final class Region {
     }
     controllerLoops.forEach(EventLoop::kill);
     controllerLoops.clear();
+    RaftGroup.MEMBERS.forEach(member -> raft.stopMember(member, false));
     machines.forEach(machine -> machine.stopProcess(false));
     world.network.resetConnections(name);
   }
 
   void boot() {
-    controller = new ControllerProcess(this, true);
+    controller = bootControllers();
     machines.forEach(Machine::startProcess);
   }
 

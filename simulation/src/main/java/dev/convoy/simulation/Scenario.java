@@ -55,6 +55,7 @@ record Scenario(
     STORE_OUTAGE,
     STORE_DATA_LOSS,
     CONTROLLER_FAILOVER,
+    CONTROLLER_RESTARTS,
     DRAIN,
     REPLICA_COUNT_CHANGE,
     FOLLOW_PAUSE,
@@ -174,6 +175,7 @@ record Scenario(
             List.of(
                 Fault.PAUSE,
                 Fault.CONTROLLER_FAILOVER,
+                Fault.CONTROLLER_RESTARTS,
                 Fault.SPLIT_CONTROLLERS,
                 Fault.STALLED_COMMITS,
                 Fault.UNRELIABLE_NETWORK,

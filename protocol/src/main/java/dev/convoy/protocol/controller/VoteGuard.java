@@ -1,6 +1,8 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.model.proto.RaftBootMessage;
+import dev.convoy.model.proto.RaftStopRecord;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -24,7 +26,7 @@ public final class VoteGuard {
   private final String nodeName;
   private final Set<String> polledPeers = new TreeSet<>();
   private final Set<String> confirmingPeers = new TreeSet<>();
-  private Set<String> witnesses = Set.of();
+  private RaftStopRecord stop = RaftStopRecord.getDefaultInstance();
 
   /** The Raft members according to the log that ends at {@link #membersEntry}. */
   private Set<String> members = Set.of();
@@ -41,26 +43,49 @@ public final class VoteGuard {
   }
 
   /**
-   * Returns the witnesses of a clean stop, or an empty list if {@code informedPeers} has too few of
-   * the other {@code memberCount - 1} members.
+   * Returns what a clean stop writes to the disk, or null if too few of {@code members} are among
+   * the {@code informedPeers} that have answered its announcement. Requires {@link #isLogCurrent}.
    */
-  public static List<String> selectWitnesses(int memberCount, List<String> informedPeers) {
-    int witnessCount = memberCount - getRequiredPeerCount(memberCount);
-    return informedPeers.size() < witnessCount ? List.of() : informedPeers.subList(0, witnessCount);
+  public static @Nullable RaftStopRecord createStopRecord(
+      long stopId,
+      Collection<String> members,
+      long term,
+      LogEntryId lastEntry,
+      Collection<String> informedPeers) {
+    int witnessCount = members.size() - getRequiredPeerCount(members.size());
+    List<String> witnesses =
+        informedPeers.stream().filter(members::contains).limit(witnessCount).toList();
+    return witnesses.size() < witnessCount
+        ? null
+        : RaftStopRecord.newBuilder()
+            .setStopId(stopId)
+            .addAllWitnesses(witnesses)
+            .setTerm(term)
+            .setLastLogIndex(lastEntry.index())
+            .build();
   }
 
-  /** {@code stopWitnesses} is empty unless the disk records a clean stop with this same log. */
+  /** Returns the request of the poll, for the peers' {@link StopWitness}. */
+  public synchronized RaftBootMessage createPollMessage(long bootId) {
+    return RaftBootMessage.newBuilder().setBootId(bootId).setStopId(stop.getStopId()).build();
+  }
+
+  /** {@code storedStop} counts only if it was written with this same log. */
   public synchronized void recordLocalLog(
       Collection<String> localMembers,
       long term,
       LogEntryId lastEntry,
-      Collection<String> stopWitnesses) {
+      @Nullable RaftStopRecord storedStop) {
     localTerm = term;
     if (lastEntry.compareTo(membersEntry) >= 0) {
       members = Set.copyOf(localMembers);
       membersEntry = lastEntry;
     }
-    witnesses = Set.copyOf(stopWitnesses);
+    if (storedStop != null
+        && storedStop.getTerm() == term
+        && storedStop.getLastLogIndex() <= lastEntry.index()) {
+      stop = storedStop;
+    }
   }
 
   public synchronized void recordPeer(String name, ControllerStatus status) {
@@ -96,7 +121,7 @@ public final class VoteGuard {
 
   public synchronized boolean isPollComplete() {
     return isDiskTrusted
-        || (!witnesses.isEmpty() && confirmingPeers.containsAll(witnesses))
+        || (stop.getWitnessesCount() > 0 && confirmingPeers.containsAll(stop.getWitnessesList()))
         || (!members.isEmpty() && countMissingAnswers() <= 0);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.RaftBootMessage;
 import dev.convoy.model.proto.RaftMemberStatus;
+import dev.convoy.model.proto.RaftStopRecord;
 import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ class VoteGuardTest {
   @Test
   void oldDiskPollsTheMembersOfTheBestLog() {
     var guard = new VoteGuard("a");
-    guard.recordLocalLog(List.of("a", "b", "c"), 1, new LogEntryId(1, 5), List.of());
+    guard.recordLocalLog(List.of("a", "b", "c"), 1, new LogEntryId(1, 5), null);
     ControllerStatus status =
         ControllerStatus.newBuilder()
             .setLastLogTerm(1)
@@ -75,12 +76,12 @@ class VoteGuardTest {
     assertThat(guard.maySupport(new LogEntryId(1, 9), 2, false)).isTrue();
   }
 
-  private record Disk(long term, LogEntryId lastEntry, long stopId, List<String> witnesses) {}
+  private record Disk(long term, LogEntryId lastEntry, RaftStopRecord stop) {}
 
   private static final class Member {
     final String name;
     final List<Disk> backups = new ArrayList<>();
-    Disk disk = new Disk(0, LogEntryId.NONE, 0, List.of());
+    Disk disk = new Disk(0, LogEntryId.NONE, null);
     VoteGuard guard;
     StopWitness witness;
     RaftBootMessage boot;
@@ -136,12 +137,12 @@ class VoteGuardTest {
           <= members.size() / 2) {
         disk = member.disk;
       }
-      member.disk = new Disk(disk.term, disk.lastEntry, 0, List.of());
+      member.disk = new Disk(disk.term, disk.lastEntry, null);
       member.witness = new StopWitness();
-      member.boot =
-          RaftBootMessage.newBuilder().setBootId(random.nextLong()).setStopId(disk.stopId).build();
+
       member.guard = new VoteGuard(member.name);
-      member.guard.recordLocalLog(names, disk.term, disk.lastEntry, disk.witnesses);
+      member.guard.recordLocalLog(names, disk.term, disk.lastEntry, disk.stop);
+      member.boot = member.guard.createPollMessage(random.nextLong());
       if (defect == Defect.TRUST_EVERY_DISK) {
         member.guard.trustDisk();
       }
@@ -156,9 +157,12 @@ class VoteGuardTest {
             new Disk(
                 disk.term,
                 disk.lastEntry,
-                stop.getStopId(),
-                VoteGuard.selectWitnesses(
-                    names.size(), peers.stream().map(peer -> peer.name).toList()));
+                VoteGuard.createStopRecord(
+                    stop.getStopId(),
+                    names,
+                    disk.term,
+                    disk.lastEntry,
+                    peers.stream().map(peer -> peer.name).toList()));
       }
       member.backups.add(member.disk);
       member.guard = null;
@@ -190,7 +194,7 @@ class VoteGuardTest {
       if (voters.contains(candidate) && voters.size() > members.size() / 2) {
         hasLostEntry |= !lastEntry.equals(committed);
         committed = new LogEntryId(term, lastEntry.index() + 1);
-        voters.forEach(voter -> voter.disk = new Disk(term, committed, 0, List.of()));
+        voters.forEach(voter -> voter.disk = new Disk(term, committed, null));
       }
     }
   }

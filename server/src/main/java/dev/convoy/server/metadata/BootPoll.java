@@ -2,13 +2,12 @@ package dev.convoy.server.metadata;
 
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
-import dev.convoy.protocol.failover.NodeLeaseTracker;
+import dev.convoy.protocol.controller.BootDetector;
 import dev.convoy.transport.Action;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Asks the controllers whether a new Raft leader follows a boot, or only a controller failover. */
 final class BootPoll {
@@ -16,15 +15,11 @@ final class BootPoll {
 
   private BootPoll() {}
 
-  /**
-   * Completes with false once a majority has {@link NodeLeaseTracker#hasWitnessedBoot witnessed}
-   * the recorded boot, and with true if the answers show no such majority.
-   */
+  /** Completes with {@link BootDetector#isBoot}. */
   static CompletableFuture<Boolean> detectBoot(LeaderContext context) {
     Set<String> members = context.raft().getMembers();
     var isBoot = new CompletableFuture<Boolean>();
-    var witnessCount = new AtomicInteger();
-    var pendingCount = new AtomicInteger(members.size());
+    var detector = new BootDetector(members.size());
     for (String member : members) {
       var _ =
           context
@@ -34,15 +29,11 @@ final class BootPoll {
                   Action.CONTROLLER_HEARTBEAT,
                   ControllerHeartbeat.getDefaultInstance().toByteArray(),
                   PROBE_TIMEOUT)
-              .thenApply(
-                  bytes -> MetadataCodec.parse(ControllerStatus.parser(), bytes).getBootWitnessed())
-              .exceptionally(_ -> false)
-              .thenAccept(
-                  isWitness -> {
-                    if (isWitness && witnessCount.incrementAndGet() > members.size() / 2) {
-                      isBoot.complete(false);
-                    } else if (pendingCount.decrementAndGet() == 0) {
-                      isBoot.complete(true);
+              .thenApply(bytes -> MetadataCodec.parse(ControllerStatus.parser(), bytes))
+              .whenComplete(
+                  (status, _) -> {
+                    if (detector.recordAnswer(status)) {
+                      isBoot.complete(detector.isBoot());
                     }
                   });
     }

@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -220,16 +219,8 @@ final class RaftSupervisor implements Closeable {
             boot.voteGuard,
             history);
     started.setLeaderReadyListener(leaderReadyListener);
-    if (stop != null
-        && stop.getTerm() == started.getTerm()
-        && stop.getLastLogIndex() <= started.getLastEntry().index()) {
-      boot.stop = stop;
-    }
     boot.voteGuard.recordLocalLog(
-        started.getMembers(),
-        started.getTerm(),
-        started.getLastEntry(),
-        boot.stop.getWitnessesList());
+        started.getMembers(), started.getTerm(), started.getLastEntry(), stop);
     startFailure = null;
     member = started;
   }
@@ -253,8 +244,7 @@ final class RaftSupervisor implements Closeable {
   }
 
   private void pollControllers(Boot current) {
-    sendToPeers(
-            RaftBootMessage.newBuilder().setBootId(current.id).setStopId(current.stop.getStopId()))
+    sendToPeers(current.voteGuard.createPollMessage(current.id))
         .forEach(
             (name, response) ->
                 Async.addCallbacks(
@@ -268,9 +258,9 @@ final class RaftSupervisor implements Closeable {
 
   private void recordCleanStop(RaftMember stopped) throws IOException {
     long stopId = RANDOM.nextLong(1, Long.MAX_VALUE);
-    Set<String> members = stopped.getMembers();
+
     Map<String, CompletableFuture<ControllerStatus>> responses =
-        sendToPeers(RaftBootMessage.newBuilder().setStopId(stopId));
+        sendToPeers(RaftBootMessage.newBuilder().setStopId(stopId).build());
     CompletableFuture.allOf(responses.values().toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> true)
         .completeOnTimeout(false, STOP_ANNOUNCEMENT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
@@ -278,22 +268,19 @@ final class RaftSupervisor implements Closeable {
     responses
         .values()
         .removeIf(response -> !response.isDone() || response.isCompletedExceptionally());
-    responses.keySet().retainAll(members);
-    List<String> witnesses =
-        VoteGuard.selectWitnesses(members.size(), List.copyOf(responses.keySet()));
-    if (!witnesses.isEmpty()) {
-      directory.writeStopRecord(
-          RaftStopRecord.newBuilder()
-              .setStopId(stopId)
-              .addAllWitnesses(witnesses)
-              .setTerm(stopped.getTerm())
-              .setLastLogIndex(stopped.getLastEntry().index())
-              .build());
+    RaftStopRecord stop =
+        VoteGuard.createStopRecord(
+            stopId,
+            stopped.getMembers(),
+            stopped.getTerm(),
+            stopped.getLastEntry(),
+            responses.keySet());
+    if (stop != null) {
+      directory.writeStopRecord(stop);
     }
   }
 
-  private Map<String, CompletableFuture<ControllerStatus>> sendToPeers(
-      RaftBootMessage.Builder message) {
+  private Map<String, CompletableFuture<ControllerStatus>> sendToPeers(RaftBootMessage message) {
     ControllerHeartbeat probe = ControllerHeartbeat.newBuilder().setBoot(message).build();
     Map<String, CompletableFuture<ControllerStatus>> responses = new TreeMap<>();
     controllers
@@ -331,7 +318,7 @@ final class RaftSupervisor implements Closeable {
     final long id = RANDOM.nextLong(1, Long.MAX_VALUE);
     final Map<String, ControllerStatus> statusesByPeer = new ConcurrentHashMap<>();
     final VoteGuard voteGuard;
-    RaftStopRecord stop = RaftStopRecord.getDefaultInstance();
+
     volatile boolean isDirectoryEmpty;
 
     Boot(String nodeName) {

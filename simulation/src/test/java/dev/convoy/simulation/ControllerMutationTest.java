@@ -1,0 +1,29 @@
+package dev.convoy.simulation;
+
+import java.util.List;
+
+class ControllerMutationTest extends MutationTestCase {
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "a controller polls too few peers",
+            "controller.VoteGuard",
+            "memberCount - majority + 1",
+            "memberCount - majority"),
+        new Mutation(
+            "a controller ignores the logs that its poll showed",
+            "controller.VoteGuard",
+            "&& lastEntry.compareTo(minLastEntry) >= 0 && (isPreVote",
+            "&& (isPreVote"),
+        new Mutation(
+            "a witness confirms every stop",
+            "controller.StopWitness",
+            "return isFirstBoot;",
+            "return true;"),
+        new Mutation(
+            "one witness rules out a boot",
+            "controller.BootDetector",
+            "witnessCount <= memberCount / 2",
+            "witnessCount == 0"));
+  }
+}
