@@ -31,6 +31,7 @@ final class HistoryChecker {
   private final List<History> allHistories = new ArrayList<>();
 
   private final Map<Position, History> committedRecords = new HashMap<>();
+  private final Map<EpochPosition, History> recordsByEpochPosition = new HashMap<>();
 
   /** By shard, branch and time: the longest history that had been acknowledged. */
   private final Map<ShardId, TreeMap<Branch, TreeMap<Long, History>>> acknowledgements =
@@ -40,6 +41,8 @@ final class HistoryChecker {
   private final Set<Position> recordsCommittedLate = new HashSet<>();
 
   private long writableEpoch;
+
+  private record EpochPosition(ShardId shardId, long epoch, long seqNo) {}
 
   private record Position(ShardId shardId, Branch branch, long seqNo) {}
 
@@ -236,6 +239,17 @@ final class HistoryChecker {
     Invariant.SINGLE_COMMITTED_HISTORY.check(
         committed.equals(history),
         () -> "%s commits %s where %s is committed".formatted(copy, history, committed));
+    // Only a restore, or the deletion of an index, makes a leader forget a committed record.
+    if (!copy.node.world.exemptions.hasReplacedDisks()
+        && acknowledgements.containsKey(copy.shardId)) {
+      var position =
+          new EpochPosition(copy.shardId, history.branch.epoch(), history.lastRecord.firstSeqNo());
+      History first =
+          requireNonNull(recordsByEpochPosition.computeIfAbsent(position, _ -> history));
+      Invariant.SINGLE_COMMITTED_HISTORY.check(
+          first.equals(history),
+          () -> "%s commits %s where its epoch committed %s".formatted(copy, history, first));
+    }
   }
 
   private static Position getPosition(ShardId shardId, History history) {

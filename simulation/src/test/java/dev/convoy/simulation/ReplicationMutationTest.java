@@ -78,8 +78,8 @@ class ReplicationMutationTest extends MutationTestCase {
         new Mutation(
             "an empty copy supersedes a failed one that is not set aside yet",
             "replication.ReplicationNode",
-            "if (!node.damagedShards.isSettingAside(copy.shardId))",
-            "if (true)"),
+            "!node.damagedShards.isSettingAside(copy.shardId)",
+            "true"),
         new Mutation(
             "damaged files are deleted before their replacement has caught up",
             "replication.CopyFailurePolicy",
