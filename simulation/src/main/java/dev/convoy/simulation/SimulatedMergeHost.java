@@ -35,6 +35,9 @@ final class SimulatedMergeHost implements MergeHost {
   /** A few records, so that merges take many pages and faults interrupt them. */
   private static final int MAX_PAGE_BYTES = 150;
 
+  /** Pages grow with each multiple of this many operations, so that a long tail ends in time. */
+  private static final int OPERATIONS_PER_PAGE_STEP = 300;
+
   private final NodeProcess node;
   private final World world;
 
@@ -186,7 +189,9 @@ final class SimulatedMergeHost implements MergeHost {
 
     @Override
     public @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) {
-      return history.readHistory(fromSeqNo, Math.min(maxBytes, MAX_PAGE_BYTES));
+      int pageBytes =
+          MAX_PAGE_BYTES * (int) Math.max(1, history.getEnd() / OPERATIONS_PER_PAGE_STEP);
+      return history.readHistory(fromSeqNo, Math.min(maxBytes, pageBytes));
     }
 
     @Override
