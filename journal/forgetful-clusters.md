@@ -135,5 +135,7 @@ leader's restore starts no term on a follower, so the match from before the rest
 
 Comparing the last branch of both logs would be exact, but reads a file for each shard that was not opened since its node started, while
 writes are stopped. Forgetting the match when a subscription closes misses a node that has not noticed the leader's restart. A match now
-counts only under the leader's branch in which it was made, and a node subscribes again when the catalog names a new one. The survey
+counts only under the leader's *base incarnation* in which it was made, and a node subscribes again when the catalog names a new one. That
+value changes with a boot, a promotion or an election that may lose operations. The first version used the current incarnation, with which
+every ordinary change of a primary would resubscribe all shards. The survey
 accepts only nodes that have the fenced leader's catalog.

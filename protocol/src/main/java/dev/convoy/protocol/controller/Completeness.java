@@ -93,6 +93,7 @@ public final class Completeness {
             cluster
                 .getLeadershipBuilder()
                 .setCompletionId(source.getCompletionId())
+                .setBaseIncarnation(source.getBaseIncarnation())
                 .setCatalogUnverifiedSince(source.getCatalogUnverifiedSince())
                 .clearExcludedMembers()
                 .addAllExcludedMembers(

@@ -134,7 +134,12 @@ public final class MemberReports {
   static void restartAll(Transaction transaction) {
     ClusterInfo cluster = transaction.getCluster();
     List<String> members = Members.listAll(cluster);
-    if (!Completeness.isTracked(cluster) || !Leadership.isLeader(cluster) || members.isEmpty()) {
+    if (!Completeness.isTracked(cluster) || !Leadership.isLeader(cluster)) {
+      return;
+    }
+    transaction.updateCluster(
+        updated -> updated.getLeadershipBuilder().setBaseIncarnation(cluster.getIncarnation()));
+    if (members.isEmpty()) {
       return;
     }
     members.forEach(member -> distrustGrantor(transaction, member));

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.ClusterInfo;
-import dev.convoy.model.proto.IndexOrigin;
 import org.jspecify.annotations.Nullable;
 
 /** What readers may know about one copy. The protocol thread writes; any thread reads. */
@@ -28,7 +27,7 @@ public final class CopyStatus {
   private long minFreshAtNanos = NEVER;
   private @Nullable IdleGroup idleGroup;
 
-  private record UpstreamMatch(long term, IndexOrigin leaderBranch) {}
+  private record UpstreamMatch(long term, long baseIncarnation) {}
 
   /** Returns whether a copy that has applied up to {@code appliedEnd} has caught up once. */
   public boolean isReadable(long appliedEnd) {
@@ -55,15 +54,20 @@ public final class CopyStatus {
 
   /**
    * Returns whether this follower primary found its log to be a prefix of its upstream's in {@code
-   * term}, and since {@code cluster} has had the catalog of the leader's current branch. Otherwise
+   * term}, and after the last possible loss on the leader that {@code cluster} records. Otherwise
    * its end says nothing about which of the leader's operations it holds.
    */
   public boolean isPrefixOfUpstream(long term, ClusterInfo cluster) {
-    return new UpstreamMatch(term, cluster.getCatalog().getLatestBranch()).equals(upstreamMatch);
+    return new UpstreamMatch(term, cluster.getLeadership().getBaseIncarnation())
+        .equals(upstreamMatch);
   }
 
   void recordUpstreamMatch(long term, ClusterInfo cluster) {
-    upstreamMatch = new UpstreamMatch(term, cluster.getCatalog().getLatestBranch());
+    upstreamMatch = new UpstreamMatch(term, cluster.getLeadership().getBaseIncarnation());
+  }
+
+  void clearUpstreamMatch() {
+    upstreamMatch = null;
   }
 
   /** Returns the highest end that a follower of this primary has committed in its cluster, or 0. */

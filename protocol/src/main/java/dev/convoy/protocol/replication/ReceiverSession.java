@@ -86,8 +86,8 @@ final class ReceiverSession {
     output.writeLong(lastVouchNanos);
   }
 
-  /** A leader in a new branch may have lost records, so each follower compares its log again. */
-  void onLeaderBranchChanged() {
+  /** The leader may have lost records, so each follower compares its log again. */
+  void onBaseIncarnationChanged() {
     if (crossCluster) {
       restart();
     }

@@ -6,7 +6,6 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
@@ -88,13 +87,11 @@ public final class ReplicationNode {
     for (ShardId shardId : listAffectedShards(previous, delta)) {
       node.runGuarded(() -> updateShard(shardId, previous, previousStateFreshAtNanos));
     }
-    IndexOrigin previousBranch = previous.cluster().getCatalog().getLatestBranch();
-    IndexOrigin branch = state.cluster().getCatalog().getLatestBranch();
-    // A new epoch gives every shard a new term instead.
-    if (!branch.equals(previousBranch)
-        && previous.cluster().getEpoch() == state.cluster().getEpoch()) {
+    if (!Leadership.isLeader(state.cluster())
+        && state.cluster().getLeadership().getBaseIncarnation()
+            != previous.cluster().getLeadership().getBaseIncarnation()) {
       for (ReceiverSession session : List.copyOf(node.receiverSessions.values())) {
-        node.runGuarded(session::onLeaderBranchChanged);
+        node.runGuarded(session::onBaseIncarnationChanged);
       }
     }
   }

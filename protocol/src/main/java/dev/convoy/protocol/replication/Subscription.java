@@ -139,6 +139,7 @@ final class Subscription {
           copy.intake.startRebuild(
               new RebuildRequest(target.term(), false, target.address(), remoteCluster, commit));
       case DIVERGED -> {
+        copy.status.clearUpstreamMatch();
         copy.intake.closeSubscription();
         copy.intake.startRebuild(
             new RebuildRequest(target.term(), true, target.address(), remoteCluster, commit));

@@ -169,6 +169,8 @@ class FailoverAgentTest {
 
     assertThat(home.isIncomplete()).isFalse();
     assertAllFollow("home", 1);
+    assertThat(regions.get("east").getCluster().getLeadership().getBaseIncarnation())
+        .isEqualTo(home.getCluster().getIncarnation());
   }
 
   @Test

@@ -77,7 +77,7 @@ class CopyReplacementTest {
 
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 0"})
-  void switchoverCountsALogOnlyIfItMatchesTheLeadersCurrentBranch(
+  void switchoverCountsALogOnlyIfItHasMatchedSinceTheLeadersBoot(
       boolean isRestored, long expectedEnd) {
     TestNetwork.TestNode follower = startFollowerWithOneRecord();
     follower.ownMarks = HighWaterMarks.EMPTY.raise(new Branch(1, 1), 1);
@@ -86,7 +86,7 @@ class CopyReplacementTest {
     if (isRestored) {
       startLeader();
     }
-    follower.setLeaderIncarnation(2);
+    follower.setBaseIncarnation(2);
     assertThat(sampleEnd(follower)).isZero();
     network.advanceTime(Duration.ofSeconds(5));
 

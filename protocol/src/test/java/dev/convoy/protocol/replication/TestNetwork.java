@@ -112,10 +112,10 @@ final class TestNetwork {
       applyDelta(MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(cluster));
     }
 
-    /** Applies a catalog that the leader exported in {@code incarnation}. */
-    void setLeaderIncarnation(long incarnation) {
+    /** Applies the catalog of a leader that booted in {@code incarnation}. */
+    void setBaseIncarnation(long incarnation) {
       ClusterInfo.Builder cluster = state.cluster().toBuilder();
-      cluster.getCatalogBuilder().getLatestBranchBuilder().setIncarnation(incarnation);
+      cluster.getLeadershipBuilder().setBaseIncarnation(incarnation);
       applyDelta(MetadataDelta.newBuilder().setVersion(state.version() + 1).setCluster(cluster));
     }
 
