@@ -58,3 +58,4 @@ can each remove one copy before they merge.
 
 A removal waits until a follower holds the later copy. It used to wait once per page. In seed 1046826 each wait took a rebuild of the
 follower, about 5 s, and the run ended first. Pages now share a wait until their duplicates take 128 KiB.
+Seed 3161290 then spent 20 to 40 s per pass on one round of lookups for each small page, so a round now takes at least 32 ids.

@@ -2,6 +2,7 @@ package dev.convoy.protocol.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * leader, which stored it in another generation. The later copy stays.
  */
 final class DuplicateRemoval {
+  /** Pages with fewer client ids than this share a round of lookups. */
+  private static final int MIN_LOOKUP_IDS = 32;
+
   private final MergeHost host;
   private final TailTask task;
   private RemoteShard source;
@@ -97,17 +101,22 @@ final class DuplicateRemoval {
     while (scannedEnd < end
         && pendingDuplicates.stream().mapToLong(Duplicate::computeSize).sum()
             < TailExport.DECODED_PAGE_BYTES) {
-      RecordBatch page = contents.readPage(scannedEnd, TailExport.DECODED_PAGE_BYTES).batch();
-      List<DocumentRecord> events = listClientEvents(contents, page);
+      var events = new ArrayList<DocumentRecord>();
+      long batchEnd = scannedEnd;
+      while (batchEnd < end && events.size() < MIN_LOOKUP_IDS) {
+        RecordBatch page = contents.readPage(batchEnd, TailExport.DECODED_PAGE_BYTES).batch();
+        events.addAll(listClientEvents(contents, page));
+        batchEnd = page.end();
+      }
       if (events.isEmpty()) {
-        finishPage(page.end());
+        finishPage(batchEnd);
       } else if (!FeatureLevel.BRANCHES.isActive(host.getState().cluster())) {
         throw TailImport.createUpgradeError();
-      } else if (scope == Scope.ALL_LEADERS && fencedEnd < page.end()) {
+      } else if (scope == Scope.ALL_LEADERS && fencedEnd < batchEnd) {
         widenAndFence(contents, end, repeat);
         return;
       } else {
-        findDuplicates(events, page.end(), repeat);
+        findDuplicates(events.stream().distinct().toList(), batchEnd, repeat);
         return;
       }
     }
@@ -180,6 +189,10 @@ final class DuplicateRemoval {
           .filter(id -> GeneratedId.parse(id, task.shardId().indexUuid()) == null)
           .map(snapshot::findRecord)
           .filter(record -> record.origins().event().isPresent())
+          .map(
+              record ->
+                  new DocumentRecord(
+                      record.id(), record.origins(), record.version(), ByteString.EMPTY))
           .toList();
     }
   }
