@@ -38,11 +38,14 @@ Seed 2177790 lost both copies of an event. A leader stored a joiner's event in t
 its generation was the earlier one. The joiner was then restored and promoted, so its index entered the catalog again, now as the later
 generation. The removed copy's record then removed the other copy.
 
-Within a branch, copies are now ordered by their indices' origins, which all leaders share, and not by their position in the stream. If one index
-has entered the catalog anew since, the order that the branch's leader used is unknown, and neither copy removes the other. That leaves a duplicate
-if no leader had removed it before the joiner was restored and promoted.
+Within a branch, a joiner's generations now precede all others, by a flag that no leader changes. They take no create after the join, so a client's
+create or delete always wins. Of two joiners' documents, that of the higher index UUID stays. Other generations are ordered by their origins,
+and not by their position in one cluster's stream.
 
-The first idea was to keep the document in the index with the higher UUID. But a delete must be ordered by generation, and the two orders
+Origins alone were tried first, with neither copy removed once an index had a new origin. That left a duplicate if the joiner was restored and promoted
+before any leader had removed it. A new incarnation for the joiner's documents would not separate them, because clients write in it too.
+
+Another idea was to let the UUID decide between any two documents. But a delete must be ordered by generation, and the two orders
 form a cycle: a delete removes the joiner's copy, which removes a later create. Ignoring removed records is not enough either, since two leaders
 can each remove one copy before they merge.
 

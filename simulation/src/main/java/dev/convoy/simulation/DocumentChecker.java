@@ -11,7 +11,6 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.merge.Conflict;
@@ -54,10 +53,10 @@ final class DocumentChecker {
   private record Key(String target, String id) {}
 
   /**
-   * {@code log} ends with the operation's record. {@code generation} is a backing index's origin at
+   * {@code log} ends with the operation's record. {@code generation} is a backing index's entry at
    * that time.
    */
-  private record Write(ShardId shardId, IndexOrigin generation, History log, Operation operation) {
+  private record Write(ShardId shardId, IndexInfo generation, History log, Operation operation) {
     boolean isDelete() {
       return operation.type == WriteItem.Type.DELETE;
     }
@@ -85,9 +84,7 @@ final class DocumentChecker {
           .add(
               new Write(
                   shardId,
-                  index.getStream().isEmpty()
-                      ? IndexOrigin.getDefaultInstance()
-                      : index.getOrigin(),
+                  index.getStream().isEmpty() ? IndexInfo.getDefaultInstance() : index,
                   log,
                   operation));
     }
@@ -174,7 +171,8 @@ final class DocumentChecker {
         Comparator.comparing(
                 (Write write) ->
                     Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet()))
-            .thenComparing(Write::generation, CatalogMarks.ORIGIN_ORDER)
+            .thenComparing(write -> !write.generation.getCreatedOutsideCatalog())
+            .thenComparing(write -> write.generation.getOrigin(), CatalogMarks.ORIGIN_ORDER)
             .thenComparingInt(write -> findGeneration(state, write.shardId)));
     Predicate<Write> hasIndex = write -> findVisibleIndex(state, write.shardId) != null;
     List<ObjectNode> actual =

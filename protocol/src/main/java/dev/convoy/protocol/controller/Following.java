@@ -137,6 +137,7 @@ public final class Following {
       IndexInfo.Builder offered =
           index.toBuilder()
               .setFromJoiner(true)
+              .setCreatedOutsideCatalog(true)
               .setRoleEpoch(transaction.getCluster().getEpoch())
               .setOrigin(
                   IndexOrigin.newBuilder()

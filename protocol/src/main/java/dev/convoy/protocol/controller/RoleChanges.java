@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.RetryWindow;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RoleChange;
@@ -98,6 +99,7 @@ public final class RoleChanges {
     if (!index.hasFollow() && !change.getWasLeader()) {
       // A local index enters the shared catalog only now.
       updated.setOrigin(transaction.createOrigin());
+      updated.setCreatedOutsideCatalog(FeatureLevel.BRANCHES.isActive(cluster));
     }
     IndexMerges.endJoinIfVisible(updated);
     List<String> formerLeaders =

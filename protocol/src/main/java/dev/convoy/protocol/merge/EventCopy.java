@@ -94,6 +94,14 @@ record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecor
     if (branchOrder != 0) {
       return branchOrder > 0;
     }
+    // A joiner's generation gets a new origin from each leader that adopts it, and takes no create.
+    boolean isJoined = index.getCreatedOutsideCatalog();
+    if (isJoined != other.index.getCreatedOutsideCatalog()) {
+      return !isJoined;
+    }
+    if (isJoined && !branch.isInitialLevel() && (record.isLive() || record.origins().isRemoved())) {
+      return index.getUuid() > other.index.getUuid();
+    }
     if (!hadOriginIn(branch) || !other.hadOriginIn(branch)) {
       // Such an index is ordered only among those that entered the catalog with it.
       return getOriginBranch(index).equals(getOriginBranch(other.index))
@@ -105,8 +113,6 @@ record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecor
 
   /** Returns whether the leader of {@code branch} knew this index under its current origin. */
   private boolean hadOriginIn(Branch branch) {
-    Branch creator = getOriginBranch(index);
-    boolean isOffered = index.getFromJoiner() && creator.incarnation() == 0;
-    return !isOffered && creator.compareTo(branch) <= 0;
+    return getOriginBranch(index).compareTo(branch) <= 0;
   }
 }

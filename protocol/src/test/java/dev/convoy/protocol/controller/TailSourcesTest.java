@@ -65,6 +65,18 @@ class TailSourcesTest {
     assertThat(isCheckScheduled()).isFalse();
   }
 
+  @Test
+  void promotionMarksOnlyLocalIndicesAsCreatedOutsideTheCatalog() {
+    var north = new ControllerFixture("north", 3, "home");
+    north.follow(home, "events-*");
+    north.create("local");
+
+    north.promote(4);
+
+    assertThat(north.getIndex("local").getCreatedOutsideCatalog()).isTrue();
+    assertThat(north.getIndex(INDEX).getCreatedOutsideCatalog()).isFalse();
+  }
+
   private long getRound() {
     return TailSources.getRound(west.getState().cluster(), west.getShard(INDEX), "west");
   }

@@ -43,6 +43,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader of epoch 3 checks a generation without knowing what its predecessors merged. */
@@ -74,14 +75,14 @@ class DuplicateRemovalTest implements MergeHost {
 
   @Test
   void findsEventsOfAJoinerThatWereStoredInTheBranchOfTheirOtherCopies() throws IOException {
-    var earlier = new Generation(SECOND, SECOND, MILLIS);
+    var retried = new Generation(SECOND, SECOND, MILLIS);
     var joined = new Generation(SECOND, SECOND, MILLIS);
     joined.markJoined();
 
     checkAllGenerations();
 
-    assertThat(earlier.countLiveEvents()).isZero();
-    assertThat(joined.countLiveEvents()).isEqualTo(IDS.size());
+    assertThat(joined.countLiveEvents()).isZero();
+    assertThat(retried.countLiveEvents()).isEqualTo(IDS.size());
     assertThat(followerWaitCount).as("waits for three pages").isOne();
   }
 
@@ -114,12 +115,19 @@ class DuplicateRemovalTest implements MergeHost {
     assertThat(commands.getLast().hasRollover()).isTrue();
   }
 
-  @Test
-  void leaderWithAnotherOrderOfGenerationsKeepsTheSameCopy() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void leaderWithAnotherOrderOfGenerationsKeepsTheSameCopy(
+      boolean wasChecked, boolean areBothJoined) throws IOException {
     var joined = new Generation(SECOND, SECOND, MILLIS);
     var retried = new Generation(SECOND, SECOND, MILLIS);
     joined.markJoined();
-    checkAllGenerations();
+    if (areBothJoined) {
+      retried.markJoined();
+    }
+    if (wasChecked) {
+      checkAllGenerations();
+    }
 
     joined.index.getOriginBuilder().setEpoch(CURRENT.epoch()).setIncarnation(CURRENT.incarnation());
     reverseGenerations();
@@ -268,6 +276,7 @@ class DuplicateRemovalTest implements MergeHost {
     }
 
     void markJoined() {
+      index.setCreatedOutsideCatalog(true);
       lineage = lineage.addMarks(new JoinerProgress(shardId, lineage).computeMarks(IDS.size()));
     }
 
