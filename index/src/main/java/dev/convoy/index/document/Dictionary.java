@@ -69,6 +69,13 @@ final class Dictionary {
     }
   }
 
+  /** Returns an empty dictionary with the same budget. */
+  Dictionary createSuccessor() {
+    var successor = new Dictionary();
+    successor.hasBudget = hasBudget;
+    return successor;
+  }
+
   Column getRoot() {
     return root;
   }

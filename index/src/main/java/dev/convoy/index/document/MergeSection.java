@@ -27,6 +27,7 @@ public sealed interface MergeSection {
       }
       case Joined.TYPE -> new Joined(DocumentOrigins.readFrom(input));
       case Marks.TYPE -> new Marks(HighWaterMarks.readFrom(input));
+      case Reset.TYPE -> new Reset();
       default -> throw new CorruptDataException("unknown merge section type " + type);
     };
   }
@@ -53,6 +54,19 @@ public sealed interface MergeSection {
       byte[] bytes = origins.toBytes();
       output.writeByte(TYPE);
       output.writeBytes(bytes, 0, bytes.length);
+    }
+  }
+
+  /**
+   * The dictionary is empty after this operation, which ends its record. The log can be compacted
+   * up to there.
+   */
+  record Reset() implements MergeSection {
+    private static final int TYPE = 3;
+
+    @Override
+    public void writeTo(ByteWriter output) {
+      output.writeByte(TYPE);
     }
   }
 

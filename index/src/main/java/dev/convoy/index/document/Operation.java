@@ -202,6 +202,10 @@ public final class Operation {
     return input == null ? null : MergeSection.readFrom(new ByteReader(input.readByteArray()));
   }
 
+  public boolean isReset() {
+    return hasFlag(IS_NOOP) && !hasFlag(HAS_ID) && readMergeSection() instanceof MergeSection.Reset;
+  }
+
   /** Returns whether {@link #raiseMarks} can have an effect. */
   boolean hasMarks() {
     return hasFlag(HAS_ORIGIN | IS_NOOP);

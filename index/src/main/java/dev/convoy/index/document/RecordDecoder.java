@@ -11,8 +11,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Decodes one shard's log. One thread at a time scans the records in order; any thread may then
- * decode any scanned operation. The containers of records and of saved states verify checksums.
+ * Decodes one shard's log between two resets. One thread at a time scans the records in order; any
+ * thread may then decode any scanned operation. The containers of records and of saved states
+ * verify checksums.
  */
 public final class RecordDecoder implements DocumentSource {
 
@@ -36,11 +37,22 @@ public final class RecordDecoder implements DocumentSource {
     return decoder;
   }
 
-  /** Returns the lineage in a {@link #saveState}, without restoring the dictionary. */
-  public static LogLineage loadLineage(byte[] state) {
+  /** Restores the mapping and the lineage in a {@link #saveState}, as they are after a reset. */
+  public static RecordDecoder loadWithoutDictionary(byte[] state) {
     var decoder = new RecordDecoder();
     decoder.readStateHeader(new ByteReader(state));
-    return decoder.lineage;
+    return decoder;
+  }
+
+  /**
+   * Returns the decoder of the records after a {@link MergeSection.Reset}, which this one has just
+   * scanned.
+   */
+  public RecordDecoder createSuccessor() {
+    var successor = new RecordDecoder();
+    successor.logged = logged;
+    successor.lineage = lineage;
+    return successor;
   }
 
   /** Serializes the state after the scanned records. */

@@ -8,6 +8,8 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,10 @@ public final class RecordEncoder implements DocumentSource {
   /** Buffers that grow with the largest document are kept per thread, not per shard. */
   private static final ThreadLocal<Workspace> WORKSPACE = ThreadLocal.withInitial(Workspace::new);
 
-  private final Dictionary dictionary;
+  /** By the sequence number of its reset, each dictionary that unapplied operations may use. */
+  private final NavigableMap<Long, Dictionary> earlierDictionaries = new TreeMap<>();
+
+  private Dictionary dictionary;
   private DocumentEncoder documentEncoder;
   private LayoutMatcher matcher;
   private VersionedMapping logged;
@@ -165,17 +170,39 @@ public final class RecordEncoder implements DocumentSource {
       body.writeVarLong(flags);
     }
     body.writeBytes(sections.array(), 0, sections.length());
+    if (header.mergeSection() instanceof MergeSection.Reset) {
+      resetDictionary(seqNo);
+    }
+  }
+
+  /** Reports that no operation below {@code appliedEnd} will be read through this encoder. */
+  public void releaseDictionaries(long appliedEnd) {
+    if (!earlierDictionaries.isEmpty()) {
+      earlierDictionaries.headMap(appliedEnd).clear();
+    }
   }
 
   @Override
   public void visitValues(Operation operation, FieldVisitor visitor) {
     DocumentReader.getForCurrentThread()
-        .visitValues(dictionary, logged.mapping(), operation, visitor);
+        .visitValues(findDictionary(operation), logged.mapping(), operation, visitor);
   }
 
   @Override
   public byte[] readSource(Operation operation) {
-    return DocumentReader.getForCurrentThread().readSource(dictionary, operation);
+    return DocumentReader.getForCurrentThread().readSource(findDictionary(operation), operation);
+  }
+
+  private Dictionary findDictionary(Operation operation) {
+    var earlier = earlierDictionaries.ceilingEntry(operation.seqNo());
+    return earlier == null ? dictionary : earlier.getValue();
+  }
+
+  private void resetDictionary(long seqNo) {
+    earlierDictionaries.put(seqNo, dictionary);
+    dictionary = dictionary.createSuccessor();
+    documentEncoder = new DocumentEncoder(dictionary);
+    matcher = new LayoutMatcher(dictionary.getRoot());
   }
 
   private void absorbOperation(Operation operation) {
@@ -185,6 +212,9 @@ public final class RecordEncoder implements DocumentSource {
     byte[] definitions = operation.readDefinitions();
     if (definitions != null) {
       dictionary.applyDefinitions(new ByteReader(definitions), operation.seqNo());
+    }
+    if (operation.isReset()) {
+      resetDictionary(operation.seqNo());
     }
   }
 

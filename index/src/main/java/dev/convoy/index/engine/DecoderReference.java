@@ -32,7 +32,7 @@ final class DecoderReference {
       decoder =
           segments.isEmpty()
               ? new RecordDecoder()
-              : RecordDecoder.load(segments.getLast().readDecoderState().bytes());
+              : segments.getLast().readDecoderState().loadNextDecoder();
       reference = new SoftReference<>(decoder);
     }
     return decoder;
@@ -44,6 +44,12 @@ final class DecoderReference {
       pinnedDecoder = getDecoder(segments);
     }
     return pinnedDecoder;
+  }
+
+  /** Pins the decoder of the records after a reset. Views keep the one that they have. */
+  void replaceDecoder(RecordDecoder successor) {
+    pinnedDecoder = successor;
+    reference = new SoftReference<>(successor);
   }
 
   void unpinDecoder() {

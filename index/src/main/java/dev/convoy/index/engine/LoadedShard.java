@@ -36,7 +36,12 @@ final class LoadedShard {
   private @Nullable LogLineage lineage;
 
   /** A tail that takes no more records, with the shard's state at its end. */
-  record FrozenTail(Tail tail, History history, SeqNoSet deletions, DecoderState decoderState) {}
+  record FrozenTail(
+      Tail tail,
+      History history,
+      SeqNoSet deletions,
+      RecordDecoder decoder,
+      DecoderState decoderState) {}
 
   private LoadedShard(
       List<Segment> segments,
@@ -82,15 +87,20 @@ final class LoadedShard {
   }
 
   void applyBatch(RecordBatch batch, RecordDecoder pinnedDecoder) {
+    RecordDecoder current = pinnedDecoder;
     RecordCursor record = batch.openCursor();
     while (record.next()) {
-      tail.appendRecord(record, pinnedDecoder);
-      if (tail.shouldFreeze()) {
+      tail.appendRecord(record, current);
+      if (tail.endsWithReset()) {
+        freezeTail();
+        current = current.createSuccessor();
+        decoder.replaceDecoder(current);
+      } else if (tail.shouldFreeze()) {
         freezeTail();
       }
     }
-    lineage = pinnedDecoder.getLineage();
-    dictionaries.addTail(pinnedDecoder);
+    lineage = current.getLineage();
+    dictionaries.addTail(current);
     if (record.end() != batch.end()) {
       throw new CorruptDataException(
           "batch with end " + batch.end() + " has records up to " + record.end());
@@ -104,7 +114,8 @@ final class LoadedShard {
               tail,
               tail.getHistory().createView(),
               tail.getDeletions(),
-              new DecoderState(getTailMapping(), getDecoder().saveState()));
+              getDecoder(),
+              new DecoderState(getTailMapping(), getDecoder().saveState(), tail.endsWithReset()));
       frozenTails.add(frozen);
       tail =
           new Tail(resources, frozen.history.end(), frozen.history.endDigest(), frozen.deletions);
@@ -173,6 +184,28 @@ final class LoadedShard {
     return segments.isEmpty() ? 0 : segments.getLast().getEndDigest();
   }
 
+  long getLastResetEnd() {
+    for (FrozenTail frozen : frozenTails.reversed()) {
+      if (frozen.decoderState.endsWithReset()) {
+        return frozen.history.end();
+      }
+    }
+    int closedCount = segments.size() - listMergeableSegments().size();
+    return closedCount == 0 ? 0 : segments.get(closedCount - 1).getName().end();
+  }
+
+  /**
+   * Lists the segments after the last flushed reset. Earlier ones wait for a compaction, which
+   * needs every document that was live at the reset.
+   */
+  List<Segment> listMergeableSegments() {
+    int from = segments.size();
+    while (from > 0 && !segments.get(from - 1).endsWithReset()) {
+      from--;
+    }
+    return segments.subList(from, segments.size());
+  }
+
   boolean isFlushed() {
     return frozenTails.isEmpty() && tail.isEmpty();
   }
@@ -211,10 +244,10 @@ final class LoadedShard {
   ShardCapture captureState() {
     var tails = new ArrayList<ShardCapture.TailView>(frozenTails.size() + 1);
     for (FrozenTail frozen : frozenTails) {
-      tails.add(new ShardCapture.TailView(frozen.tail, frozen.history));
+      tails.add(new ShardCapture.TailView(frozen.tail, frozen.history, frozen.decoder));
     }
     if (!tail.isEmpty()) {
-      tails.add(new ShardCapture.TailView(tail, tail.getHistory().createView()));
+      tails.add(new ShardCapture.TailView(tail, tail.getHistory().createView(), getDecoder()));
     }
     ShardSnapshot.LoggedMapping mapping = null;
     if (!tails.isEmpty()) {

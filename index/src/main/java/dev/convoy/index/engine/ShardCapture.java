@@ -1,6 +1,9 @@
 package dev.convoy.index.engine;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.document.DocumentSource;
+import dev.convoy.index.document.FieldVisitor;
+import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.Segment;
@@ -23,8 +26,9 @@ record ShardCapture(
     SeqNoSet deletions,
     DecoderReference decoder,
     @Nullable LogLineage appliedLineage,
-    ShardSnapshot.@Nullable LoggedMapping mapping) {
-  record TailView(Tail tail, History history) {}
+    ShardSnapshot.@Nullable LoggedMapping mapping)
+    implements DocumentSource {
+  record TailView(Tail tail, History history, RecordDecoder decoder) {}
 
   /** Brings the tails' columns up to date. See {@link ViewCache} for the locking. */
   ShardView createView(ShardId shardId, TailIndexer.Scope scope) {
@@ -39,7 +43,7 @@ record ShardCapture(
       leaves.add(
           new ShardView.Leaf(
               view.history,
-              view.tail.getIndexer(scope).indexHistory(view.history, getDecoder()),
+              view.tail.getIndexer(scope).indexHistory(view.history, view.decoder),
               0));
     }
     return new ShardView(
@@ -80,7 +84,28 @@ record ShardCapture(
     return resolveLineage(appliedLineage, segments);
   }
 
-  RecordDecoder getDecoder() {
+  /** Returns the decoder that has the dictionary of operation {@code seqNo}. */
+  RecordDecoder getDecoder(long seqNo) {
+    for (Segment segment : segments) {
+      if (segment.endsWithReset() && seqNo < segment.getName().end()) {
+        return segment.getDecoder();
+      }
+    }
+    for (TailView view : tails) {
+      if (seqNo < view.history.end()) {
+        return view.decoder;
+      }
+    }
     return decoder.getDecoder(segments);
+  }
+
+  @Override
+  public byte[] readSource(Operation operation) {
+    return getDecoder(operation.seqNo()).readSource(operation);
+  }
+
+  @Override
+  public void visitValues(Operation operation, FieldVisitor visitor) {
+    getDecoder(operation.seqNo()).visitValues(operation, visitor);
   }
 }

@@ -508,14 +508,14 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   private void flushFrozenTails() throws IOException {
     for (LoadedShard.FrozenTail frozen : readShard(LoadedShard::listFrozenTails)) {
-      RecordDecoder pinnedDecoder = readShard(LoadedShard::getDecoder);
+
       ColumnSet columns;
       synchronized (searchViews) {
         columns =
             frozen
                 .tail()
                 .getIndexer(TailIndexer.Scope.ALL_FIELDS)
-                .indexHistory(frozen.history(), pinnedDecoder);
+                .indexHistory(frozen.history(), frozen.decoder());
       }
       var content =
           new SegmentContent(

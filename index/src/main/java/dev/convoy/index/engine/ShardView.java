@@ -195,7 +195,7 @@ final class ShardView {
     History.Origin header = history.getOrigin(seqNo);
     Branch branch =
         header.epoch() == 0
-            ? capture.getDecoder().getLineage().getBranch(seqNo)
+            ? capture.getLineage().getBranch(seqNo)
             : new Branch(header.epoch(), header.term());
     return new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo);
   }
@@ -293,7 +293,7 @@ final class ShardView {
           DocumentRecord.createAbsent(id),
           iterateOperations(id, findSeqNo(id)),
           capture.getLineage(),
-          capture.getDecoder());
+          capture);
     }
 
     @Override
@@ -370,7 +370,7 @@ final class ShardView {
           seqNo,
           generatedId.term(),
           operation.version(),
-          capture.getDecoder().readSource(operation));
+          capture.readSource(operation));
     }
 
     @Override

@@ -41,6 +41,7 @@ final class Tail {
   private int documentCount;
   private final ColumnSizeEstimator columnSize = new ColumnSizeEstimator();
   private int columnCount;
+  private boolean endsWithReset;
 
   private final Set<PinnedView> pins = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Retirement retirement;
@@ -64,6 +65,7 @@ final class Tail {
 
   private void addOperation(Operation operation, int recordOffset, RecordDecoder decoder) {
     history.addOperation(operation.offset() - recordOffset);
+    endsWithReset = operation.isReset();
     if (operation.kind() == Operation.Kind.INDEX) {
       documentCount++;
       columnSize.addDocument(operation, decoder);
@@ -95,6 +97,10 @@ final class Tail {
 
   int getDocumentCount() {
     return documentCount;
+  }
+
+  boolean endsWithReset() {
+    return endsWithReset;
   }
 
   boolean isEmpty() {

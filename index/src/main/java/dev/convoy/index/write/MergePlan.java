@@ -117,6 +117,11 @@ final class MergePlan implements MergeWriter {
     plan.addNoop(null, new MergeSection.Marks(marks));
   }
 
+  /** Plans a {@link MergeSection.Reset}, after which nothing may be planned. */
+  public void putReset() {
+    plan.addNoop(null, new MergeSection.Reset());
+  }
+
   @Override
   public void discard() {
     isDiscarded = true;

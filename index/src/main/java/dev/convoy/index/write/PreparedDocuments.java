@@ -82,6 +82,7 @@ final class PreparedDocuments {
 
   void removeApplied() {
     long appliedEnd = applied.getAppliedEnd();
+    encoder.releaseDictionaries(appliedEnd);
     while (!recordsByFirstSeqNo.isEmpty() && recordsByFirstSeqNo.firstKey() < appliedEnd) {
       recordsByFirstSeqNo.pollFirstEntry();
     }

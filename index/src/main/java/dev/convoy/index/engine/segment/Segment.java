@@ -13,6 +13,7 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -57,6 +58,9 @@ public final class Segment implements ColumnSet {
   private final Map<String, LazyColumn> columns = new HashMap<>();
   private final int maxValueCount;
   private final int purgedCount;
+  private final boolean endsWithReset;
+  private volatile SoftReference<@Nullable RecordDecoder> decoder =
+      new SoftReference<@Nullable RecordDecoder>(null);
 
   private volatile @Nullable LogLineage lineage;
   private volatile @Nullable TombstoneIndex tombstones;
@@ -91,6 +95,7 @@ public final class Segment implements ColumnSet {
     }
     maxValueCount = metadata.readVarInt();
     purgedCount = metadata.readVarInt();
+    endsWithReset = metadata.remaining() > 0 && metadata.readBoolean();
     if (Math.max(documentCount, replacedCount) > history.operationCount()) {
       throw new CorruptDataException(name + " has more documents or deletions than operations");
     }
@@ -208,14 +213,33 @@ public final class Segment implements ColumnSet {
         CompressedBlock.readFrom(
             new ByteReader(input.copyRange(decoderStateStart, decoderStateEnd)));
     return new DecoderState(
-        mapping, Arrays.copyOfRange(state.array(), state.position(), state.array().length));
+        mapping,
+        Arrays.copyOfRange(state.array(), state.position(), state.array().length),
+        endsWithReset);
+  }
+
+  public boolean endsWithReset() {
+    return endsWithReset;
+  }
+
+  /**
+   * Returns a decoder for the records from the previous reset to this segment's end. It must scan
+   * no others.
+   */
+  public RecordDecoder getDecoder() {
+    RecordDecoder result = decoder.get();
+    if (result == null) {
+      result = RecordDecoder.load(readDecoderState().bytes());
+      decoder = new SoftReference<>(result);
+    }
+    return result;
   }
 
   /** Returns the lineage of the log up to the end of this segment. */
   public LogLineage getLineage() {
     LogLineage result = lineage;
     if (result == null) {
-      result = RecordDecoder.loadLineage(readDecoderState().bytes());
+      result = RecordDecoder.loadWithoutDictionary(readDecoderState().bytes()).getLineage();
       lineage = result;
     }
     return result;

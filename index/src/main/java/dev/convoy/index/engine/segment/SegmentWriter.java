@@ -69,6 +69,9 @@ public final class SegmentWriter {
       HistoryFormat.write(sources.stream().map(SegmentContent::history).toList(), output, metadata);
       writeShardState(sources, output, metadata);
       writeColumns(sources, purge, output, metadata);
+      if (sources.getLast().decoderState().endsWithReset()) {
+        metadata.writeBoolean(true);
+      }
       // New checksums would hide any damage to the sources.
       verifySources.run();
       var name = new SegmentName(firstSeqNo, end, output.finishFile(metadata));
