@@ -563,7 +563,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   /** Describes the segments that start below {@code end}. */
   private static List<MergeSelector.Candidate> listCandidates(
       LoadedShard shard, long end, SeqNoSet deletions) {
-    return shard.getSegments().stream()
+    return shard.listMergeableSegments().stream()
         .takeWhile(segment -> segment.getName().firstSeqNo() < end)
         .map(segment -> MergeSelector.Candidate.of(segment, deletions))
         .toList();
@@ -591,7 +591,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
     // Purging a document whose deletion is not durable would lose it in a crash.
     SeqNoSet deletions = shard.getFlushedDeletions();
-    List<Segment> sources = shard.getSegments().subList(range.from(), range.to());
+    List<Segment> sources = shard.listMergeableSegments().subList(range.from(), range.to());
     boolean hasDeletions =
         sources.stream()
             .anyMatch(segment -> MergeSelector.Candidate.of(segment, deletions).hasDeletions());
