@@ -41,12 +41,45 @@ the causes, and reading the code near them found the rest.
 The first estimate charged every tail for all the fields that its shard had ever seen, which refused small bulks to 400 streams of sparse
 fields. The number of columns is now bounded by the sampled documents.
 
+## A forced merge that did not end
+
+Two ten-minute runs failed because `_forcemerge` took over 120 s. The busy machine was blamed at first. A profile showed that the merge threads were
+mostly idle, and that a background merge had waited 110 s for one shard's lock. A forced merge selected its next step from the current
+deletions, so concurrent updates kept giving it work. It now covers the segments and deletions at its start.
+
+## The catalog and wide searches
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The catalog's share | A fixed one. A week of 400 streams needs 8% of 4 GiB, which most clusters would waste | Its estimate counts as memory tails, and may take three eighths of their share |
+| What a full catalog refuses | Everything. Failovers need rollovers, and revoking a key makes it longer | Additions by clients, with 429 so that shippers keep their events. Templates get half of the limit |
+| The segments of a wide search | Charge them to `searches`. A count over 2,000 shards of 400 fields is estimated at 360 MB, so it could never run on 1 GiB | Open the shards in batches, and fetch the best hits after each |
+| A total of 91% without the state history | Smaller tails or merges, which cost CPU per event | `requests` shrinks toward 20% on large heaps. The total is 86.3% |
+
+With batches, retention can delete a generation that a search has planned but not yet opened. It counts as empty, except around a failover.
+
+## Late refusals
+
+The target is a refusal within a second, and it is not met. A search learns its size while it runs, and on this node the first of 40 shards
+can take ten seconds. Each row is one run of seed 2, on a node with only the first-tier compiler.
+
+| Design | Minutes | Load average | p99 and maximum time of a 429, s | 429s after more than 1 s | Successful searches of prefix or range clauses |
+|---|---|---|---|---|---|
+| Refuse whichever request allocates next | 10 | 13 to 60 | 7.1, 22.6 | Not counted, of 2,610 | 58 |
+| Also refuse by projection. A search older than 500 ms waits for heap, and only the largest waiter is refused | 10 | 25 to 137 | 12.1, 29.9 | 98 of 2,299 | 59 |
+| Projection, and while heap is short only one search may run past 300 ms | 5 | 32 to 48 | 6.7, 26.4 | 53 of 1,803 | 11 |
+
+Waiting assumed that most late refusals hit small searches during another request's peak. Most hit searches that need much of the budget
+themselves, and waiting only delayed their refusal. It is in commit 72aa6bae. Shedding refused searches that the node could hold, and the admitted
+ones were still refused late; that prototype was not committed. Only the projection remains. It judges by the first shards or `_msearch` items, and applies
+only for 30 s after a real exhaustion, so that a wrong guess cannot refuse a valid request at every retry. Its gain alone was not measured.
+
+The second run passed the test. It also refused two small searches, because a wide point in time had taken the headroom; new pins now leave it.
+
 ## What remains
 
-- A search learns its size while it runs, so it is refused when it outgrows the budget, which can be many seconds after it arrived.
-  Extrapolating from the first items or shards was rejected: a wrong guess would refuse a valid request at every retry.
-- Bodies of 60 MB are single arrays. On a 1 GiB heap G1 often needs a full collection to place one, which pauses every request.
-- The catalog is in no budget. Templates may total 128 MiB, and the number of indices and distinct mappings has no limit by heap size.
-- The last ten-minute run (seed 2, load average near 100, before the change of the column estimate) did not pass. The node stayed up, gave no
-  500 and answered all 13,825 probe searches, but a `_forcemerge` of all indices exceeded the test's 120 s. It refused 22% of the probe writes.
-  Refusals took 7 ms at the median and 8.9 s at p99.
+- Late refusals, above. They need estimates before execution for aggregations, highlighting and scrolls.
+- Bodies of 60 MB are single arrays. On a 1 GiB heap G1 often needs a full collection to place one. Pauses took a sixth to a quarter of the soak test.
+- Dictionaries below 128 KiB have a budget, but it is not part of the total.
+- The catalog's estimate omits hosted copies, parsed mappings and cached Raft entries. A full catalog of 13 MB and 1,168 shards raised the live heap of a
+  256 MiB node by 42 MiB. Rollovers can grow the catalog past its limit.

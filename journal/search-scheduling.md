@@ -21,9 +21,27 @@ With two levels, four long searches would still block one of 20 ms, or a cheap o
 three. A task is demoted by the thread that needs its slot, not by itself, because parsing and query compilation have few deadline
 checks. Ages are wall time: CPU time would not see a search that waits for the disk.
 
-`docs/threading.md` has the result, a p99 of 21 to 25 ms beside four heavy clients. Two runs were worse. The warm-up round, on a cold JVM,
-had 79 ms. An earlier run with ten times as many aggregations per heavy search had 58 ms, and then failed with 16 clients. The machine
-was overcommitted twofold throughout, so it is not known how much of that came from the heavier searches.
+## Searches with 50 aggregations
+
+Beside searches with five `percentiles` aggregations the cheap p99 was 21 to 25 ms, but with 50 it was 58 ms. The first guess was that heavy
+searches check their deadline too rarely. The collector's log showed the main cause instead.
+
+| Finding | Fix |
+|---|---|
+| Each distinct value had a counter object, up to 1.6 million in four searches. Young collections that copied them took 60 to 97 ms | Primitive arrays |
+| By reading: a pause makes a cheap search look slow. Demoted into a full level, it is preempted and waits up to 250 ms | It may pass 32 more deadline checks |
+| Each deadline check of a demoted search took the scheduler's lock, for which HTTP threads waited 1.7 s in a ten-minute soak test | A volatile flag per task |
+| Rounded doubles end in zeros, which the map's hash function sent to a few slots | Reversed bytes. Four clients finish 10 to 12 searches per run instead of 4 |
+
+| Version | Load average | Cheap p99 in the warm-up, ms | Later runs, ms | Heavy searches per run |
+|---|---|---|---|---|
+| Before, first-tier compiler only | 53 to 61 | 116 | 20.9 | 0 |
+| Before | 30 to 33 | 83 | 30.4, 25.2, 11.7 | 0 |
+| Primitive arrays and no lock | 23 to 48 | 190 | 25.4 | 4 |
+| All four fixes | 24 to 31 | 58 | 23.3, 15.7, 9.3 | 10, 12, 12 |
+
+Each row is one process, and the versions did not alternate, so other work on the same cores explains a part of the differences. Test
+clusters run only the first-tier compiler, which the benchmark had inherited. It now uses the optimizing one, as a deployed node does.
 
 ## Cancellation
 
