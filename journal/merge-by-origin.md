@@ -108,6 +108,21 @@ An index of the first release has no such tag. With several shards it is adopted
 A hook in the delete path would have to know whether an id has entries, and would lose the erasure in a crash. The primary of the conflict stream
 polls the shards that have entries instead, and looks ids up only where the log has grown. A cluster without conflicts sends nothing.
 
+## Large documents
+
+A page was 128 KiB of the log, on the assumption that sources are about ten times that. Repetitive documents of 330 KB take a few hundred bytes in
+the log, so a tail of 750 of them ended every start of a holder with a 1 GiB heap in an `OutOfMemoryError`. Smaller pages would not have helped, since
+one record can hold a whole bulk. Every place that collected sources now stops after 1 MiB of them (`LargeDocumentMergeTest`).
+
+| Step | Change |
+|---|---|
+| The holder's page | It can end inside a record, and so can a joiner's progress mark |
+| The join | The leader's own versions count too, because small offered documents can displace large ones |
+| Lookups for duplicates and erasure | They return a hash of each source. The primary that removes a duplicate writes its conflict entry |
+
+One document can still have 32 MiB. Limiting all joins to what such pages allow would have made 400 small shards wait for each other's round
+trips. A page above 1.5 MiB therefore needs a second, scarcer permit, and the holder sends it only once the leader has that.
+
 ## What it costs
 
 A join moves more bytes than re-applying did. These are the cross-region bytes of `TailBytesBenchmark` against the minimum, measured once each.

@@ -20,11 +20,12 @@ import dev.convoy.protocol.merge.Rollback;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
@@ -181,12 +182,18 @@ final class History implements ShardContents, RecordSnapshot {
   }
 
   @Override
-  public Collection<String> listIds(RecordBatch batch) {
-    return listRecordsFrom(batch.firstSeqNo()).stream()
-        .takeWhile(prefix -> prefix.getEnd() <= batch.end())
-        .flatMap(prefix -> prefix.changes.keySet().stream())
-        .distinct()
-        .toList();
+  public SortedMap<Long, String> listIdsBySeqNo(RecordBatch batch) {
+    var ids = new TreeMap<Long, String>();
+    for (History prefix : listRecordsFrom(batch.firstSeqNo())) {
+      if (prefix.getEnd() > batch.end()) {
+        break;
+      }
+      long seqNo = prefix.lastRecord.firstSeqNo();
+      for (String id : prefix.changes.keySet()) {
+        ids.put(seqNo++, id);
+      }
+    }
+    return ids;
   }
 
   @Override

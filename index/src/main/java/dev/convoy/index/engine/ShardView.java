@@ -26,11 +26,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -297,15 +297,15 @@ final class ShardView {
     }
 
     @Override
-    public Collection<String> listIds(RecordBatch records) {
-      var ids = new LinkedHashSet<String>();
+    public SortedMap<Long, String> listIdsBySeqNo(RecordBatch records) {
+      var ids = new TreeMap<Long, String>();
       for (RecordCursor record = records.openCursor(); record.next(); ) {
         Branch branch = capture.getLineage().getBranch(record);
         Operation.forEachInRecord(
             record,
             operation -> {
               if (operation.hasDocumentId() && !deletions.contains(operation.seqNo())) {
-                ids.add(operation.resolveId(shardId, branch));
+                ids.put(operation.seqNo(), operation.resolveId(shardId, branch));
               }
             });
       }

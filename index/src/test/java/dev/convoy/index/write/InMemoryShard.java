@@ -24,11 +24,11 @@ import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.function.ThrowingSupplier;
@@ -180,8 +180,8 @@ public final class InMemoryShard implements DocumentLookup {
       }
 
       @Override
-      public Collection<String> listIds(RecordBatch records) {
-        return liveDocuments.keySet();
+      public SortedMap<Long, String> listIdsBySeqNo(RecordBatch records) {
+        throw new UnsupportedOperationException();
       }
 
       @Override

@@ -3,6 +3,8 @@ package dev.convoy.model.merge;
 import dev.convoy.model.RecordBatch;
 import java.io.Closeable;
 import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.SortedMap;
 
 /** An immutable {@link DocumentView} whose ids can be listed in log order. */
 public interface RecordSnapshot extends DocumentView, Closeable {
@@ -10,5 +12,10 @@ public interface RecordSnapshot extends DocumentView, Closeable {
    * Returns the distinct ids of the operations in {@code records}, a part of this snapshot's log.
    * It may omit an id that a later operation changed.
    */
-  Collection<String> listIds(RecordBatch records);
+  default Collection<String> listIds(RecordBatch records) {
+    return new LinkedHashSet<>(listIdsBySeqNo(records).values());
+  }
+
+  /** Like {@link #listIds}, with an entry for each operation. */
+  SortedMap<Long, String> listIdsBySeqNo(RecordBatch records);
 }

@@ -60,7 +60,8 @@ public final class ConflictErasure {
                               copiesById.getOrDefault(entry.documentId(), List.of())))
                   .toList();
           if (erased.isEmpty()) {
-            responses.forEach((shardId, response) -> checkedEnds.put(shardId, response.getEnd()));
+            responses.forEach(
+                (shardId, response) -> checkedEnds.put(shardId, response.getInitialEnd()));
           }
           next.accept(erased);
         });

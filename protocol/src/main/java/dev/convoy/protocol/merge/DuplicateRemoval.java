@@ -312,38 +312,18 @@ final class DuplicateRemoval {
                       + "]");
             }
           }
-          host.recordConflicts(listConflicts(), () -> removeEarlierCopies(next));
+          removeEarlierCopies(next);
         });
-  }
-
-  /** A retry with the same source loses nothing, and a deleted event must leave no source. */
-  private List<Conflict> listConflicts() {
-    var conflicts = new ArrayList<Conflict>();
-    for (Duplicate duplicate : pendingDuplicates) {
-      DocumentRecord earlier = duplicate.earlier.record();
-      DocumentRecord later = duplicate.later.record();
-      if (later.isLive() && !later.source().equals(earlier.source())) {
-        conflicts.add(
-            Conflict.create(
-                duplicate.earlier.shardId(),
-                earlier,
-                earlier.origins(),
-                "a later backing index holds another document with this id"));
-      }
-    }
-    return conflicts;
   }
 
   private void removeEarlierCopies(MergeHost.Continuation next) throws IOException {
     Map<ShardId, RecordRequest.Builder> requests = new TreeMap<>();
-    pendingDuplicates.stream()
-        .map(Duplicate::earlier)
-        .distinct()
-        .forEach(
-            copy ->
-                requests
-                    .computeIfAbsent(copy.shardId(), _ -> RecordRequest.newBuilder())
-                    .addRemovals(copy.record().toMessage().toBuilder().clearSource()));
+    for (Duplicate duplicate : pendingDuplicates) {
+      ByteString laterHash = duplicate.later.record().source();
+      requests
+          .computeIfAbsent(duplicate.earlier.shardId(), _ -> RecordRequest.newBuilder())
+          .addRemovals(duplicate.earlier.record().toMessage().toBuilder().setSource(laterHash));
+    }
     RecordLookup.sendRequests(
         host,
         requests,

@@ -5,83 +5,79 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.MergeWriter;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins one page of a holder's records into a primary's. Nothing is logged until every conflict
- * that the page causes is in the conflict stream.
+ * Joins one page of a holder's records into a primary's. The primary's own documents may be far
+ * larger than the offered ones, so a page can take several steps.
  */
 final class PageJoin {
   private final ShardId shardId;
-  private final List<DocumentRecord> records;
+  private final SortedMap<Long, DocumentRecord> records;
   private final HighWaterMarks holderMarks;
   private final HighWaterMarks marksToLog;
-  private final boolean storesNewWrites;
-  private final Set<String> recordedKeys = new HashSet<>();
+  private final @Nullable JoinerProgress progress;
 
   /**
    * Creates the join of one page.
    *
+   * @param records by their positions in the holder's log. Each step removes those that it joined.
    * @param marksToLog what the shard covers once it has this page
-   * @param storesNewWrites whether documents get new origins and tombstones have no effect
+   * @param progress present if documents get new origins and tombstones have no effect
    */
   PageJoin(
       ShardId shardId,
-      List<DocumentRecord> records,
+      SortedMap<Long, DocumentRecord> records,
       HighWaterMarks holderMarks,
       HighWaterMarks marksToLog,
-      boolean storesNewWrites) {
+      @Nullable JoinerProgress progress) {
     this.shardId = shardId;
     this.records = records;
     this.holderMarks = holderMarks;
     this.marksToLog = marksToLog;
-    this.storesNewWrites = storesNewWrites;
+    this.progress = progress;
   }
 
   void joinPage(MergeHost host, long term, MergeHost.Continuation next) {
-    host.runOnWriter(
-        shardId,
-        term,
-        this::planPage,
-        conflicts -> {
-          if (conflicts.isEmpty()) {
-            next.run();
-            return;
-          }
-          conflicts.forEach(conflict -> recordedKeys.add(conflict.key()));
-          host.recordConflicts(conflicts, () -> joinPage(host, term, next));
-        });
+    new DisplacingStep<>(host, shardId, term, this::planStep)
+        .runStep(
+            joinedEnd -> {
+              records.headMap(joinedEnd).clear();
+              if (records.isEmpty()) {
+                next.run();
+              } else {
+                joinPage(host, term, next);
+              }
+            });
   }
 
-  /** Returns the conflicts that must be recorded first. If there are any, it plans nothing. */
-  private List<Conflict> planPage(MergeWriter writer) {
+  /** Returns the position below which every record is planned. */
+  private long planStep(MergeWriter writer, List<@Nullable Conflict> conflicts) {
     HighWaterMarks ownMarks = writer.getLineage().getMarks();
-    var found = new ArrayList<@Nullable Conflict>();
-    for (DocumentRecord offered : records) {
+    long storedEnd = progress == null ? 0 : progress.findStoredEnd(ownMarks);
+    long sourceBytes = 0;
+    for (var entry : records.entrySet()) {
+      if (sourceBytes >= TailExport.PAGE_SOURCE_BYTES) {
+        if (progress != null) {
+          writer.putMarks(progress.computeMarks(entry.getKey()));
+        }
+        return entry.getKey();
+      }
+      DocumentRecord offered = entry.getValue();
       DocumentRecord own = writer.findRecord(offered.id());
-      if (!storesNewWrites) {
-        planJoin(writer, own, offered, ownMarks, found);
-      } else if (offered.isLive() && !ownMarks.covers(marksToLog)) {
-        found.add(planNewWrite(writer, own, offered));
+      sourceBytes += own.source().size();
+      if (progress == null) {
+        planJoin(writer, own, offered, ownMarks, conflicts);
+      } else if (offered.isLive() && entry.getKey() >= storedEnd) {
+        conflicts.add(planNewWrite(writer, own, offered));
       }
     }
     if (!ownMarks.covers(marksToLog)) {
       writer.putMarks(marksToLog);
     }
-    var unrecorded = new ArrayList<Conflict>();
-    for (Conflict conflict : found) {
-      if (conflict != null && !recordedKeys.contains(conflict.key())) {
-        unrecorded.add(conflict);
-      }
-    }
-    if (!unrecorded.isEmpty()) {
-      writer.discard();
-    }
-    return unrecorded;
+    return Long.MAX_VALUE;
   }
 
   private void planJoin(

@@ -1,25 +1,31 @@
 package dev.convoy.protocol.merge;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.DocumentRouting;
-import dev.convoy.model.Origin;
+import dev.convoy.model.Sha256;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.MergeWriter;
-import dev.convoy.model.proto.DocumentRecordMessage;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.ShardPlacement;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Reads records, and removes duplicates, on any primary of this cluster. */
+/**
+ * Reads records, and removes duplicates, on any primary of this cluster. Sources stay on that
+ * primary: messages carry their hashes.
+ */
 public final class RecordLookup {
   private RecordLookup() {}
 
@@ -35,17 +41,19 @@ public final class RecordLookup {
     RecordResponse ends =
         RecordResponse.newBuilder()
             .setEnd(end)
+            .setInitialEnd(end)
             .setFollowerEnd(host.getFollowerEnd(shardId))
             .build();
     if (request.getIdsCount() + request.getRemovalsCount() == 0
         || (request.hasKnownEnd() && request.getKnownEnd() == end)) {
       next.accept(ends);
     } else {
-      host.runOnWriter(
-          shardId,
-          request.getTerm(),
-          writer -> planRequest(writer, request, ends.toBuilder()),
-          next);
+      new DisplacingStep<RecordResponse>(
+              host,
+              shardId,
+              request.getTerm(),
+              (writer, conflicts) -> planRequest(writer, request, ends.toBuilder(), conflicts))
+          .runStep(next);
     }
   }
 
@@ -91,7 +99,8 @@ public final class RecordLookup {
       if (address.isEmpty()) {
         throw ConvoyException.shardUnavailable("shard " + entry.getKey() + " has no primary");
       }
-      host.requestRecords(
+      requestPages(
+          host,
           address,
           entry
               .getValue()
@@ -99,6 +108,7 @@ public final class RecordLookup {
               .setTerm(placement.getTerm())
               .setMinStateVersion(state.version())
               .build(),
+          RecordResponse.newBuilder().setInitialEnd(Long.MAX_VALUE),
           response -> {
             responses.put(entry.getKey(), response);
             sendRemaining(host, requests, responses, next);
@@ -108,21 +118,95 @@ public final class RecordLookup {
     next.accept(responses);
   }
 
+  private static void requestPages(
+      MergeHost host,
+      String address,
+      RecordRequest request,
+      RecordResponse.Builder result,
+      MergeHost.Callback<RecordResponse> next) {
+    host.requestRecords(
+        address,
+        request,
+        page -> {
+          result
+              .addAllDocuments(page.getDocumentsList())
+              .setInitialEnd(Math.min(result.getInitialEnd(), page.getInitialEnd()))
+              .setEnd(page.getEnd())
+              .setFollowerEnd(page.getFollowerEnd());
+          if (page.getRemainingRemovalCount() + page.getRemainingIdCount() == 0) {
+            next.accept(result.build());
+            return;
+          }
+          RecordRequest.Builder remainder =
+              request.toBuilder()
+                  .clearKnownEnd()
+                  .clearRemovals()
+                  .addAllRemovals(
+                      getSuffix(request.getRemovalsList(), page.getRemainingRemovalCount()))
+                  .clearIds()
+                  .addAllIds(getSuffix(request.getIdsList(), page.getRemainingIdCount()));
+          requestPages(host, address, remainder.build(), result, next);
+        });
+  }
+
+  private static <T> List<T> getSuffix(List<T> list, int length) {
+    return list.subList(list.size() - length, list.size());
+  }
+
   private static RecordResponse planRequest(
-      MergeWriter writer, RecordRequest request, RecordResponse.Builder response) {
-    for (DocumentRecordMessage removal : request.getRemovalsList()) {
-      DocumentRecord current = writer.findRecord(removal.getId());
-      Origin duplicate = DocumentRecord.fromMessage(removal).origins().base();
-      if (current.isLive() && current.origins().base().equals(duplicate)) {
-        writer.putRecord(current.withOrigins(current.origins().applyRemoval()));
+      MergeWriter writer,
+      RecordRequest request,
+      RecordResponse.Builder response,
+      List<@Nullable Conflict> conflicts) {
+    long sourceBytes = 0;
+    int removalCount = 0;
+    var removedIds = new HashSet<String>();
+    while (removalCount < request.getRemovalsCount()) {
+      DocumentRecord removal = DocumentRecord.fromMessage(request.getRemovals(removalCount));
+      // An id has one removal per later copy, and each may cause the conflict.
+      if (sourceBytes >= TailExport.PAGE_SOURCE_BYTES && !removedIds.contains(removal.id())) {
+        break;
+      }
+      removalCount++;
+      DocumentRecord current = writer.findRecord(removal.id());
+      sourceBytes += current.source().size();
+      if (current.isLive() && current.origins().base().equals(removal.origins().base())) {
+        conflicts.add(findConflict(ShardId.fromKey(request.getKey()), current, removal.source()));
+        if (removedIds.add(current.id())) {
+          writer.putRecord(current.withOrigins(current.origins().applyRemoval()));
+        }
       }
     }
-    for (String id : request.getIdsList()) {
-      DocumentRecord record = writer.findRecord(id);
+    int idCount = 0;
+    while (idCount < request.getIdsCount() && sourceBytes < TailExport.PAGE_SOURCE_BYTES) {
+      DocumentRecord record = writer.findRecord(request.getIds(idCount++));
+      sourceBytes += record.source().size();
       if (!record.origins().equals(DocumentOrigins.NONE)) {
-        response.addDocuments(record.toMessage());
+        response.addDocuments(record.toMessage().toBuilder().setSource(hashSource(record)));
       }
     }
-    return response.setEnd(writer.getLineage().getEnd()).build();
+    return response
+        .setEnd(writer.getLineage().getEnd())
+        .setRemainingRemovalCount(request.getRemovalsCount() - removalCount)
+        .setRemainingIdCount(request.getIdsCount() - idCount)
+        .build();
+  }
+
+  /** A retry with the same source loses nothing, and a deleted event must leave no source. */
+  private static @Nullable Conflict findConflict(
+      ShardId shardId, DocumentRecord earlier, ByteString laterHash) {
+    return laterHash.isEmpty() || laterHash.equals(hashSource(earlier))
+        ? null
+        : Conflict.create(
+            shardId,
+            earlier,
+            earlier.origins(),
+            "a later backing index holds another document with this id");
+  }
+
+  private static ByteString hashSource(DocumentRecord record) {
+    return record.isLive()
+        ? ByteString.copyFrom(Sha256.computeHash(record.source().toByteArray()))
+        : ByteString.EMPTY;
   }
 }

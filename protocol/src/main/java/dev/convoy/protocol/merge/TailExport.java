@@ -19,7 +19,8 @@ import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
 import dev.convoy.protocol.controller.RoleChanges;
 import java.io.IOException;
-import java.util.List;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.stream.Stream;
 
 /** Answers, on a holder, a leader's request for what it lacks. */
@@ -29,6 +30,9 @@ public final class TailExport {
 
   /** For records whose documents are decoded, which takes many times their size. */
   static final int DECODED_PAGE_BYTES = 128 << 10;
+
+  /** A step of a merge ends with the document at which it has read this many bytes of sources. */
+  public static final int PAGE_SOURCE_BYTES = 1 << 20;
 
   private final ShardContents contents;
   private final TailRequest request;
@@ -117,30 +121,63 @@ public final class TailExport {
     boolean isReplaced =
         request.hasScannedDigest()
             && !contents.hasPrefix(request.getScannedEnd(), request.getScannedDigest());
+    long firstSeqNo = isReplaced ? fork : Math.max(fork, request.getNextSeqNo());
     HistorySlice slice =
-        contents.readPage(
-            isReplaced ? fork : Math.max(fork, request.getScannedEnd()), DECODED_PAGE_BYTES);
+        findPage(isReplaced ? fork : Math.max(fork, request.getPageStart()), firstSeqNo);
     RecordBatch page = slice.batch();
     try (RecordSnapshot snapshot = contents.acquireRecords()) {
       LogLineage own = snapshot.getLineage();
       SiblingBranches siblings = findSiblings(own);
-      HighWaterMarks covered = isOtherIndex() ? HighWaterMarks.EMPTY : requester.getMarks();
-      List<DocumentRecord> records =
-          snapshot.listIds(page).stream()
-              .map(id -> siblings.renameOrigins(snapshot.findRecord(id)))
-              .filter(record -> !isCovered(record.origins(), covered))
-              .map(this::dropUnusedEvent)
-              .toList();
-      records.forEach(record -> response.addDocuments(record.toMessage()));
-      addTimeRanges(records.stream());
+      long nextSeqNo = addUncoveredDocuments(snapshot, siblings, page, firstSeqNo);
       response
           .setLineage(ByteString.copyFrom(own.toBytes()))
           .setMarks(ByteString.copyFrom(siblings.renameMarks(own.getMarks()).toBytes()))
-          .setFirstSeqNo(page.firstSeqNo())
+          .setFirstSeqNo(firstSeqNo)
+          .setNextSeqNo(nextSeqNo)
+          .setPageStart(nextSeqNo < page.end() ? page.firstSeqNo() : page.end())
           .setScannedEnd(page.end())
           .setScannedDigest(page.extendDigest(slice.digestBefore()))
-          .setHasMore(page.end() < own.getEnd());
+          .setHasMore(nextSeqNo < own.getEnd());
     }
+  }
+
+  /** Returns the first page from {@code start} on that has {@code seqNo}, or else the last page. */
+  private HistorySlice findPage(long start, long seqNo) throws IOException {
+    HistorySlice slice = contents.readPage(start, DECODED_PAGE_BYTES);
+    while (slice.batch().end() < Math.min(seqNo + 1, contents.getLineage().getEnd())) {
+      slice = contents.readPage(slice.batch().end(), DECODED_PAGE_BYTES);
+    }
+    return slice;
+  }
+
+  /** Returns the first operation that the response does not cover, which may be inside a record. */
+  private long addUncoveredDocuments(
+      RecordSnapshot snapshot, SiblingBranches siblings, RecordBatch page, long firstSeqNo) {
+    HighWaterMarks covered = isOtherIndex() ? HighWaterMarks.EMPTY : requester.getMarks();
+    var records = new ArrayList<DocumentRecord>();
+    var visitedIds = new HashSet<String>();
+    long nextSeqNo = page.end();
+    long previousSeqNo = firstSeqNo;
+    long sourceBytes = 0;
+    for (var operation : snapshot.listIdsBySeqNo(page).tailMap(firstSeqNo).entrySet()) {
+      if (sourceBytes >= PAGE_SOURCE_BYTES) {
+        nextSeqNo = operation.getKey();
+        break;
+      }
+      if (!visitedIds.add(operation.getValue())) {
+        continue;
+      }
+      DocumentRecord record = siblings.renameOrigins(snapshot.findRecord(operation.getValue()));
+      sourceBytes += record.source().size();
+      if (!isCovered(record.origins(), covered)) {
+        records.add(dropUnusedEvent(record));
+        response.addSeqNoGaps(operation.getKey() - previousSeqNo);
+        previousSeqNo = operation.getKey();
+      }
+    }
+    records.forEach(record -> response.addDocuments(record.toMessage()));
+    addTimeRanges(records.stream());
+    return nextSeqNo;
   }
 
   /** A removal has no origin of its own, so no mark shows whether the requester has it. */

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Commits on a leader's primary the effect of every operation of one holder's log. The holder's
@@ -113,7 +114,11 @@ final class TailImport {
 
   private void finishPage(TailResponse page, MergeHost.Continuation next) throws IOException {
     if (page.getHasMore()) {
-      request.setScannedEnd(page.getScannedEnd()).setScannedDigest(page.getScannedDigest());
+      request
+          .setScannedEnd(page.getScannedEnd())
+          .setScannedDigest(page.getScannedDigest())
+          .setPageStart(page.getPageStart())
+          .setNextSeqNo(page.getNextSeqNo());
       importTail(next);
     } else {
       next.run();
@@ -150,25 +155,30 @@ final class TailImport {
   }
 
   private void joinPage(TailResponse page, MergeHost.Continuation next) throws IOException {
-    List<DocumentRecord> records =
-        page.getDocumentsList().stream().map(DocumentRecord::fromMessage).toList();
-    records.stream()
+    var records = new TreeMap<Long, DocumentRecord>();
+    long seqNo = page.getFirstSeqNo();
+    for (int i = 0; i < page.getDocumentsCount(); i++) {
+      seqNo += page.getSeqNoGaps(i);
+      records.put(seqNo, DocumentRecord.fromMessage(page.getDocuments(i)));
+    }
+    records.values().stream()
         .flatMap(record -> record.origins().streamOrigins())
         .forEach(origin -> offeredBranches.add(origin.branch()));
     HighWaterMarks holderMarks = HighWaterMarks.parse(page.getMarks().toByteArray());
     HighWaterMarks marksToLog =
         page.getHasMore() ? HighWaterMarks.EMPTY : computeFinalMarks(holderMarks);
-    if (storesNewWrites()) {
-      var progress = new JoinerProgress(task.sourceShardId(), holder);
+    JoinerProgress progress =
+        storesNewWrites() ? new JoinerProgress(task.sourceShardId(), holder) : null;
+    if (progress != null) {
       long storedEnd = progress.findStoredEnd(openPrimary().getLineage().getMarks());
       if (storedEnd > page.getFirstSeqNo()) {
-        request.setScannedEnd(storedEnd).clearScannedDigest();
+        request.setNextSeqNo(storedEnd).clearPageStart().clearScannedDigest();
         importTail(next);
         return;
       }
-      marksToLog = marksToLog.union(progress.computeMarks(page.getScannedEnd()));
+      marksToLog = marksToLog.union(progress.computeMarks(page.getNextSeqNo()));
     }
-    new PageJoin(task.shardId(), records, holderMarks, marksToLog, storesNewWrites())
+    new PageJoin(task.shardId(), records, holderMarks, marksToLog, progress)
         .joinPage(host, task.term(), () -> finishPage(page, next));
   }
 

@@ -34,11 +34,12 @@ import dev.convoy.model.proto.TimeRangeSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -306,8 +307,8 @@ class DuplicateRemovalTest implements MergeHost {
     }
 
     @Override
-    public Collection<String> listIds(RecordBatch page) {
-      return List.of(IDS.get((int) page.firstSeqNo()));
+    public SortedMap<Long, String> listIdsBySeqNo(RecordBatch page) {
+      return new TreeMap<>(Map.of(page.firstSeqNo(), IDS.get((int) page.firstSeqNo())));
     }
 
     @Override

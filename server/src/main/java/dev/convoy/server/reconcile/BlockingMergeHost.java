@@ -15,6 +15,7 @@ import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.MergeHost;
+import dev.convoy.protocol.merge.TailExport;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.copy.WriterTask;
@@ -28,7 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the steps of a merge on the calling thread, which blocks for each. Not thread-safe. */
 final class BlockingMergeHost implements MergeHost {
+  /** Only a page that ends with a large document exceeds this size. */
+  static final int MAX_REGULAR_PAGE_BYTES = 3 * TailExport.PAGE_SOURCE_BYTES / 2;
+
   private final NodeServices node;
+  private boolean holdsLargePermit;
   private boolean holdsPermit;
   private @Nullable Continuation nextStep;
 
@@ -48,6 +53,7 @@ final class BlockingMergeHost implements MergeHost {
         holdsPermit = false;
         node.pagePermits().release();
       }
+      releaseLargePermit();
     }
   }
 
@@ -118,6 +124,15 @@ final class BlockingMergeHost implements MergeHost {
 
   @Override
   public void recordConflicts(List<Conflict> conflicts, Continuation next) {
+    long sourceBytes = conflicts.stream().mapToLong(conflict -> conflict.source().size()).sum();
+    if (sourceBytes > MAX_REGULAR_PAGE_BYTES && !holdsLargePermit) {
+      // An attempt that waited here would keep its sources in memory.
+      holdsLargePermit = node.largePagePermits().tryAcquire();
+      if (!holdsLargePermit) {
+        throw ConvoyException.shardUnavailable(
+            "other merges use the memory for conflicts of " + sourceBytes + " bytes");
+      }
+    }
     node.conflicts().recordConflicts(conflicts);
     nextStep = next;
   }
@@ -135,7 +150,29 @@ final class BlockingMergeHost implements MergeHost {
       }
       acquirePagePermit();
     }
-    return sendTailRequest(address, request);
+    TailResponse page =
+        sendTailRequest(address, request.toBuilder().setAcceptsLargePage(holdsLargePermit).build());
+    if (page.getIsLargePage()) {
+      node.largePagePermits().acquireUninterruptibly();
+      holdsLargePermit = true;
+      return fetchPage(address, request);
+    }
+    if (!isLargePage(page)) {
+      releaseLargePermit();
+    }
+    return page;
+  }
+
+  static boolean isLargePage(TailResponse page) {
+    return page.getDocumentsList().stream().mapToLong(document -> document.getSource().size()).sum()
+        > MAX_REGULAR_PAGE_BYTES;
+  }
+
+  private void releaseLargePermit() {
+    if (holdsLargePermit) {
+      holdsLargePermit = false;
+      node.largePagePermits().release();
+    }
   }
 
   private TailResponse sendTailRequest(String address, TailRequest request) throws IOException {

@@ -11,4 +11,5 @@ record NodeServices(
     ShardService shards,
     Transport transport,
     ConflictStream conflicts,
-    Semaphore pagePermits) {}
+    Semaphore pagePermits,
+    Semaphore largePagePermits) {}

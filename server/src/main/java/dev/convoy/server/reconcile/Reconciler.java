@@ -39,6 +39,10 @@ public final class Reconciler implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
   private static final int MAX_PAGES_IN_MEMORY = 64;
 
+  /** A document of the maximum size takes about 256 MiB while it is decoded, sent and joined. */
+  private static final int MAX_LARGE_PAGES_IN_MEMORY =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 30, 1, MAX_PAGES_IN_MEMORY);
+
   private static final long ERASURE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Erasure pauses for this multiple of its last duration, up to a maximum. */
@@ -49,6 +53,10 @@ public final class Reconciler implements Closeable {
   private final String nodeName;
   private final NodeServices node;
   private final RecoveryScheduler scheduler;
+
+  /** The size of a page is unknown until it is decoded. */
+  private final Semaphore exportPermits = new Semaphore(MAX_LARGE_PAGES_IN_MEMORY, true);
+
   private volatile boolean isClosed;
 
   private Reconciler(String nodeName, NodeServices node, NodeExecutors executors) {
@@ -71,7 +79,8 @@ public final class Reconciler implements Closeable {
             shards,
             transport,
             new ConflictStream(metadata, coordinator, monitor),
-            new Semaphore(MAX_PAGES_IN_MEMORY, true));
+            new Semaphore(MAX_PAGES_IN_MEMORY, true),
+            new Semaphore(MAX_LARGE_PAGES_IN_MEMORY, true));
     var reconciler = new Reconciler(nodeName, node, executors);
     reconciler.registerHandler(
         Action.TAIL_FETCH,
@@ -113,9 +122,13 @@ public final class Reconciler implements Closeable {
   private TailResponse answerTailRequest(TailRequest request) throws IOException {
     ShardId shardId = ShardId.fromKey(request.getKey());
     LocalCopy copy = node.shards().findCopy(shardId);
+    int permitCount = request.getForkOnly() ? 0 : 1;
+    exportPermits.acquireUninterruptibly(permitCount);
     try {
-      return ResponseCompression.compressTail(
-          TailExport.answerRequest(new BlockingMergeHost(node), request));
+      TailResponse page = TailExport.answerRequest(new BlockingMergeHost(node), request);
+      return BlockingMergeHost.isLargePage(page) && !request.getAcceptsLargePage()
+          ? TailResponse.newBuilder().setIsLargePage(true).build()
+          : ResponseCompression.compressTail(page);
     } catch (IOException | RuntimeException failure) {
       if (copy == null || failure instanceof ConvoyException) {
         throw failure;
@@ -129,6 +142,8 @@ public final class Reconciler implements Closeable {
         return TailResponse.newBuilder().setCorruption(failure.toString()).build();
       }
       throw failure;
+    } finally {
+      exportPermits.release(permitCount);
     }
   }
 

@@ -40,6 +40,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,10 @@ final class Region implements MergeHost, Closeable {
   ShardIndex index;
   long receivedBytes;
   int receivedDocumentCount;
+
+  /** The size of the largest response or batch of conflicts. */
+  long maxStepBytes;
+
   boolean delaysApply;
 
   /** Runs before every effect of a merge, and interrupts the merge by throwing. */
@@ -98,10 +103,15 @@ final class Region implements MergeHost, Closeable {
 
   /** {@code source} has single quotes. */
   WriteResult write(WriteItem.Type type, String id, String source) {
+    return writeAll(type, Collections.singletonList(id), source).getFirst();
+  }
+
+  /** Logs one record with an operation for each id. */
+  List<WriteResult> writeAll(WriteItem.Type type, List<String> ids, String source) {
     byte[] bytes = source.replace('\'', '"').getBytes(UTF_8);
-    var items = List.of(new WriteItem(type, id, -1, -1, bytes, 0, bytes.length));
-    return runTask((taskWriter, entry) -> taskWriter.prepare(new RequestId(1, 1), items, entry))
-        .getFirst();
+    List<WriteItem> items =
+        ids.stream().map(id -> new WriteItem(type, id, -1, -1, bytes, 0, bytes.length)).toList();
+    return runTask((taskWriter, entry) -> taskWriter.prepare(new RequestId(1, 1), items, entry));
   }
 
   /** Returns the source of the live document with single quotes, or null if there is none. */
@@ -160,6 +170,17 @@ final class Region implements MergeHost, Closeable {
         new TailTask(
             shardId, cluster.getEpoch(), 0, "holder", source.shardId, "address", isFromJoiner, 0);
     new TailRecovery(this, task).startAttempt(() -> {});
+    runSteps();
+  }
+
+  RecordResponse answerRecordRequest(RecordRequest.Builder request) throws IOException {
+    var responses = new ArrayList<RecordResponse>();
+    requestRecords("", request.setKey(shardId.toKey()).build(), responses::add);
+    runSteps();
+    return countBytes(responses.getFirst());
+  }
+
+  private void runSteps() throws IOException {
     while (!steps.isEmpty()) {
       steps.remove().run();
     }
@@ -218,6 +239,9 @@ final class Region implements MergeHost, Closeable {
   @Override
   public void recordConflicts(List<Conflict> found, Continuation next) {
     faultInjector.run();
+    maxStepBytes =
+        Math.max(
+            maxStepBytes, found.stream().mapToLong(conflict -> conflict.source().size()).sum());
     found.forEach(conflict -> conflicts.putIfAbsent(conflict.key(), conflict));
     steps.add(next);
   }
@@ -229,6 +253,7 @@ final class Region implements MergeHost, Closeable {
 
   private <T extends Message> T countBytes(T response) {
     receivedBytes += response.getSerializedSize();
+    maxStepBytes = Math.max(maxStepBytes, response.getSerializedSize());
     return response;
   }
 
