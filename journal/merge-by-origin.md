@@ -138,6 +138,10 @@ an origin, and 38 B back to the holder as the same record compressed. The first 
 result again. Both tricks depend on replaying operations from history, so they were removed. Streams normally fast-forward, which made the simpler
 protocol the better trade. A table of branches per record would save about 13 B of the 75 (calculated).
 
+No small change comes near the first release. Deriving a generated id from the origin would lower the second row to about 2.4x, and compressing the
+other follower's stream to about 2.2x (both calculated). The first changes the record format and the second the hot path of following, so neither
+was built. `TailImportTest` bounds the compressed bytes to the leader and back to the holder.
+
 ## Duplicates that stayed
 
 Once the simulator restored and promoted whole regions, about 1 seed in 500 kept a duplicate. The removal had been scheduled only by an import.

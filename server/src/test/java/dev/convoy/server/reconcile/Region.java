@@ -19,6 +19,7 @@ import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordRequest;
@@ -140,7 +141,15 @@ final class Region implements MergeHost, Closeable {
   void follow(Region leader, int recordCount) throws IOException {
     Rollback rollback =
         Rollback.plan(
-            index, request -> countBytes(Rollback.answerRequest(leader.index, request.build())));
+            index,
+            request -> {
+              ForkResponse response = Rollback.answerRequest(leader.index, request.build());
+              receivedBytes +=
+                  ResponseCompression.compressFork(
+                          request.setAcceptsCompression(true).build(), response)
+                      .getSerializedSize();
+              return response;
+            });
     if (rollback != null) {
       ShardIndex replacement = openEmptyIndex();
       rollback.buildReplacement(
@@ -177,7 +186,7 @@ final class Region implements MergeHost, Closeable {
     var responses = new ArrayList<RecordResponse>();
     requestRecords("", request.setKey(shardId.toKey()).build(), responses::add);
     runSteps();
-    return countBytes(responses.getFirst());
+    return recordStepBytes(responses.getFirst());
   }
 
   private void runSteps() throws IOException {
@@ -220,7 +229,8 @@ final class Region implements MergeHost, Closeable {
     faultInjector.run();
     steps.add(
         () -> {
-          TailResponse response = countBytes(TailExport.answerRequest(holder, request));
+          TailResponse response = recordStepBytes(TailExport.answerRequest(holder, request));
+          receivedBytes += ResponseCompression.compressTail(response).getSerializedSize();
           receivedDocumentCount += response.getDocumentsCount();
           next.accept(response);
         });
@@ -251,8 +261,7 @@ final class Region implements MergeHost, Closeable {
     index.close();
   }
 
-  private <T extends Message> T countBytes(T response) {
-    receivedBytes += response.getSerializedSize();
+  private <T extends Message> T recordStepBytes(T response) {
     maxStepBytes = Math.max(maxStepBytes, response.getSerializedSize());
     return response;
   }

@@ -177,14 +177,15 @@ class TailImportTest extends ThreeRegionTestCase {
     writeParcels(home, 50, 2_000);
     west.follow(home, 1_000);
     writeParcels(east, 1_000, 1_010);
+    long tailBytes = home.index.readHistory(fork, Integer.MAX_VALUE).batch().bytes().length;
 
     east.importTail(west);
     east.importTail(home);
     home.follow(east, 0);
 
     assertThat(east.receivedDocumentCount).isEqualTo(1_950);
-    assertThat(home.receivedBytes)
-        .isLessThan(east.index.readHistory(fork, Integer.MAX_VALUE).batch().bytes().length + 200L);
+    assertThat(east.receivedBytes).isLessThan(tailBytes / 2);
+    assertThat(home.receivedBytes).isLessThan(tailBytes / 2);
     assertThat(east.conflicts).hasSize(10);
     assertThat(home.readDigest()).isEqualTo(east.readDigest());
     assertContents(home);
