@@ -88,6 +88,7 @@ public final class Aliases {
 
   static void addTarget(Transaction transaction, String alias, String target) {
     ClusterState state = transaction.getState();
+    ConflictStreamName.checkUnreserved(alias);
     if (Names.isUsed(state, alias)) {
       throw new ConvoyException(
           ErrorCode.INVALID_ALIAS_NAME,

@@ -35,6 +35,7 @@ record IndexTemplate(
   static @Nullable IndexTemplate findMatching(List<IndexTemplate> templates, String indexName) {
     return templates.stream()
         .filter(template -> Names.matchesAny(template.patterns, indexName))
+        .filter(template -> ConflictStreamName.mayApply(template, indexName))
         .max(Comparator.comparingLong(IndexTemplate::priority))
         .orElse(null);
   }
@@ -106,8 +107,12 @@ record IndexTemplate(
   /** Returns whether some name matches both templates. */
   boolean overlaps(IndexTemplate other) {
     return patterns.stream()
+        .filter(first -> ConflictStreamName.mayApply(other, first))
         .anyMatch(
-            first -> other.patterns.stream().anyMatch(second -> patternsOverlap(first, second)));
+            first ->
+                other.patterns.stream()
+                    .filter(second -> ConflictStreamName.mayApply(this, second))
+                    .anyMatch(second -> patternsOverlap(first, second)));
   }
 
   private static boolean patternsOverlap(String first, String second) {

@@ -33,6 +33,7 @@ final class Indices {
   static void create(Transaction transaction, CreateIndex request) {
     String name = request.getName();
     checkCreatable(transaction, name);
+    ConflictStreamName.checkUnreserved(name);
     IndexTemplate template = IndexTemplate.findMatching(transaction.getState(), name);
     if (template != null && template.createsStream()) {
       throw ConvoyException.illegalArgument(

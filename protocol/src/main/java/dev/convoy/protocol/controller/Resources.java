@@ -116,6 +116,7 @@ public final class Resources {
 
   private static void checkTemplate(Transaction transaction, IndexTemplate template) {
     checkContent(transaction, template);
+    ConflictStreamName.checkTemplate(template);
     for (IndexTemplate other : IndexTemplate.listAll(transaction.getState())) {
       if (!other.name().equals(template.name())
           && other.priority() == template.priority()

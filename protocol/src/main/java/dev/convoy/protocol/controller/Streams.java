@@ -33,7 +33,9 @@ public final class Streams {
     Indices.checkCreatable(transaction, name);
     appendWriteIndex(transaction, StreamInfo.newBuilder().setName(name).build());
     Aliases.addNewTarget(transaction, name, List.of());
-    Indices.checkShardLimit(transaction);
+    if (!name.equals(ConflictStreamName.NAME)) {
+      Indices.checkShardLimit(transaction);
+    }
   }
 
   static void delete(Transaction transaction, String name) {
@@ -55,7 +57,9 @@ public final class Streams {
       transaction.putIndex(
           created.toBuilder().setCreatedByRecovery(request.getForRecovery()).build());
       result.setOldIndex(writeIndex.getName()).setNewIndex(created.getName());
-      Indices.checkShardLimit(transaction);
+      if (!request.getForRecovery()) {
+        Indices.checkShardLimit(transaction);
+      }
     } else {
       result
           .setOldIndex(transaction.getIndex(expected).getName())

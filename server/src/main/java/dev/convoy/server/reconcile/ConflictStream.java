@@ -20,6 +20,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.ConflictStreamName;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.metadata.MetadataService;
@@ -40,7 +41,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Writes conflicts to a searchable data stream, which replicates like any other. */
 final class ConflictStream {
-  private static final String NAME = "convoy-conflicts";
+  private static final String NAME = ConflictStreamName.NAME;
 
   /** Keeps an entry, with its escaped source, below the limit on a document's size. */
   private static final int MAX_PART_CHARS = 4 << 20;
@@ -183,6 +184,20 @@ final class ConflictStream {
             type, id, WriteItem.UNCONDITIONAL, WriteItem.UNCONDITIONAL, source, 0, source.length));
   }
 
+  /** Returns at least one part, and splits no surrogate pair. */
+  static List<String> splitSource(String source) {
+    var parts = new ArrayList<String>();
+    int start = 0;
+    while (source.length() - start > MAX_PART_CHARS) {
+      int end = start + MAX_PART_CHARS;
+      end -= Character.isLowSurrogate(source.charAt(end)) ? 1 : 0;
+      parts.add(source.substring(start, end));
+      start = end;
+    }
+    parts.add(source.substring(start));
+    return parts;
+  }
+
   private static void addEntries(ClusterState state, Conflict conflict, List<BulkItem> items) {
     String source = conflict.source().toStringUtf8();
     Origin version = conflict.version();
@@ -194,11 +209,10 @@ final class ConflictStream {
             .put("id", conflict.documentId())
             .put("action", source.isEmpty() ? "delete" : "index")
             .put("reason", conflict.reason());
-    for (int part = 0; part <= source.length() / MAX_PART_CHARS; part++) {
-      int start = part * MAX_PART_CHARS;
+    List<String> parts = splitSource(source);
+    for (int part = 0; part < parts.size(); part++) {
       entry.put("part", part);
-      entry.put(
-          "source", source.substring(start, Math.min(source.length(), start + MAX_PART_CHARS)));
+      entry.put("source", parts.get(part));
       byte[] json = Json.MAPPER.writeValueAsBytes(entry);
       String id =
           Stream.of(

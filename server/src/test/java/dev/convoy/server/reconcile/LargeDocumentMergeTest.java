@@ -93,6 +93,16 @@ class LargeDocumentMergeTest extends ThreeRegionTestCase {
     }
   }
 
+  @Test
+  void conflictSourceIsSplitBetweenCodePoints() {
+    String source = "a" + Character.toString(0x1F4E6).repeat(2 << 20);
+
+    List<String> parts = ConflictStream.splitSource(source);
+
+    assertThat(parts).hasSize(2).noneMatch(part -> Character.isLowSurrogate(part.charAt(0)));
+    assertThat(String.join("", parts)).isEqualTo(source);
+  }
+
   private static void writeDocuments(Region region, long epoch, String source) {
     region.startEpoch(epoch);
     region.writeAll(INDEX, IDS, source);

@@ -1,0 +1,38 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ConvoyException;
+import java.util.List;
+
+/**
+ * The reserved name of the conflict stream and its template. A merge cannot finish without that
+ * stream, so nothing that users define may prevent its creation.
+ */
+public final class ConflictStreamName {
+  public static final String NAME = "convoy-conflicts";
+
+  private ConflictStreamName() {}
+
+  /** Fails if {@code name}, which is to be a plain index or an alias, is the reserved one. */
+  static void checkUnreserved(String name) {
+    if (name.equals(NAME)) {
+      throw ConvoyException.illegalArgument(
+          "[" + NAME + "] is reserved for the data stream of merge conflicts");
+    }
+  }
+
+  static void checkTemplate(IndexTemplate template) {
+    if (template.name().equals(NAME)
+        && !(template.createsStream() && template.patterns().equals(List.of(NAME)))) {
+      throw ConvoyException.illegalArgument(
+          "index template [%s] must have [data_stream] and the index patterns [%s]"
+              .formatted(NAME, NAME));
+    }
+  }
+
+  /**
+   * Returns false if {@code indexName} is the reserved one and {@code template} has another name.
+   */
+  static boolean mayApply(IndexTemplate template, String indexName) {
+    return !indexName.equals(NAME) || template.name().equals(NAME);
+  }
+}
