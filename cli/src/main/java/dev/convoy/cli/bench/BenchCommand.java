@@ -7,7 +7,6 @@ import dev.convoy.cli.bench.deployment.OpenSearchDeployment;
 import dev.convoy.cli.bench.load.LoadClient;
 import dev.convoy.cli.bench.load.Region;
 import dev.convoy.cli.bench.load.Topology;
-import dev.convoy.cli.bench.workload.Schema;
 import dev.convoy.cli.local.ClusterSecurity;
 import java.io.File;
 import java.io.IOException;
@@ -59,6 +58,11 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--opensearch-home", description = "An OpenSearch installation.")
   Path openSearchHome = Path.of("/usr/share/opensearch");
 
+  @Option(
+      names = "--regions",
+      description = "Regions to start. A single one also gets the searches.")
+  int regionCount = 3;
+
   @Option(names = "--nodes", description = "Nodes per region.")
   int nodesPerRegion = 3;
 
@@ -109,7 +113,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private void validateOptions(List<String> selectedSystems) {
     load.validate();
-    Schema.forName(load.schemaName);
+    LoadOptions.requireRange("--regions", regionCount, 1, LaunchOptions.REGION_NAMES.size());
     LoadOptions.requireRange("--runs", runCount, 1, 100);
     if (!SYSTEMS.containsAll(selectedSystems)) {
       throw new IllegalArgumentException(
@@ -118,20 +122,22 @@ public final class BenchCommand implements Callable<Integer> {
     if (!regionUrls.isEmpty() && runCount * selectedSystems.size() > 1) {
       throw new IllegalArgumentException("--url allows only one run of one system");
     }
-    if ((isSecured || load.killsNode)
+    if ((isSecured || load.killsNode || load.restartsCold)
         && !(regionUrls.isEmpty() && selectedSystems.equals(List.of("convoy")))) {
       throw new IllegalArgumentException(
-          "--tls and --kill-node require --system convoy without --url");
+          "--tls, --kill-node and --cold-restart require --system convoy without --url");
     }
-    if (load.killsNode && nodesPerRegion < 3) {
+    if (load.killsNode && (nodesPerRegion < 3 || regionCount < 2)) {
       throw new IllegalArgumentException(
-          "--kill-node requires --nodes 3 or more, got " + nodesPerRegion);
+          "--kill-node requires at least --nodes 3 and --regions 2, got %d and %d"
+              .formatted(nodesPerRegion, regionCount));
     }
   }
 
   private ObjectNode measureSystem(String system) throws IOException {
     var launch =
-        new LaunchOptions(parentDirectory, nodesPerRegion, nodeJvmOptions, retainsFiles, isSecured);
+        new LaunchOptions(
+            parentDirectory, regionCount, nodesPerRegion, nodeJvmOptions, retainsFiles, isSecured);
     // One thread handles about 14,000 searches/s, and its queueing delay would count as latency.
     int readThreadCount = Math.clamp(load.getSearchesPerSecond() / 2000, 1, 12);
     try (Deployment deployment = startDeployment(system, launch);

@@ -3,11 +3,10 @@ package dev.convoy.cli.bench;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.convoy.cli.bench.deployment.Deployment;
-import dev.convoy.cli.bench.deployment.Deployment.NetworkBytes;
+import dev.convoy.cli.bench.deployment.Deployment.NetworkCounters;
 import dev.convoy.cli.bench.deployment.Deployment.ProcessClass;
 import dev.convoy.cli.bench.deployment.ResourceProbes;
 import dev.convoy.cli.bench.load.FailureCounter;
-import dev.convoy.cli.bench.load.LatencyRecorder;
 import dev.convoy.cli.bench.load.LoadClient;
 import dev.convoy.cli.bench.load.NodeSelector;
 import dev.convoy.cli.bench.load.RequestScheduler;
@@ -20,8 +19,8 @@ import dev.convoy.cli.bench.load.WriteLoad;
 import dev.convoy.cli.bench.oracle.Observation;
 import dev.convoy.cli.bench.oracle.Oracle;
 import dev.convoy.cli.bench.oracle.SearchAnswer;
+import dev.convoy.cli.bench.workload.SearchType;
 import dev.convoy.cli.bench.workload.Workload;
-import dev.convoy.model.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,7 +49,8 @@ final class BenchmarkRun {
   private final SearchLoad searches;
   private final @Nullable PausedFollower pausedFollower;
   private final NodeSelector selector = new NodeSelector(System::nanoTime);
-  private final ObjectNode report = Json.MAPPER.createObjectNode();
+  private final RunReport report = new RunReport();
+  private long sealedEventCount;
 
   private record Rollover(long failureCount, double durationMillis) {}
 
@@ -79,13 +79,14 @@ final class BenchmarkRun {
 
   ObjectNode runPhases() throws IOException {
     report
+        .json
         .put("schema", options.schemaName)
         .put("streams", options.streamCount)
         .put("seed", options.seed)
         .put("offered_events_per_second", options.eventsPerSecond);
     preloadStreams();
     Usage measured = runMixedLoad();
-    reportUsage(measured);
+    report.putUsage(measured);
     System.err.println("Waiting for every region to count the acknowledged events");
     var oracle = new Oracle(workload, writes.getGeneratedEventCount());
     long wrongCountCount = streams.waitUntilCountsMatch(oracle, writes);
@@ -94,13 +95,15 @@ final class BenchmarkRun {
       searches.markConverged();
     }
     if (pausedFollower != null) {
-      report.put("compared_copies", pausedFollower.compareDigests());
+      report.json.put("compared_copies", pausedFollower.compareDigests());
       wrongCountCount += pausedFollower.getWrongAnswerCount();
     }
     if (options.searchOnlySeconds > 0) {
       runSearchOnlyLoad(measured);
     }
-    measureDisk();
+    if (!deployment.listProcesses().isEmpty()) {
+      measureDeferredWork(measured);
+    }
     System.err.println("Checking " + searches.getAnswerCount() + " search responses");
     var wrongAnswers = new FailureCounter("wrong answer");
     oracle.checkObservations(
@@ -108,6 +111,7 @@ final class BenchmarkRun {
         options.allowsIncomplete,
         message -> wrongAnswers.recordFailures(1, message));
     return report
+        .json
         .put("acknowledged_events", writes.getAcknowledgedEventCount())
         .put("failed_events", writes.getFailedItemCount())
         .put("failed_searches", searches.getFailureCount())
@@ -120,6 +124,17 @@ final class BenchmarkRun {
             countAnswers(answer -> answer.stalenessMillis() == SearchAnswer.UNBOUNDED_STALENESS))
         .put("wrong_counts", wrongCountCount)
         .put("wrong_answers", wrongAnswers.getCount() + wrongCountCount);
+  }
+
+  private void measureDeferredWork(Usage measured) {
+    var work = new DeferredWork(streams, resources, copiesPerRegion, report);
+    double eventCount = (double) writes.getAcknowledgedEventCount();
+    double cpuMicros =
+        work.measureFlush(eventCount)
+            + work.measureSealing(eventCount, eventCount - sealedEventCount);
+    report.putFigure(
+        "total_cpu_us_per_event",
+        measured.getSystemCpuMicros() / measured.eventCount() + cpuMicros);
   }
 
   private long countAnswers(Predicate<SearchAnswer> condition) {
@@ -151,6 +166,14 @@ final class BenchmarkRun {
         throw new IllegalStateException("a rollover failed during the preload");
       }
       streams.waitUntilGreen();
+      int laterCount = options.generationCount - 1 - generation;
+      if (options.sealInterval > 0
+          && laterCount > 0
+          && (laterCount - 1) % options.sealInterval == 0) {
+        activeStreams.sealStreams();
+        sealedEventCount = writes.getAcknowledgedEventCount();
+        System.err.println("Sealed " + (generation + 1) + " generations");
+      }
     }
     waitUntilPreloadIsCounted(activeStreams);
     writes.getLatency().finishInterval(false);
@@ -198,7 +221,7 @@ final class BenchmarkRun {
                     new Schedule(bulksPerSecond, warmupStartNanos, rampNanos, endNanos),
                     Math.clamp((long) bulksPerSecond, 16, 1024)));
     CompletableFuture<Long> unsentSearches =
-        startThread(() -> runSearchSchedule(warmupStartNanos, rampNanos, endNanos));
+        startThread(() -> runSearchSchedule(null, warmupStartNanos, rampNanos, endNanos));
     CompletableFuture<Rollover> rollover =
         startThread(() -> rollOverAt(startNanos + durationNanos / 2));
     CompletableFuture<Boolean> isNodeDown =
@@ -215,22 +238,24 @@ final class BenchmarkRun {
       probes.start();
     }
     Usage measured = monitorUntil(endNanos, true);
-    catchUpFigures.join().forEach(this::putFigure);
+    catchUpFigures.join().forEach(report::putFigure);
     report
+        .json
         .put("unsent_events", unsentBulks.join() * options.bulkSize)
         .put("unsent_searches", unsentSearches.join());
     probes.stop();
-    reportLatency("ack", writes.getLatency());
-    reportLatency("search", searches.getLatency());
-    reportLatency("send_delay", searches.getSendDelay());
-    reportLatency("visibility", probes.getLatency());
-    reportLatency("staleness", searches.getStaleness());
-    putFigure(
+    report.putLatency("ack", writes.getLatency());
+    report.putLatency("search", searches.getLatency());
+    report.putLatency("send_delay", searches.getSendDelay());
+    report.putLatency("visibility", probes.getLatency());
+    report.putLatency("staleness", searches.getStaleness());
+    report.putFigure(
         "lag_growth_ms",
         probes.computeMedianMillis(endNanos - durationNanos / 4, endNanos)
             - probes.computeMedianMillis(startNanos, startNanos + durationNanos / 4));
-    putFigure("rollover_ms", rollover.join().durationMillis());
+    report.putFigure("rollover_ms", rollover.join().durationMillis());
     report
+        .json
         .put("failed_rollovers", rollover.join().failureCount())
         .put("visibility_timeouts", probes.getTimeoutCount());
     if (isNodeDown.join()) {
@@ -268,47 +293,45 @@ final class BenchmarkRun {
     return new Rollover(failureCount, (System.nanoTime() - startNanos) / 1e6);
   }
 
-  private long runSearchSchedule(long startNanos, long rampNanos, long endNanos) {
+  private long runSearchSchedule(
+      @Nullable SearchType type, long startNanos, long rampNanos, long endNanos) {
     int rate = options.getSearchesPerSecond();
     return RequestScheduler.runSchedule(
-        searches::prepareSearch,
+        () -> searches.prepareSearch(type),
         new Schedule(rate, startNanos, rampNanos, endNanos),
         Math.clamp(rate / 5, 64, 3000));
   }
 
   private void runSearchOnlyLoad(Usage measured) {
-    System.err.println("Searching without writes");
-    Usage before = readUsage();
-    long startNanos = System.nanoTime();
-    runSearchSchedule(startNanos, 0, startNanos + SECONDS.toNanos(options.searchOnlySeconds));
-    Usage usage = readUsage().subtract(before);
-    double cpuMicrosPerSearch = usage.getSystemCpuMicros() / usage.searchCount();
-    putFigure("cpu_us_per_search", cpuMicrosPerSearch);
-    putFigure(
+    if (options.restartsCold) {
+      System.err.println("Restarting with an empty page cache");
+      deployment.restartCold();
+    }
+    double cpuMicrosPerSearch = measureSearches("", null);
+    report.putFigure(
         "write_cpu_us_per_event",
         (measured.getSystemCpuMicros() - measured.searchCount() * cpuMicrosPerSearch)
             / measured.eventCount());
+    for (String name : options.searchTypeNames) {
+      measureSearches(name + "_", workload.getParameters().schema().getSearchType(name));
+    }
   }
 
-  private void measureDisk() {
-    if (deployment.listProcesses().isEmpty()) {
-      return;
-    }
-    System.err.println("Flushing");
-    Usage before = readUsage();
-    streams.flushStreams();
-    // Logs are trimmed and merged segments are deleted shortly after a flush returns.
-    RequestScheduler.sleepUntil(System.nanoTime() + SECONDS.toNanos(2));
-    double regionalEventCount = before.eventCount() * deployment.getTopology().regions().size();
-    putFigure(
-        "final_flush_cpu_us_per_event",
-        readUsage().subtract(before).getSystemCpuMicros() / before.eventCount());
-    putFigure(
-        "disk_bytes_per_event_copy",
-        resources.measureDiskBytes(ProcessClass.NODE) / regionalEventCount / copiesPerRegion);
-    putFigure(
-        "store_disk_bytes_per_event_region",
-        resources.measureDiskBytes(ProcessClass.STORE) / regionalEventCount);
+  /** Runs searches of {@code type}, or the mix, and returns the CPU microseconds of one. */
+  private double measureSearches(String prefix, @Nullable SearchType type) {
+    System.err.println("Searching without writes: " + (type == null ? "the mix" : type.name()));
+    searches.getLatency().finishInterval(false);
+    Usage before = readUsage(NetworkCounters.UNKNOWN);
+    long startNanos = System.nanoTime();
+    runSearchSchedule(type, startNanos, 0, startNanos + SECONDS.toNanos(options.searchOnlySeconds));
+    Usage usage = readUsage(NetworkCounters.UNKNOWN).subtract(before);
+    double cpuMicros = usage.getSystemCpuMicros() / usage.searchCount();
+    report.putFigure(prefix + "cpu_us_per_search", cpuMicros);
+    report.putFigure(prefix + "disk_reads_per_search", usage.diskReadCount() / usage.searchCount());
+    report.putFigure(
+        prefix + "disk_kb_per_search", usage.diskReadBytes() / 1e3 / usage.searchCount());
+    report.putFigure(prefix + "search_only_p99_ms", searches.getLatency().finishInterval(false));
+    return cpuMicros;
   }
 
   /** Prints progress until {@code endNanos} and returns the usage during the call. */
@@ -321,7 +344,7 @@ final class BenchmarkRun {
       RequestScheduler.sleepUntil(deadlineNanos);
       Usage previous = latest;
       // An overloaded server is slow to report its bytes, and progress lines do not need them.
-      latest = deadlineNanos == endNanos ? readUsage() : readUsage(NetworkBytes.UNKNOWN);
+      latest = deadlineNanos == endNanos ? readUsage() : readUsage(NetworkCounters.UNKNOWN);
       Usage interval = latest.subtract(previous);
       searches.getSendDelay().finishInterval(isMeasured);
       double ackP99Millis = writes.getLatency().finishInterval(isMeasured);
@@ -344,10 +367,11 @@ final class BenchmarkRun {
   }
 
   private Usage readUsage() {
-    return readUsage(deployment.readNetworkBytes());
+    return readUsage(deployment.readNetworkCounters());
   }
 
-  private Usage readUsage(NetworkBytes bytes) {
+  private Usage readUsage(NetworkCounters network) {
+    ResourceProbes.DiskReads diskReads = resources.readDiskReads();
     return new Usage(
         System.nanoTime() / 1e9,
         (double) writes.getAcknowledgedEventCount(),
@@ -356,39 +380,14 @@ final class BenchmarkRun {
         resources.readCpuMicros(ProcessClass.STORE),
         resources.readCpuMicros(ProcessClass.EMULATOR),
         resources.readCpuMicros(ProcessHandle.current()),
-        bytes.crossZone(),
-        bytes.crossRegion() + writes.getRemoteBulkBytes(),
-        bytes.objectStore());
-  }
-
-  private void reportUsage(Usage usage) {
-    putFigure("events_per_second", usage.eventCount() / usage.seconds());
-    putFigure("searches_per_second", usage.searchCount() / usage.seconds());
-    putFigure("events_per_core_second", usage.eventCount() / usage.getSystemCpuMicros() * 1e6);
-    putFigure("cpu_us_per_event", usage.getSystemCpuMicros() / usage.eventCount());
-    putFigure("node_cpu_us_per_event", usage.nodeCpuMicros() / usage.eventCount());
-    putFigure("store_cpu_us_per_event", usage.storeCpuMicros() / usage.eventCount());
-    putFigure("emulator_cpu_us_per_event", usage.emulatorCpuMicros() / usage.eventCount());
-    putFigure("driver_cpu_us_per_event", usage.driverCpuMicros() / usage.eventCount());
-    putFigure("cross_zone_bytes_per_event", usage.crossZoneBytes() / usage.eventCount());
-    putFigure("cross_region_bytes_per_event", usage.crossRegionBytes() / usage.eventCount());
-    putFigure("object_store_bytes_per_event", usage.objectStoreBytes() / usage.eventCount());
-  }
-
-  private void reportLatency(String name, LatencyRecorder recorder) {
-    // Responses that arrived after the end of the run belong to it.
-    recorder.finishInterval(true);
-    putFigure(name + "_p50_ms", recorder.getPercentileMillis(50));
-    putFigure(name + "_p99_ms", recorder.getPercentileMillis(99));
-    putFigure(name + "_max_ms", recorder.getPercentileMillis(100));
-  }
-
-  private void putFigure(String name, double value) {
-    if (Double.isFinite(value)) {
-      report.put(name, Math.round(value * 10) / 10.0);
-    } else {
-      report.putNull(name);
-    }
+        network.crossZoneBytes(),
+        network.crossRegionBytes() + writes.getRemoteBulkBytes(),
+        network.objectStoreBytes(),
+        network.bulkCount(),
+        network.primaryRequestCount(),
+        network.messageCount(),
+        diskReads.readCount(),
+        diskReads.byteCount());
   }
 
   private static <T> CompletableFuture<T> startThread(Supplier<T> task) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,17 @@ final class LoadOptions {
   @Option(names = "--search-seconds", description = "Length of the final search-only phase.")
   int searchOnlySeconds = 10;
 
+  @Option(
+      names = "--search-type",
+      split = ",",
+      description = "Search types that each get a search-only phase of their own.")
+  List<String> searchTypeNames = List.of();
+
+  @Option(
+      names = "--cold-restart",
+      description = "Restart all nodes and evict their files before the search-only phase.")
+  boolean restartsCold;
+
   @Option(names = "--seed", description = "Seed of the events and searches.")
   long seed = 1;
 
@@ -49,6 +61,11 @@ final class LoadOptions {
       names = "--preload-write-index",
       description = "Keep writing to the last preloaded generation, for a large hot shard.")
   boolean preloadsWriteIndex;
+
+  @Option(
+      names = "--seal-every",
+      description = "Seal the preload after this many generations, except its last. 0 seals none.")
+  int sealInterval;
 
   @Option(names = "--no-rollover", description = "Omit the rollover during the measured run.")
   boolean omitsRollover;
@@ -79,7 +96,7 @@ final class LoadOptions {
   @Option(names = "--event-bytes", description = "Extend events to this size with a text field.")
   int minEventBytes;
 
-  @Option(names = "--schema", description = "freight or logs.")
+  @Option(names = "--schema", description = "freight, history or logs.")
   String schemaName = "freight";
 
   @Option(names = "--stream-prefix", description = "Streams are PREFIX-NNN. Default: the schema.")
@@ -106,6 +123,8 @@ final class LoadOptions {
     requireRange("--bulk-size", bulkSize, 1, 20_000);
     requireRange("--preload", preloadCount, 0, Integer.MAX_VALUE);
     requireRange("--generations", generationCount, 0, 1000);
+    requireRange("--seal-every", sealInterval, 0, 1000);
+    searchTypeNames.forEach(Schema.forName(schemaName)::getSearchType);
     requireRange("--event-bytes", minEventBytes, 0, 65_536);
     if (pausesFollower && generationCount == 0) {
       throw new IllegalArgumentException("--pause-follower requires --generations 1 or more");

@@ -64,15 +64,19 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
   }
 
   void flushStreams() {
+    postToAllRegions("/_flush");
+  }
+
+  void sealStreams() {
+    postToAllRegions("/_forcemerge");
+  }
+
+  private void postToAllRegions(String action) {
     combineResponses(
             topology.regions().stream()
                 .map(
                     region ->
-                        send(
-                            region.selectUrl(0),
-                            HttpMethod.POST,
-                            getWildcardPath() + "/_flush",
-                            ""))
+                        send(region.selectUrl(0), HttpMethod.POST, getWildcardPath() + action, ""))
                 .toList())
         .join();
   }

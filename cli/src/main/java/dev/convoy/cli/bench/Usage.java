@@ -11,7 +11,12 @@ record Usage(
     double driverCpuMicros,
     double crossZoneBytes,
     double crossRegionBytes,
-    double objectStoreBytes) {
+    double objectStoreBytes,
+    double bulkCount,
+    double primaryRequestCount,
+    double messageCount,
+    double diskReadCount,
+    double diskReadBytes) {
 
   Usage subtract(Usage earlier) {
     return new Usage(
@@ -24,7 +29,12 @@ record Usage(
         driverCpuMicros - earlier.driverCpuMicros,
         crossZoneBytes - earlier.crossZoneBytes,
         crossRegionBytes - earlier.crossRegionBytes,
-        objectStoreBytes - earlier.objectStoreBytes);
+        objectStoreBytes - earlier.objectStoreBytes,
+        bulkCount - earlier.bulkCount,
+        primaryRequestCount - earlier.primaryRequestCount,
+        messageCount - earlier.messageCount,
+        diskReadCount - earlier.diskReadCount,
+        diskReadBytes - earlier.diskReadBytes);
   }
 
   /** Returns the CPU time of the system under test: its nodes, controllers and stores. */

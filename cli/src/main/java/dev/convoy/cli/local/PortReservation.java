@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -16,9 +18,11 @@ import java.util.stream.IntStream;
 public final class PortReservation implements AutoCloseable {
   private record PortPool(int firstPort, int blockSize, int blockCount) {}
 
-  // Both are below the ephemeral range, where a client socket could take a stopped node's port.
-  private static final PortPool SMALL_BLOCKS = new PortPool(20_000, 125, 64);
-  private static final PortPool LARGE_BLOCKS = new PortPool(28_000, 1001, 4);
+  private static final int DEFAULT_FIRST_PORT = 20_000;
+  private static final int PORT_COUNT = 12_004;
+  private static final int FIRST_PORT = selectFirstPort();
+  private static final PortPool SMALL_BLOCKS = new PortPool(FIRST_PORT, 125, 64);
+  private static final PortPool LARGE_BLOCKS = new PortPool(FIRST_PORT + 8_000, 1001, 4);
 
   private final ClusterLayout layout;
   private final ServerSocket guardSocket;
@@ -67,6 +71,18 @@ public final class PortReservation implements AutoCloseable {
       return Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stays below the ephemeral range, where a client socket could take a stopped node's port. */
+  private static int selectFirstPort() {
+    try {
+      String range =
+          Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst();
+      return Math.clamp(
+          Long.parseLong(range.split("\\s", 2)[0]) - PORT_COUNT, 1024, DEFAULT_FIRST_PORT);
+    } catch (IOException notLinux) {
+      return DEFAULT_FIRST_PORT;
     }
   }
 }

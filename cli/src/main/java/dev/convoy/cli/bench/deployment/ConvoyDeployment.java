@@ -9,6 +9,8 @@ import dev.convoy.cli.local.ClusterManifest;
 import dev.convoy.cli.local.ClusterSecurity;
 import dev.convoy.cli.local.JvmOptions;
 import dev.convoy.cli.local.TemporaryCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,18 +19,19 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Three Convoy regions behind the link emulator, which counts their bytes. */
+/** Convoy regions behind the link emulator, which counts their bytes. */
 public final class ConvoyDeployment implements Deployment {
   private final TemporaryCluster cluster;
   private final ClusterManifest manifest;
   private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
   private final @Nullable ClusterSecurity security;
+  private volatile boolean hasKilledNode;
 
   public ConvoyDeployment(LaunchOptions options) {
     cluster =
         new TemporaryCluster(
             options.parentDirectory(),
-            LaunchOptions.REGION_NAMES.size(),
+            options.regionCount(),
             options.nodesPerRegion(),
             Stream.concat(
                     JvmOptions.detectMachine().getFixedHeapOptions().stream(),
@@ -57,6 +60,7 @@ public final class ConvoyDeployment implements Deployment {
 
   @Override
   public void killNode(String name) {
+    hasKilledNode = true;
     cluster.getCluster().kill(name);
   }
 
@@ -64,6 +68,18 @@ public final class ConvoyDeployment implements Deployment {
   public void restartNode(String name) {
     cluster.getCluster().start(name);
     processes.add(findProcess(cluster.getCluster().readManifest().getNode(name)));
+  }
+
+  @Override
+  public void restartCold() {
+    manifest.listNodes().forEach(node -> cluster.getCluster().stop(node.name()));
+    listDataDirectories(ProcessClass.NODE).forEach(ConvoyDeployment::evictFiles);
+    cluster.getCluster().up();
+    cluster
+        .getCluster()
+        .readManifest()
+        .listNodes()
+        .forEach(node -> processes.add(findProcess(node)));
   }
 
   @Override
@@ -95,12 +111,16 @@ public final class ConvoyDeployment implements Deployment {
   }
 
   @Override
-  public NetworkBytes readNetworkBytes() {
+  public NetworkCounters readNetworkCounters() {
     Traffic traffic = cluster.getCluster().getTraffic();
-    return new NetworkBytes(
+    List<String> metrics = readMetrics();
+    return new NetworkCounters(
         (double) traffic.crossZoneBytes(),
         (double) traffic.crossRegionBytes(),
-        (double) traffic.objectStoreBytes());
+        (double) traffic.objectStoreBytes(),
+        sumMetric(metrics, "convoy_bulk_requests_total"),
+        sumMetric(metrics, "convoy_bulk_primary_requests_total"),
+        sumMetric(metrics, "convoy_transport_messages_total"));
   }
 
   @Override
@@ -117,5 +137,51 @@ public final class ConvoyDeployment implements Deployment {
         };
     return new LocalProcess(
         member.name(), processClass, ProcessHandle.of(requireNonNull(member.pid())).orElseThrow());
+  }
+
+  /** Returns no lines after a kill, which resets the node's counters. */
+  private List<String> readMetrics() {
+    return hasKilledNode
+        ? List.of()
+        : manifest.listNodes().parallelStream()
+            .flatMap(node -> node.createClient().send("GET", "/metrics", null).body().lines())
+            .toList();
+  }
+
+  private static double sumMetric(List<String> lines, String name) {
+    return lines.stream()
+        .filter(line -> line.startsWith(name))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .reduce(Double::sum)
+        .orElse(Double.NaN);
+  }
+
+  /** GNU dd drops a file from the page cache without privileges. */
+  private static void evictFiles(Path directory) {
+    try {
+      int status =
+          new ProcessBuilder(
+                  "find",
+                  directory.toString(),
+                  "-type",
+                  "f",
+                  "-exec",
+                  "sh",
+                  "-ec",
+                  "for file; do dd if=\"$file\" iflag=nocache count=0 status=none; done",
+                  "sh",
+                  "{}",
+                  "+")
+              .inheritIO()
+              .start()
+              .onExit()
+              .join()
+              .exitValue();
+      if (status != 0) {
+        throw new IOException("evicting " + directory + " ended with status " + status);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 }

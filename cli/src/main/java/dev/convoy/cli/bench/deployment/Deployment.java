@@ -20,8 +20,15 @@ public interface Deployment extends AutoCloseable {
   record LocalProcess(String name, ProcessClass processClass, ProcessHandle handle) {}
 
   /** Running totals. NaN means that the deployment cannot count them. */
-  record NetworkBytes(double crossZone, double crossRegion, double objectStore) {
-    public static final NetworkBytes UNKNOWN = new NetworkBytes(Double.NaN, Double.NaN, Double.NaN);
+  record NetworkCounters(
+      double crossZoneBytes,
+      double crossRegionBytes,
+      double objectStoreBytes,
+      double bulkCount,
+      double primaryRequestCount,
+      double messageCount) {
+    public static final NetworkCounters UNKNOWN =
+        new NetworkCounters(Double.NaN, Double.NaN, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
   }
 
   Topology getTopology();
@@ -40,6 +47,11 @@ public interface Deployment extends AutoCloseable {
     throw new UnsupportedOperationException("cannot restart node " + name);
   }
 
+  /** Restarts every node, with none of its files in the page cache. */
+  default void restartCold() {
+    throw new UnsupportedOperationException("cannot restart the nodes");
+  }
+
   default Map<String, String> getIndexSettings() {
     return Map.of();
   }
@@ -53,8 +65,8 @@ public interface Deployment extends AutoCloseable {
     return List.of();
   }
 
-  default NetworkBytes readNetworkBytes() {
-    return NetworkBytes.UNKNOWN;
+  default NetworkCounters readNetworkCounters() {
+    return NetworkCounters.UNKNOWN;
   }
 
   @Override

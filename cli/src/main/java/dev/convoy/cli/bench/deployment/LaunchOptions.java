@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * How to start three regions on this machine.
+ * How to start the regions on this machine.
  *
  * @param parentDirectory the run's files go in a new subdirectory of this
  * @param retainsFiles whether that subdirectory is kept after the run
@@ -12,6 +12,7 @@ import java.util.List;
  */
 public record LaunchOptions(
     Path parentDirectory,
+    int regionCount,
     int nodesPerRegion,
     List<String> nodeJvmOptions,
     boolean retainsFiles,

@@ -43,9 +43,9 @@ public final class OpenSearchDeployment implements Deployment {
             .toAbsolutePath();
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
     System.err.println("Starting OpenSearch in " + directory);
-    ports = PortReservation.reserve(LaunchOptions.REGION_NAMES.size(), options.nodesPerRegion());
+    ports = PortReservation.reserve(options.regionCount(), options.nodesPerRegion());
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    for (String name : LaunchOptions.REGION_NAMES) {
+    for (String name : LaunchOptions.REGION_NAMES.subList(0, options.regionCount())) {
       regions.add(launchRegion(launcher, name));
     }
     regions.forEach(this::waitUntilFormed);
@@ -136,7 +136,7 @@ public final class OpenSearchDeployment implements Deployment {
   }
 
   @Override
-  public NetworkBytes readNetworkBytes() {
+  public NetworkCounters readNetworkCounters() {
     double sentBytes =
         regions.stream()
             .flatMap(
@@ -144,7 +144,7 @@ public final class OpenSearchDeployment implements Deployment {
                     createClient(region).get("/_nodes/stats/transport").path("nodes").valueStream())
             .mapToDouble(node -> node.path("transport").path("tx_size_in_bytes").asDouble())
             .sum();
-    return new NetworkBytes(sentBytes, 0, 0);
+    return new NetworkCounters(sentBytes, 0, 0, Double.NaN, Double.NaN, Double.NaN);
   }
 
   @Override

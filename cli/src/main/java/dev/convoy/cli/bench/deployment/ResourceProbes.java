@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads a deployment's CPU and disk use. A result is NaN if it has no such local processes. */
@@ -44,6 +45,24 @@ public final class ResourceProbes {
         .mapToDouble(directory -> sumFileBytes(directory.toFile()))
         .reduce(Double::sum)
         .orElse(Double.NaN);
+  }
+
+  /** Running totals of a block device, whichever process caused them. */
+  public record DiskReads(double readCount, double byteCount) {}
+
+  /** Reads the Linux statistics of the device that holds the nodes' data, or returns NaN. */
+  public DiskReads readDiskReads() {
+    try {
+      Path directory = deployment.listDataDirectories(ProcessClass.NODE).getFirst();
+      Path device = Path.of(Files.getFileStore(directory).name()).toRealPath();
+      String[] fields =
+          Files.readString(Path.of("/sys/class/block/" + device.getFileName(), "stat"))
+              .strip()
+              .split(" +", -1);
+      return new DiskReads(Double.parseDouble(fields[0]), Double.parseDouble(fields[2]) * 512);
+    } catch (IOException | NoSuchElementException unavailable) {
+      return new DiskReads(Double.NaN, Double.NaN);
+    }
   }
 
   /** Schedules a Flight Recorder profile of every node, written to {@code NAME.jfr}. */

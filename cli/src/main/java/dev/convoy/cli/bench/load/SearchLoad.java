@@ -6,11 +6,13 @@ import dev.convoy.cli.bench.load.RequestScheduler.PreparedRequest;
 import dev.convoy.cli.bench.oracle.Observation;
 import dev.convoy.cli.bench.oracle.SearchAnswer;
 import dev.convoy.cli.bench.workload.Search;
+import dev.convoy.cli.bench.workload.SearchType;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the search mix and retains every response for the oracle. Thread-safe. */
 public final class SearchLoad {
@@ -39,11 +41,12 @@ public final class SearchLoad {
     convergedNanos = System.nanoTime();
   }
 
-  public PreparedRequest prepareSearch() {
+  /** Prepares a search of {@code type}, or of the mix if that is null. */
+  public PreparedRequest prepareSearch(@Nullable SearchType type) {
     long number = nextSearchNumber.getAndIncrement();
     List<Region> regions = client.topology().getSearchRegions();
     Region region = regions.get((int) (number % regions.size()));
-    Search search = client.workload().createSearch(number, writes.getGeneratedEventCount());
+    Search search = client.workload().createSearch(number, writes.getGeneratedEventCount(), type);
     String body = client.workload().formatSearchBody(search);
     return intendedNanos -> {
       long sentNanos = System.nanoTime();

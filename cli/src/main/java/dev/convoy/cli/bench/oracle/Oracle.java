@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  */
 public final class Oracle {
   private final Workload workload;
+  private final long eventCount;
   private final List<long[]> eventNumbersByStream;
 
   private record Partition(int streamIndex, WriteLedger ledger) {}
@@ -35,6 +36,7 @@ public final class Oracle {
 
   public Oracle(Workload workload, long eventCount) {
     this.workload = workload;
+    this.eventCount = eventCount;
     List<LongStream.Builder> builders =
         Stream.generate(LongStream::builder).limit(workload.getStreamNames().size()).toList();
     for (long number = 0; number < eventCount; number++) {
@@ -82,9 +84,11 @@ public final class Oracle {
           .observations()
           .add(observation);
     }
-    Arrays.stream(eventNumbersByStream.get(partition.streamIndex()))
-        .parallel()
-        .forEach(number -> joinEvent(number, groupsByType));
+    LongStream eventNumbers =
+        partition.streamIndex() == Search.ALL_STREAMS
+            ? LongStream.range(0, eventCount)
+            : Arrays.stream(eventNumbersByStream.get(partition.streamIndex()));
+    eventNumbers.parallel().forEach(number -> joinEvent(number, groupsByType));
     return groupsByType.values().stream().flatMap(groups -> groups.values().stream()).toList();
   }
 

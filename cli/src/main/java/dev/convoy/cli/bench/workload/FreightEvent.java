@@ -72,10 +72,10 @@ final class FreightEvent implements Event {
   /** Seeds the fields that no search reads, so that the oracle does not have to store them. */
   private final long detailSeed;
 
-  FreightEvent(long timestampMillis, int shipmentRank, SplittableRandom random) {
+  FreightEvent(long timestampMillis, long shipmentSeed, SplittableRandom random) {
     this.timestampMillis = timestampMillis;
-    // Seeding by rank keeps a shipment's attributes constant across its events.
-    var shipment = new SplittableRandom(shipmentRank);
+    // The seed keeps a shipment's attributes constant across its events.
+    var shipment = new SplittableRandom(shipmentSeed);
     isSensor = random.nextInt(10) < 7;
     shipmentId = shipment.nextLong(10_000_000_000L);
     customerId = (int) (20_000 * Math.pow(shipment.nextDouble(), 3));

@@ -11,20 +11,13 @@ import java.util.Set;
 import java.util.SplittableRandom;
 
 /** The reference workload: shipment and sensor events, and the dispatchers' searches. */
-final class FreightSchema implements Schema {
+sealed class FreightSchema implements Schema permits HistorySchema {
   private static final int CELL_UNITS = FreightEvent.UNITS_PER_DEGREE / 2;
   private static final Set<String> EXCEPTION_STATUSES =
       Set.of("delayed", "exception", "customs_hold");
   private static final List<SearchType> SEARCH_TYPES =
       List.of(
-          new SearchType(
-              "shipment_timeline",
-              50,
-              20,
-              0,
-              event -> asFreight(event).shipmentId,
-              _ -> true,
-              key -> formatTerm("shipment_id", "FF", key, 10)),
+          createLookup("shipment_timeline", 50),
           new SearchType(
               "vehicle_position",
               15,
@@ -86,7 +79,8 @@ final class FreightSchema implements Schema {
   }
 
   @Override
-  public Event createEvent(long timestampMillis, SplittableRandom random) {
+  public Event createEvent(
+      Workload workload, long eventNumber, long timestampMillis, SplittableRandom random) {
     return new FreightEvent(timestampMillis, shipments.sampleRank(random), random);
   }
 
@@ -103,6 +97,17 @@ final class FreightSchema implements Schema {
   @Override
   public String getMetricField() {
     return "sensor.temperature_c";
+  }
+
+  static SearchType createLookup(String name, int percentage) {
+    return new SearchType(
+        name,
+        percentage,
+        20,
+        0,
+        event -> asFreight(event).shipmentId,
+        _ -> true,
+        key -> formatTerm("shipment_id", "FF", key, 10));
   }
 
   private static FreightEvent asFreight(Event event) {

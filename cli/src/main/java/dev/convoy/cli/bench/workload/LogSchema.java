@@ -82,7 +82,8 @@ final class LogSchema implements Schema {
   }
 
   @Override
-  public Event createEvent(long timestampMillis, SplittableRandom random) {
+  public Event createEvent(
+      Workload workload, long eventNumber, long timestampMillis, SplittableRandom random) {
     int percentile = random.nextInt(100);
     return new LogEvent(
         timestampMillis,

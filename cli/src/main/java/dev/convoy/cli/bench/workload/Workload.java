@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -108,7 +109,9 @@ public final class Workload {
   public Event createEvent(long eventNumber) {
     SplittableRandom random = createRandom(eventNumber, 1);
     int delayMillis = random.nextInt(random.nextInt(100) == 0 ? 600_000 : 2_000);
-    return parameters.schema().createEvent(getNominalMillis(eventNumber) - delayMillis, random);
+    return parameters
+        .schema()
+        .createEvent(this, eventNumber, getNominalMillis(eventNumber) - delayMillis, random);
   }
 
   public byte[] encodeSource(long eventNumber) {
@@ -132,11 +135,31 @@ public final class Workload {
     return output.toString().getBytes(UTF_8);
   }
 
-  /** Creates a search whose stream and key come from one of the first {@code eventCount} events. */
+  /** Creates a search of the schema's mix, for the first {@code eventCount} events. */
   public Search createSearch(long searchNumber, long eventCount) {
+    return createSearch(searchNumber, eventCount, null);
+  }
+
+  /** Creates a search of {@code type}, or of the schema's mix if that is null. */
+  public Search createSearch(long searchNumber, long eventCount, @Nullable SearchType type) {
     var random = new SplittableRandom(searchSeed + searchNumber);
-    SearchType type = selectSearchType(random.nextInt(100));
-    long eventNumber = random.nextLong(Math.max(1, eventCount));
+    return parameters
+        .schema()
+        .createSearch(
+            this, type == null ? selectSearchType(random.nextInt(100)) : type, eventCount, random);
+  }
+
+  /** Returns the events per hour of a stream, at the time of an event. */
+  double computeHourlyRate(long eventNumber, int streamIndex) {
+    return 3_600_000 / getIntervalMillis(eventNumber) * streams.getProbability(streamIndex);
+  }
+
+  /** Returns the first event that is at most {@code ageMillis} old when the preload ends. */
+  long findPreloadedEvent(long ageMillis) {
+    return Math.max(0, parameters.preloadCount() - (long) (ageMillis / getIntervalMillis(0)));
+  }
+
+  Search createSearchForEvent(SearchType type, long eventNumber, long eventCount) {
     return new Search(
         type,
         getStreamIndex(eventNumber),
@@ -147,7 +170,11 @@ public final class Workload {
   }
 
   public String formatSearchPath(int streamIndex) {
-    return "/" + streamNames.get(streamIndex) + "/_search";
+    String target =
+        streamIndex == Search.ALL_STREAMS
+            ? parameters.streamPrefix() + "-*"
+            : streamNames.get(streamIndex);
+    return "/" + target + "/_search";
   }
 
   public String formatSearchBody(Search search) {
@@ -219,11 +246,13 @@ public final class Workload {
 
   private long getNominalMillis(long eventNumber) {
     long offset = eventNumber - parameters.preloadCount();
-    double intervalMillis =
-        offset < 0
-            ? (double) parameters.preloadMillis() / parameters.preloadCount()
-            : 1000 / parameters.eventsPerSecond();
-    return parameters.startMillis() + (long) (offset * intervalMillis);
+    return parameters.startMillis() + (long) (offset * getIntervalMillis(eventNumber));
+  }
+
+  private double getIntervalMillis(long eventNumber) {
+    return eventNumber < parameters.preloadCount()
+        ? (double) parameters.preloadMillis() / parameters.preloadCount()
+        : 1000 / parameters.eventsPerSecond();
   }
 
   /** Returns one of an event's four independent random sequences. */

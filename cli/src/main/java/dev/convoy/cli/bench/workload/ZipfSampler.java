@@ -30,6 +30,11 @@ final class ZipfSampler {
     return findRank(fraction, sliceStarts[slice], sliceStarts[slice + 1]);
   }
 
+  double getProbability(int rank) {
+    return (cumulativeWeights[rank] - (rank == 0 ? 0 : cumulativeWeights[rank - 1]))
+        / cumulativeWeights[cumulativeWeights.length - 1];
+  }
+
   private int findRank(double fraction, int minRank, int maxRank) {
     double weight = fraction * cumulativeWeights[cumulativeWeights.length - 1];
     int index = Arrays.binarySearch(cumulativeWeights, minRank, maxRank, weight);
