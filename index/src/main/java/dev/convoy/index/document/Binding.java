@@ -1,5 +1,6 @@
 package dev.convoy.index.document;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
@@ -7,6 +8,7 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says how one JSON value is indexed. It captures the mutable mapping parameters, so a later
@@ -15,10 +17,11 @@ import java.util.List;
  * @param quoted whether the value is the content of a JSON string
  * @param pathBucket separates the statistics of values that have no targets
  */
-record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) {
+public record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) {
   private static final int PATH_BUCKET_COUNT = 509;
   private static final int COERCE_FLAG = 1;
   private static final int REVISED_RULES_FLAG = 2;
+  private static final Interner<Binding> INSTANCES = Interner.newWeakInterner();
 
   static Binding ofField(MappedField field, Role role, boolean quoted, FeatureLevel level) {
     var targets = new ArrayList<Target>();
@@ -31,7 +34,7 @@ record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) 
     return new Binding(Role.VALUE, quoted, Math.floorMod(pathHash, PATH_BUCKET_COUNT), List.of());
   }
 
-  static Binding readFrom(ByteReader input) {
+  public static Binding readFrom(ByteReader input) {
     int roleIndex = input.readByte();
     if (roleIndex >= Role.values().length) {
       throw new CorruptDataException("unknown role " + roleIndex + " of a value");
@@ -43,11 +46,27 @@ record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) 
     for (int count = input.readCount(); count > 0; count--) {
       targets.add(Target.readFrom(input));
     }
-    return new Binding(role, quoted, pathBucket, List.copyOf(targets));
+    return INSTANCES.intern(new Binding(role, quoted, pathBucket, List.copyOf(targets)));
+  }
+
+  /** Returns this binding with {@code field} as its only target, or null if that is no target. */
+  public @Nullable Binding selectTarget(MappedField field) {
+    for (Target target : targets) {
+      if (target.ordinal == field.ordinal()) {
+        return new Binding(role, quoted, pathBucket, List.of(target));
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@link ValueConverter#convertNumber} serves the only target, {@code field}. */
+  public boolean takesNumbers(MappedField field) {
+    return targets.getFirst().coerce
+        && (field.type().isIntegral() || field.type().isFloatingPoint() || role != Role.VALUE);
   }
 
   @SuppressWarnings("EnumOrdinal")
-  void writeTo(ByteWriter output) {
+  public void writeTo(ByteWriter output) {
     output.writeByte(role.ordinal());
     output.writeBoolean(quoted);
     output.writeVarLong(pathBucket);
@@ -61,7 +80,7 @@ record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) 
   }
 
   /** A whole field value, or one coordinate of a point. The order is part of the log format. */
-  enum Role {
+  public enum Role {
     VALUE,
     LATITUDE,
     LONGITUDE,
@@ -74,7 +93,7 @@ record Binding(Role role, boolean quoted, int pathBucket, List<Target> targets) 
    * @param revisedRules false if the value was logged at the initial feature level, which reads
    *     some date patterns differently and gives an empty number no {@code null_value}
    */
-  record Target(int ordinal, int ignoreAbove, boolean coerce, boolean revisedRules) {
+  public record Target(int ordinal, int ignoreAbove, boolean coerce, boolean revisedRules) {
     Target(MappedField field, FeatureLevel level) {
       this(field.ordinal(), field.ignoreAbove(), field.coerce(), level != FeatureLevel.INITIAL);
     }

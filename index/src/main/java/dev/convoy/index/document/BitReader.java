@@ -1,22 +1,38 @@
 package dev.convoy.index.document;
 
 /** Reads what {@link BitWriter} wrote. */
-final class BitReader {
+public final class BitReader {
   private byte[] bytes = new byte[0];
   private long bitOffset;
 
-  void reset(byte[] newBytes, int offset) {
+  public void reset(byte[] newBytes, int offset) {
     bytes = newBytes;
     bitOffset = (long) offset << 3;
   }
 
-  long readBits(int width) {
+  public long readBits(int width) {
     long value = peekBits() & ((1L << width) - 1);
     bitOffset += width;
     return value;
   }
 
-  int readGamma() {
+  /** Advances by {@code bitCount} bits, and returns the position of the first. */
+  public long skipBits(long bitCount) {
+    bitOffset += bitCount;
+    return bitOffset - bitCount;
+  }
+
+  /** Reads up to 64 bits at any position, without advancing. */
+  public long readBitsAt(long position, int width) {
+    if (width > BitWriter.MAX_WIDTH) {
+      return readBitsAt(position, Integer.SIZE)
+          | readBitsAt(position + Integer.SIZE, width - Integer.SIZE) << Integer.SIZE;
+    }
+    return (ByteSearch.readWord(bytes, (int) (position >>> 3)) >>> (position & 7))
+        & ((1L << width) - 1);
+  }
+
+  public int readGamma() {
     long word = peekBits();
     int width = Long.numberOfTrailingZeros(word);
     int mask = (1 << width) - 1;

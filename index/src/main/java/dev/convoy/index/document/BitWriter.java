@@ -5,12 +5,14 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 
 /** A reusable buffer of bit fields, least significant bit first. */
-final class BitWriter {
+public final class BitWriter {
+  static final int MAX_WIDTH = 56;
+
   private byte[] bytes = new byte[128];
   private long bitCount;
 
   /** Writes a {@code value} below {@code 2^width}; {@code width} is at most 56. */
-  void writeBits(long value, int width) {
+  public void writeBits(long value, int width) {
     int offset = (int) (bitCount >>> 3);
     int usedBits = (int) bitCount & 7;
     bytes = ArrayUtil.grow(bytes, offset + Long.BYTES);
@@ -19,8 +21,18 @@ final class BitWriter {
     bitCount += width;
   }
 
+  /** Like {@link #writeBits} for a {@code width} of up to 64. */
+  public void writeWideBits(long value, int width) {
+    if (width > MAX_WIDTH) {
+      writeBits(value & 0xFFFF_FFFFL, Integer.SIZE);
+      writeBits(value >>> Integer.SIZE, width - Integer.SIZE);
+    } else {
+      writeBits(value, width);
+    }
+  }
+
   /** Writes the Elias gamma code of {@code value + 1}: 1 bit for 0, 3 for 1 and 2, and so on. */
-  void writeGamma(int value) {
+  public void writeGamma(int value) {
     int width = 31 - Integer.numberOfLeadingZeros(value + 1);
     long remainder = value + 1L - (1L << width);
     writeBits((remainder << 1 | 1) << width, 2 * width + 1);
@@ -30,12 +42,12 @@ final class BitWriter {
     return bitCount;
   }
 
-  void truncate(long newBitCount) {
+  public void truncate(long newBitCount) {
     bitCount = newBitCount;
   }
 
   /** Appends the bits, padded with zeros to whole bytes. */
-  void copyTo(ByteWriter output) {
+  public void copyTo(ByteWriter output) {
     writeBits(0, 0);
     output.writeBytes(bytes, 0, (int) ((bitCount + 7) >>> 3));
   }

@@ -1,6 +1,5 @@
 package dev.convoy.index.document;
 
-import com.github.benmanes.caffeine.cache.Interner;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import java.util.ArrayList;
@@ -41,7 +40,6 @@ final class Dictionary {
   private static final int GUARANTEED_BYTES = 16 << 10;
 
   private static final int ENTRY_OVERHEAD_BYTES = 24;
-  private static final Interner<Binding> BINDINGS = Interner.newWeakInterner();
 
   private final List<Column> columns = new ArrayList<>();
   private final Column root = addColumn(new Binding(Binding.Role.VALUE, false, -1, List.of()));
@@ -56,7 +54,7 @@ final class Dictionary {
       int start = input.position();
       int tag = input.readByte();
       switch (tag) {
-        case DEFINE_COLUMN -> addColumn(BINDINGS.intern(Binding.readFrom(input)));
+        case DEFINE_COLUMN -> addColumn(Binding.readFrom(input));
         case DEFINE_EDGE ->
             readColumn(input).edges.add(new Edge(readColumn(input), readText(input)), seqNo);
         case DEFINE_TEMPLATE -> readColumn(input).templates.add(readText(input), seqNo);

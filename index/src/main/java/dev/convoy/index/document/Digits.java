@@ -3,21 +3,21 @@ package dev.convoy.index.document;
 import java.util.stream.LongStream;
 
 /** Converts fixed-width runs of ASCII digits. */
-final class Digits {
+public final class Digits {
   /** The most decimal digits that always fit a long. */
-  static final int MAX_DECIMAL_COUNT = 18;
+  public static final int MAX_DECIMAL_COUNT = 18;
 
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(MAX_DECIMAL_COUNT + 1).toArray();
 
   private Digits() {}
 
-  static boolean isDigit(int character) {
+  public static boolean isDigit(int character) {
     return character >= '0' && character <= '9';
   }
 
   /** Returns the offset of the first byte from {@code start} on that is no decimal digit. */
-  static int skipDigits(byte[] text, int start, int end) {
+  public static int skipDigits(byte[] text, int start, int end) {
     int offset = start;
     while (offset < end && isDigit(text[offset])) {
       offset++;
@@ -25,7 +25,7 @@ final class Digits {
     return offset;
   }
 
-  static long getPowerOfTen(int exponent) {
+  public static long getPowerOfTen(int exponent) {
     return POWERS_OF_TEN[exponent];
   }
 
@@ -35,7 +35,7 @@ final class Digits {
   }
 
   /** Returns the value of {@code count} decimal digits, or -1 if a byte is no digit. */
-  static long parseDecimal(byte[] text, int start, int count) {
+  public static long parseDecimal(byte[] text, int start, int count) {
     long value = 0;
     for (int offset = start; offset < start + count; offset++) {
       if (!isDigit(text[offset])) {
@@ -47,7 +47,7 @@ final class Digits {
   }
 
   /** Like {@link #parseDecimal} in base 16, where {@code letterA} is the digit for ten. */
-  static long parseHex(byte[] text, int start, int count, char letterA) {
+  public static long parseHex(byte[] text, int start, int count, char letterA) {
     long value = 0;
     for (int offset = start; offset < start + count; offset++) {
       int digit = ((text[offset] & 0xF) + 9 * (text[offset] >> 6)) & 0xF;
@@ -60,7 +60,7 @@ final class Digits {
   }
 
   /** Writes {@code count} digits, with leading zeros, and returns the offset after them. */
-  static int formatDecimal(long value, int count, byte[] output, int start) {
+  public static int formatDecimal(long value, int count, byte[] output, int start) {
     long rest = value;
     for (int offset = start + count - 1; offset >= start; offset--) {
       long quotient = rest / 10;
@@ -70,7 +70,7 @@ final class Digits {
     return start + count;
   }
 
-  static int formatHex(long value, int count, char letterA, byte[] output, int start) {
+  public static int formatHex(long value, int count, char letterA, byte[] output, int start) {
     for (int index = 0; index < count; index++) {
       int digit = (int) (value >>> (4 * (count - 1 - index))) & 0xF;
       output[start + index] = formatHexDigit(digit, letterA);

@@ -11,6 +11,7 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Walks the documents that {@link DocumentEncoder} wrote. One instance serves one thread. */
 final class DocumentReader {
@@ -33,15 +34,26 @@ final class DocumentReader {
   }
 
   byte[] readSource(Dictionary dictionary, Operation operation) {
+    return readSource(dictionary, operation, null);
+  }
+
+  private byte[] readSource(
+      Dictionary dictionary, Operation operation, SplitSource.@Nullable Builder values) {
     try {
-      return decodeSource(dictionary, operation);
+      return decodeSource(dictionary, operation, values);
     } catch (RuntimeException malformed) {
       throw new MalformedRecordException(
           "failed to decode the source at seqNo " + operation.seqNo(), malformed);
     }
   }
 
-  private byte[] decodeSource(Dictionary dictionary, Operation operation) {
+  SplitSource splitSource(Dictionary dictionary, Operation operation) {
+    var values = new SplitSource.Builder();
+    return values.build(readSource(dictionary, operation, values));
+  }
+
+  private byte[] decodeSource(
+      Dictionary dictionary, Operation operation, SplitSource.@Nullable Builder values) {
     ByteReader literals = openDocument(operation);
     var source = new ByteWriter(Math.max(INITIAL_SOURCE_BYTES, operation.largeSourceLength()));
     Column column = dictionary.getRoot();
@@ -55,6 +67,9 @@ final class DocumentReader {
       byte[] template = column.templates().readChoice(bits, operation.seqNo());
       BytesRef text = readValue(dictionary, column, template, literals) ? value : words.readText();
       source.writeBytes(text.bytes, text.offset, text.length);
+      if (values != null) {
+        values.addValue(column.binding(), source.length() - text.length, source.length());
+      }
     }
   }
 
@@ -94,14 +109,13 @@ final class DocumentReader {
       return false;
     }
     MappedField field = mapping.getField(binding.targets().get(0).ordinal());
-    FieldType type = field.type();
-    if (type.isIntegral() || type.isFloatingPoint() || binding.role() != Binding.Role.VALUE) {
+    if (binding.takesNumbers(field)) {
       double number = Templates.decodeNumber(template, bits);
       if (!Double.isNaN(number)) {
         converter.convertNumber(field, binding.role(), number, visitor);
         return true;
       }
-    } else if (type == FieldType.DATE && field.dateFormat().isIsoFirst()) {
+    } else if (field.type() == FieldType.DATE && field.dateFormat().isIsoFirst()) {
       long millis = Templates.decodeUtcMillis(template, bits, dictionary.getTimeBaseSeconds());
       if (millis != IsoTimestamps.INVALID) {
         visitor.visitLong(field, millis);

@@ -6,8 +6,8 @@ import java.time.Year;
 
 /** Reads and writes {@code uuuu-MM-dd?HH:mm:ss} in byte arrays, where a formatter is too slow. */
 public final class IsoTimestamps {
-  static final int LENGTH = 19;
-  static final int SEPARATOR_OFFSET = 10;
+  public static final int LENGTH = 19;
+  public static final int SEPARATOR_OFFSET = 10;
   public static final long INVALID = Long.MIN_VALUE;
 
   private static final int SECONDS_PER_DAY = 86_400;
@@ -15,7 +15,7 @@ public final class IsoTimestamps {
   private IsoTimestamps() {}
 
   /** Returns the epoch second of the date and time at {@code start}, or {@link #INVALID}. */
-  static long parseSeconds(byte[] text, int start, int end) {
+  public static long parseSeconds(byte[] text, int start, int end) {
     if (end - start < LENGTH
         || text[start + 4] != '-'
         || text[start + 7] != '-'
@@ -67,7 +67,7 @@ public final class IsoTimestamps {
   }
 
   /** The inverse of {@link #parseSeconds}. Returns the offset after the text. */
-  static int formatSeconds(long epochSecond, byte separator, byte[] output, int start) {
+  public static int formatSeconds(long epochSecond, byte separator, byte[] output, int start) {
     LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(epochSecond, SECONDS_PER_DAY));
     int secondOfDay = Math.floorMod(epochSecond, SECONDS_PER_DAY);
     output[Digits.formatDecimal(date.getYear(), 4, output, start)] = '-';

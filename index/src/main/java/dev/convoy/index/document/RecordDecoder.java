@@ -102,6 +102,11 @@ public final class RecordDecoder implements DocumentSource {
   }
 
   @Override
+  public SplitSource splitSource(Operation operation) {
+    return DocumentReader.getForCurrentThread().splitSource(dictionary, operation);
+  }
+
+  @Override
   public void visitValues(Operation operation, FieldVisitor visitor) {
     DocumentReader.getForCurrentThread().visitValues(dictionary, getMapping(), operation, visitor);
   }

@@ -193,6 +193,11 @@ public final class RecordEncoder implements DocumentSource {
     return DocumentReader.getForCurrentThread().readSource(findDictionary(operation), operation);
   }
 
+  @Override
+  public SplitSource splitSource(Operation operation) {
+    return DocumentReader.getForCurrentThread().splitSource(findDictionary(operation), operation);
+  }
+
   private Dictionary findDictionary(Operation operation) {
     var earlier = earlierDictionaries.ceilingEntry(operation.seqNo());
     return earlier == null ? dictionary : earlier.getValue();

@@ -7,9 +7,9 @@ import org.apache.lucene.util.BytesRefBuilder;
  * Derives the template of a value. These heuristics affect the compression ratio only: they are not
  * part of the log format.
  */
-final class TemplateBuilder {
+public final class TemplateBuilder {
   private static final int MIN_HEX_DIGITS = 4;
-  private static final int UUID_LENGTH = 36;
+  public static final int UUID_LENGTH = 36;
 
   private final BytesRefBuilder template = new BytesRefBuilder();
   private long timestampSeconds;
@@ -50,21 +50,38 @@ final class TemplateBuilder {
     return timestampSeconds;
   }
 
-  /** Appends one run of letters and digits and returns the offset after it. */
-  private int appendWord(byte[] text, int start, int limit, boolean inUuid, boolean varyingWidth) {
+  /** Returns the offset after the run of letters and digits at {@code start}. */
+  public static int skipWord(byte[] text, int start, int limit) {
     int end = start;
-    boolean hasLetterAfterDigit = false;
     while (end < limit && isAlphanumeric(text[end])) {
-      hasLetterAfterDigit |= end > start && text[end] > '9' && Digits.isDigit(text[end - 1]);
       end++;
     }
+    return end;
+  }
+
+  /** Returns the digit for ten if the word is best stored as hex digits, and otherwise 0. */
+  public static char findHexLetterA(byte[] text, int start, int end, boolean inUuid) {
+    boolean hasLetterAfterDigit = false;
+    for (int offset = start + 1; offset < end && !hasLetterAfterDigit; offset++) {
+      hasLetterAfterDigit = text[offset] > '9' && Digits.isDigit(text[offset - 1]);
+    }
     // A prefix with a number, such as C00042, is valid hex too, but smaller as a decimal.
-    if (inUuid || (hasLetterAfterDigit && end - start >= MIN_HEX_DIGITS)) {
-      boolean isLower = isHex(text, start, end, 'a');
-      if (isLower || isHex(text, start, end, 'A')) {
-        appendRun(isLower ? Templates.LOWER_HEX : Templates.UPPER_HEX, end - start);
-        return end;
-      }
+    if (!inUuid && !(hasLetterAfterDigit && end - start >= MIN_HEX_DIGITS)) {
+      return 0;
+    }
+    if (isHex(text, start, end, 'a')) {
+      return 'a';
+    }
+    return isHex(text, start, end, 'A') ? 'A' : 0;
+  }
+
+  /** Appends one run of letters and digits and returns the offset after it. */
+  private int appendWord(byte[] text, int start, int limit, boolean inUuid, boolean varyingWidth) {
+    int end = skipWord(text, start, limit);
+    char letterA = findHexLetterA(text, start, end, inUuid);
+    if (letterA != 0) {
+      appendRun(letterA == 'a' ? Templates.LOWER_HEX : Templates.UPPER_HEX, end - start);
+      return end;
     }
     int offset = start;
     while (offset < end) {
@@ -101,7 +118,7 @@ final class TemplateBuilder {
     return separatorCount == 3;
   }
 
-  private static boolean hasUuidHyphens(byte[] text, int start, int end) {
+  public static boolean hasUuidHyphens(byte[] text, int start, int end) {
     return end - start >= UUID_LENGTH
         && text[start + 8] == '-'
         && text[start + 13] == '-'

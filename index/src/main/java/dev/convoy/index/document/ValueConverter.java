@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Converts the JSON text of values to what their fields index. The primary validates with the same
  * code that every copy indexes with, so an accepted document cannot fail later. Not thread-safe.
  */
-final class ValueConverter {
+public final class ValueConverter {
   /** Per-thread buffers beyond this size are released after use. */
   static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
@@ -38,7 +38,7 @@ final class ValueConverter {
    * Only a {@code validating} converter throws on a malformed value. In a logged document such a
    * value was accepted under {@code ignore_malformed}, and is skipped.
    */
-  ValueConverter(boolean validating) {
+  public ValueConverter(boolean validating) {
     this.validating = validating;
   }
 
@@ -48,7 +48,7 @@ final class ValueConverter {
             .formatted(field.name(), field.type().getJsonName(), cause));
   }
 
-  void startDocument() {
+  public void startDocument() {
     startDocument(false);
   }
 
@@ -60,7 +60,7 @@ final class ValueConverter {
   }
 
   /** Passes a syntactically valid value, without its quotes, to each target of the binding. */
-  void convertValue(
+  public void convertValue(
       Mapping mapping, Binding binding, byte[] text, int start, int end, FieldVisitor visitor) {
     List<Target> targets = binding.targets();
     BytesRef unescaped =
@@ -85,7 +85,7 @@ final class ValueConverter {
   }
 
   /** Like {@link #convertValue} for a logged number of a number field or a coordinate. */
-  void convertNumber(MappedField field, Role role, double number, FieldVisitor visitor) {
+  public void convertNumber(MappedField field, Role role, double number, FieldVisitor visitor) {
     FieldType type = field.type();
     if (role != Role.VALUE) {
       convertCoordinate(field, role, number, visitor);

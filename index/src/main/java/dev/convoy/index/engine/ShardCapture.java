@@ -5,6 +5,7 @@ import dev.convoy.index.document.DocumentSource;
 import dev.convoy.index.document.FieldVisitor;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.document.SplitSource;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.tail.TailIndexer;
@@ -102,6 +103,11 @@ record ShardCapture(
   @Override
   public byte[] readSource(Operation operation) {
     return getDecoder(operation.seqNo()).readSource(operation);
+  }
+
+  @Override
+  public SplitSource splitSource(Operation operation) {
+    return getDecoder(operation.seqNo()).splitSource(operation);
   }
 
   @Override

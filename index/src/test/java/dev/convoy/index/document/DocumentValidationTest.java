@@ -19,12 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DocumentValidationTest {
+public class DocumentValidationTest {
   private static final String PARSING_ERROR = "mapper_parsing_exception";
 
   private InMemoryShard shard;
 
-  static String readResource(String name) throws IOException {
+  public static String readResource(String name) throws IOException {
     try (var input = DocumentValidationTest.class.getResourceAsStream("/document/" + name)) {
       return new String(input.readAllBytes(), UTF_8);
     }

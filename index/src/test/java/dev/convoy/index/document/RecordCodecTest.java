@@ -24,8 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JsonToken;
 
-class RecordCodecTest {
-  private static final String KEYWORD_MAPPING =
+public class RecordCodecTest {
+  public static final String KEYWORD_MAPPING =
       toJson("{'dynamic_templates':[{'all':{'match':'k*','mapping':{'type':'keyword'}}}]}");
   private static final List<String> FRAGMENTS =
       List.of(
@@ -200,7 +200,7 @@ class RecordCodecTest {
     return values;
   }
 
-  private static String generateObject(Random random, int depth) {
+  public static String generateObject(Random random, int depth) {
     var object = new StringJoiner(random.nextInt(9) == 0 ? " ,\n" : ",", "{", "}");
     for (int index = 0; index < 8; index++) {
       if (random.nextBoolean()) {

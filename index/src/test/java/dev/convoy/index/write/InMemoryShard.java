@@ -10,6 +10,7 @@ import dev.convoy.index.ShardWriter.Prepared;
 import dev.convoy.index.document.FieldVisitor;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.document.SplitSource;
 import dev.convoy.index.document.WordSequence;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
@@ -136,6 +137,20 @@ public final class InMemoryShard implements DocumentLookup {
     var values = new ArrayList<String>();
     decoder.visitValues(operations.get((int) seqNo), new FormattingVisitor(values));
     return values;
+  }
+
+  public SplitSource splitSource(long seqNo) {
+    return decoder.splitSource(operations.get((int) seqNo));
+  }
+
+  /** Returns the mapping with the field ordinals of the log. */
+  public Mapping getLoggedMapping() {
+    return decoder.getMapping();
+  }
+
+  /** Returns a visitor that adds to {@code values} what {@link #readValues} lists. */
+  public static FieldVisitor createFormattingVisitor(List<String> values) {
+    return new FormattingVisitor(values);
   }
 
   /** Returns the words of the text values that are stored as words. */

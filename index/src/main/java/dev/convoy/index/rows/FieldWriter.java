@@ -1,0 +1,89 @@
+package dev.convoy.index.rows;
+
+import dev.convoy.index.document.Binding;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** Selects a template for each value of one field, and adds the value to that template's column. */
+final class FieldWriter {
+  private static final int PREFERRED_TEMPLATE_COUNT = 2;
+  private static final int MAX_PREFERRED_TEMPLATE_BYTES = 32;
+
+  /** Keeps one field of many distinct words from using the whole dictionary. */
+  private static final int MAX_TEMPLATE_COUNT = 1024;
+
+  private record Template(byte[] bytes, ColumnBuffer column, int index) {}
+
+  private final @Nullable Binding binding;
+  private final List<ColumnBuffer> allColumns;
+  private final DictionaryBudget budget;
+  private final Map<Integer, ColumnBuffer> columnsByVariableCount = new HashMap<>();
+  private final Map<BytesRef, Template> templates = new HashMap<>();
+  private final BytesRefBuilder builtTemplate = new BytesRefBuilder();
+  private final long[] variables = new long[ValueTemplates.MAX_VARIABLE_COUNT];
+  private @Nullable Template lastTemplate;
+
+  /** New columns are appended to {@code allColumns}. */
+  FieldWriter(@Nullable Binding binding, List<ColumnBuffer> allColumns, DictionaryBudget budget) {
+    this.binding = binding;
+    this.allColumns = allColumns;
+    this.budget = budget;
+  }
+
+  /** Returns the column that took the value, or null if it has no template. */
+  @Nullable ColumnBuffer addWithTemplate(byte[] text, int start, int end) {
+    // Trying the last template first also keeps a field on its padded or hex spelling.
+    Template template = lastTemplate;
+    if (template == null
+        || !ValueTemplates.parseValue(template.bytes, text, start, end, variables)) {
+      template = findOrAddTemplate(text, start, end);
+      if (template == null
+          || !ValueTemplates.parseValue(template.bytes, text, start, end, variables)) {
+        return null;
+      }
+      lastTemplate = template;
+    }
+    template.column.addValue(template.index, variables);
+    return template.column;
+  }
+
+  ColumnBuffer addLiteral(byte[] text, int start, int end) {
+    ColumnBuffer column = getColumn(RowDictionary.LITERAL);
+    column.addLiteral(text, start, end);
+    return column;
+  }
+
+  private @Nullable Template findOrAddTemplate(byte[] text, int start, int end) {
+    int variableCount = ValueTemplates.buildTemplate(text, start, end, builtTemplate);
+    if (variableCount < 0) {
+      return null;
+    }
+    BytesRef key = builtTemplate.get();
+    Template template = templates.get(key);
+    boolean isPreferred =
+        templates.size() < PREFERRED_TEMPLATE_COUNT && key.length <= MAX_PREFERRED_TEMPLATE_BYTES;
+    if (template == null
+        && templates.size() < MAX_TEMPLATE_COUNT
+        && budget.admitEntry(key, isPreferred)) {
+      byte[] bytes = Arrays.copyOf(key.bytes, key.length);
+      ColumnBuffer column = getColumn(variableCount);
+      template = new Template(bytes, column, column.addTemplate(bytes));
+      templates.put(new BytesRef(bytes), template);
+    }
+    return template;
+  }
+
+  private ColumnBuffer getColumn(int variableCount) {
+    return columnsByVariableCount.computeIfAbsent(
+        variableCount,
+        _ -> {
+          allColumns.add(new ColumnBuffer(allColumns.size(), binding, variableCount));
+          return allColumns.getLast();
+        });
+  }
+}

@@ -1,0 +1,89 @@
+package dev.convoy.index.rows;
+
+import dev.convoy.index.document.CompressedBlock;
+import dev.convoy.model.ByteWriter;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
+
+/** Numbers the edges and shapes of rows. Those that the dictionary refuses stay in their block. */
+final class ShapeWriter {
+  private static final int PREFERRED_EDGE_COUNT = 128;
+  private static final int PREFERRED_SHAPE_COUNT = 4;
+
+  private final EntryTable edges = new EntryTable(PREFERRED_EDGE_COUNT);
+  private final EntryTable shapes = new EntryTable(PREFERRED_SHAPE_COUNT);
+
+  /** The shapes of the current block that the dictionary lacks, and then the current shape. */
+  private ByteWriter pending = new ByteWriter(256);
+
+  private int shapeStart;
+  private int localShapeCount;
+
+  void addEdge(int column, byte[] text, int start, int end) {
+    int edgeStart = pending.length();
+    pending.writeVarLong(0);
+    pending.writeVarLong(column + 1L);
+    pending.writeVarLong(end - start);
+    pending.writeBytes(text, start, end - start);
+    int index = edges.findOrAdd(pending, edgeStart + 1);
+    if (index >= 0) {
+      pending.truncate(edgeStart);
+      pending.writeVarLong(index + 1L);
+    }
+  }
+
+  /** Returns the shape's index in the dictionary, or the complement of its index in the block. */
+  int finishShape() {
+    int index = shapes.findOrAdd(pending, shapeStart);
+    if (index >= 0) {
+      pending.truncate(shapeStart);
+      return index;
+    }
+    shapeStart = pending.length();
+    return ~localShapeCount++;
+  }
+
+  int getLocalShapeBytes() {
+    return shapeStart;
+  }
+
+  void finishBlock(ByteWriter output) {
+    CompressedBlock.writeTo(output, pending.array(), pending.length());
+    pending = new ByteWriter(256);
+    shapeStart = 0;
+    localShapeCount = 0;
+  }
+
+  void writeDictionary(ByteWriter output) {
+    edges.writeTo(output);
+    shapes.writeTo(output);
+  }
+
+  private static final class EntryTable {
+    private final BytesRefHash entries = new BytesRefHash();
+    private final DictionaryBudget budget = new DictionaryBudget();
+    private final int preferredCount;
+
+    EntryTable(int preferredCount) {
+      this.preferredCount = preferredCount;
+    }
+
+    /** Returns the index of the entry at the end of {@code buffer}, or -1 if it is refused. */
+    int findOrAdd(ByteWriter buffer, int start) {
+      var entry = new BytesRef(buffer.array(), start, buffer.length() - start);
+      int index = entries.find(entry);
+      return index < 0 && budget.admitEntry(entry, entries.size() < preferredCount)
+          ? entries.add(entry)
+          : index;
+    }
+
+    void writeTo(ByteWriter output) {
+      output.writeVarLong(entries.size());
+      var entry = new BytesRef();
+      for (int index = 0; index < entries.size(); index++) {
+        entries.get(index, entry);
+        output.writeBytes(entry.bytes, entry.offset, entry.length);
+      }
+    }
+  }
+}
