@@ -22,6 +22,7 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.IdPage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -310,6 +311,31 @@ final class ShardView {
             });
       }
       return ids;
+    }
+
+    @SuppressWarnings({"EffectivelyPrivate", "UnusedMethod"})
+    public IdPage listIds(long fromSeqNo, int maxBytes) {
+      if (fromSeqNo >= end) {
+        return new IdPage(new TreeMap<>(), fromSeqNo);
+      }
+      History history = getHistory(fromSeqNo);
+      int start = history.getOffset(fromSeqNo);
+      long pageEnd = fromSeqNo + 1;
+      while (pageEnd < Math.min(end, history.end())
+          && history.getOffset(pageEnd + 1) - start <= maxBytes) {
+        pageEnd++;
+      }
+      byte[] bytes = history.bytes().copyRange(start, history.getOffset(pageEnd));
+      var ids = new TreeMap<Long, String>();
+      var operation = new Operation();
+      for (long seqNo = fromSeqNo; seqNo < pageEnd; seqNo++) {
+        operation.readAt(bytes, history.getOffset(seqNo) - start, seqNo);
+        if (operation.hasDocumentId() && !deletions.contains(seqNo)) {
+          String id = operation.id();
+          ids.put(seqNo, id != null ? id : createGeneratedId(history, seqNo).toString());
+        }
+      }
+      return new IdPage(ids, pageEnd);
     }
 
     @Override
