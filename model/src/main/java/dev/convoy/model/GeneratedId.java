@@ -25,6 +25,11 @@ public record GeneratedId(ShardId shardId, long epoch, long term, long seqNo) {
     return id != null && id.shardId.indexUuid() == indexUuid ? id : null;
   }
 
+  /** Returns the id that {@code text} spells, or null if it is no generated id. */
+  public static @Nullable GeneratedId parseOfAnyIndex(String text) {
+    return parseWithPrefix(text, 0, 0);
+  }
+
   /**
    * Returns the id that {@code text} spells, or null unless its index UUID has the low {@code
    * bitCount} bits of {@code indexUuid}. The comparison is exact only for a multiple of 24 bits.

@@ -98,6 +98,29 @@ public final class SearchExecution {
     }
   }
 
+  /**
+   * Counts a shard without opening it, unless it may have a hit or its matches must be read.
+   *
+   * @param maxTimestamp {@link Long#MAX_VALUE} unless each document has a timestamp
+   * @param shardMatchCount negative if it is unknown
+   */
+  public boolean trySkipShard(IndexInfo index, long maxTimestamp, int shardMatchCount) {
+    if (!request.aggregations().isEmpty()
+        || (shardMatchCount < 0 && matchCount <= request.countLimit())) {
+      return false;
+    }
+    SearchPlan plan =
+        plans.computeIfAbsent(Mapping.parse(index.getMappingJson()), this::compilePlan);
+    boolean hasNoHits =
+        request.hits().size() == 0
+            || (!request.hits().needsScores() && maxTimestamp < plan.hits().getMinTimestamp(queue));
+    if (!hasNoHits || plan.rejection() != null) {
+      return false;
+    }
+    matchCount += Math.max(0, shardMatchCount);
+    return true;
+  }
+
   /** Returns the size of the aggregation results of the shards so far. */
   public long getAggregationBytes() {
     return aggregationBytes;

@@ -1,6 +1,7 @@
 package dev.convoy.server.copy;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.write.ShardWrite;
@@ -25,6 +26,11 @@ public interface ShardService {
 
   /** Returns whether a write of the node's log has waited so long that it counts as failing. */
   boolean isLogStalled();
+
+  /** Returns null if this node has none. */
+  default @Nullable TermDirectory getTermDirectory() {
+    return null;
+  }
 
   /** One copy on this node. */
   interface LocalCopy {

@@ -42,6 +42,9 @@ public final class HeapBudgets {
   /** The columns that running flushes and merges hold. */
   public final long segmentWriterBytes;
 
+  /** The term directory's sort buffer. */
+  public final long termBufferBytes;
+
   /** The readers of mapped segments. */
   public final long loadedSegmentBytes;
 
@@ -105,7 +108,8 @@ public final class HeapBudgets {
             "dictionaries", Math.max(tailFlushBytes / 2, Math.min(64 << 20, 16 * percent)));
     recordQueueBytes = Math.min(128 << 20, 4 * percent);
     segmentWriterBytes = Math.min(1200 << 20, 10 * percent);
-    loadedSegmentBytes = 4 * percent;
+    termBufferBytes = Math.min(128 << 20, percent / 2);
+    loadedSegmentBytes = 4 * percent - termBufferBytes;
     searchCacheBytes = percent;
     storeTransferBytes = Math.min(192 << 20, 6 * percent);
     maxDocumentBytes = heapBytes / 256;
@@ -146,6 +150,7 @@ public final class HeapBudgets {
         + stateHistoryBytes
         + recordQueueBytes
         + segmentWriterBytes
+        + termBufferBytes
         + loadedSegmentBytes
         + searchCacheBytes
         + storeTransferBytes

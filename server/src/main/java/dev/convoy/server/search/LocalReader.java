@@ -163,7 +163,10 @@ record LocalReader(
     ShardRead<R> read = request.read();
     try (var batches =
         new ShardBatches(
-            read.orderTargets(request.targets()), openers, executor.getMaxBatchBytes())) {
+            read.orderTargets(request.targets()),
+            openers,
+            executor.getMaxBatchBytes(),
+            DeferredShards.create(request, shards.getTermDirectory(), budget))) {
       return batches.createOutcome(
           batches.openNextBatch() ? List.of(read.execute(batches, budget)) : List.of());
     } catch (ShardReadException failure) {
@@ -218,11 +221,11 @@ record LocalReader(
       ShardTarget target,
       NodeRequest<?> request,
       SearchBudget budget,
-      List<OpenShard> opened) {
+      ShardBatches opened) {
     ReadRequirements requirements = request.requirements();
     ShardId shardId = target.shardId();
     if (requirements.pin() != null) {
-      opened.add(pins.acquireShard(requirements.pin(), shardId));
+      opened.addShard(pins.acquireShard(requirements.pin(), shardId));
       return null;
     }
     IndexInfo index = IndexLookup.findIndex(admission.state(), shardId.indexUuid());
@@ -243,6 +246,9 @@ record LocalReader(
     if (violation != null) {
       return createViolationFailure(target, violation, promise, freshness);
     }
+    if (opened.tryDeferShard(target, index, freshness)) {
+      return null;
+    }
     budget.checkDeadline();
     if (!ShardReadException.attributeFailure(shardId, copy.getIndex()::isSnapshotCheap)) {
       budget.abortTrial();
@@ -259,7 +265,7 @@ record LocalReader(
       shared.release();
       return createViolationFailure(target, Violation.BEFORE_CHECKPOINT, promise, freshness);
     }
-    opened.add(new OpenShard(index, shared, freshness));
+    opened.addShard(new OpenShard(index, shared, freshness));
     return null;
   }
 

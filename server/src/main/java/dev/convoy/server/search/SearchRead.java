@@ -40,17 +40,24 @@ record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
     try (SearchBudget checkedBudget = budget.createChild(new RetiredTailCheck(shards, budget))) {
       var execution = new SearchExecution(request, checkedBudget);
       int searchedCount = 0;
-      while (true) {
-        for (OpenShard shard : shards.getBatch()) {
+      for (int position = 0; ; ) {
+        while (position < shards.getBatch().size()) {
+          OpenShard shard = shards.getBatch().get(position++);
           execution.searchShard(shard.index(), shard.getSnapshot());
           budget.checkProjection(
               execution.getAggregationBytes(), ++searchedCount, shards.getTargetCount());
         }
+        shards.resumeDeferredShards(execution, request.hits().getWindowSize());
         if (shards.isLastBatch()) {
           break;
         }
-        execution.releaseSnapshots();
-        shards.openNextBatch();
+        if (shards.isBatchFull()) {
+          execution.releaseSnapshots();
+          shards.openNextBatch();
+          position = 0;
+        } else {
+          shards.extendBatch();
+        }
       }
       PartialResult result = execution.finish();
       budget.adoptMemory(checkedBudget);

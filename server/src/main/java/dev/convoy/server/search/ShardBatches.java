@@ -1,5 +1,7 @@
 package dev.convoy.server.search;
 
+import dev.convoy.index.search.SearchExecution;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.read.Freshness;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -12,21 +14,28 @@ import org.jspecify.annotations.Nullable;
  * with its number of shards. Most reads have one batch. Not thread-safe.
  */
 final class ShardBatches implements AutoCloseable {
-  private final Iterator<ShardTarget> targets;
+  private Iterator<ShardTarget> targets;
+  private final @Nullable DeferredShards deferredShards;
+
+  /** The first shard is opened, which validates the request, and so is one that was deferred. */
+  private boolean mayDefer;
+
+  private boolean opensDeferredShards;
   private final Supplier<Opener> openers;
   private final int targetCount;
   private final long maxBatchBytes;
   private final List<OpenShard> batch = new ArrayList<>();
   private final List<ShardFailure> failures = new ArrayList<>();
+  private long batchBytes;
   private Freshness freshness = Freshness.CURRENT;
 
   @FunctionalInterface
   interface Opener {
     /**
-     * Adds the shard to {@code batch} unless it counts as empty, or returns why its copy may not
-     * answer.
+     * Passes the shard to {@link #tryDeferShard} or {@link #addShard} unless it counts as empty, or
+     * returns why its copy may not answer.
      */
-    @Nullable ShardFailure openShard(ShardTarget target, List<OpenShard> batch);
+    @Nullable ShardFailure openShard(ShardTarget target, ShardBatches batches);
   }
 
   /**
@@ -35,7 +44,12 @@ final class ShardBatches implements AutoCloseable {
    * @param openers called once per batch, so that a late batch sees the current cluster state
    * @param maxBatchBytes a batch ends with the shard whose segments reach this total
    */
-  ShardBatches(List<ShardTarget> targets, Supplier<Opener> openers, long maxBatchBytes) {
+  ShardBatches(
+      List<ShardTarget> targets,
+      Supplier<Opener> openers,
+      long maxBatchBytes,
+      @Nullable DeferredShards deferredShards) {
+    this.deferredShards = deferredShards;
     this.targets = targets.iterator();
     this.targetCount = targets.size();
     this.openers = openers;
@@ -55,17 +69,35 @@ final class ShardBatches implements AutoCloseable {
     return !targets.hasNext();
   }
 
-  /** Releases the open shards, and returns whether it opened others. */
-  boolean openNextBatch() {
-    close();
-    if (isLastBatch()) {
+  void addShard(OpenShard shard) {
+    batch.add(shard);
+    mayDefer = !opensDeferredShards;
+  }
+
+  /** Returns false if a shard whose copy may answer must be opened now. */
+  boolean tryDeferShard(ShardTarget target, IndexInfo index, Freshness shardFreshness) {
+    if (!mayDefer || deferredShards == null || !deferredShards.tryDeferShard(target, index)) {
       return false;
     }
+    freshness = freshness.combine(shardFreshness);
+    return true;
+  }
+
+  /** Continues after the last batch with the deferred shards that {@code execution} needs next. */
+  void resumeDeferredShards(SearchExecution execution, int windowSize) {
+    if (isLastBatch() && deferredShards != null) {
+      opensDeferredShards = true;
+      mayDefer = false;
+      targets = deferredShards.pollTargets(execution, windowSize).iterator();
+    }
+  }
+
+  /** Opens further shards beside the open ones, up to the size of a batch. */
+  void extendBatch() {
     Opener opener = openers.get();
-    long batchBytes = 0;
-    while (targets.hasNext() && batchBytes < maxBatchBytes) {
+    while (targets.hasNext() && !isBatchFull()) {
       int openCount = batch.size();
-      ShardFailure failure = opener.openShard(targets.next(), batch);
+      ShardFailure failure = opener.openShard(targets.next(), this);
       if (failure != null) {
         failures.add(failure);
       } else if (batch.size() > openCount) {
@@ -73,6 +105,19 @@ final class ShardBatches implements AutoCloseable {
         batchBytes += batch.getLast().getSnapshot().getSegmentHeapBytes();
       }
     }
+  }
+
+  boolean isBatchFull() {
+    return batchBytes >= maxBatchBytes;
+  }
+
+  /** Releases the open shards, and returns whether it opened others. */
+  boolean openNextBatch() {
+    close();
+    if (isLastBatch()) {
+      return false;
+    }
+    extendBatch();
     return !batch.isEmpty();
   }
 
@@ -88,5 +133,6 @@ final class ShardBatches implements AutoCloseable {
   public void close() {
     batch.forEach(shard -> shard.shared().release());
     batch.clear();
+    batchBytes = 0;
   }
 }

@@ -26,11 +26,19 @@ final class CopyRegistry {
 
   /** Does nothing if the shard was removed and placed here again while {@code copy} was built. */
   void publish(HostedCopy copy) {
-    copies.merge(
-        copy.getShardId(), copy, (current, _) -> current.copyId > copy.copyId ? current : copy);
+    copies.compute(
+        copy.getShardId(),
+        (_, current) -> {
+          if (current != null && current.copyId > copy.copyId) {
+            return current;
+          }
+          copy.termCoverage.register();
+          return copy;
+        });
   }
 
   void remove(HostedCopy copy) {
     copies.remove(copy.getShardId(), copy);
+    copy.termCoverage.unregister();
   }
 }

@@ -80,6 +80,10 @@ final class DataDirectory implements Closeable {
     return root.resolve("scratch");
   }
 
+  Path getTermsDirectory() {
+    return root.resolve("terms");
+  }
+
   Path getLogDirectory() {
     return root.resolve(LOG_NAME);
   }

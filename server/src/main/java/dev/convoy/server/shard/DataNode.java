@@ -2,6 +2,7 @@ package dev.convoy.server.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.FollowScope;
 import dev.convoy.model.ShardId;
@@ -54,6 +55,7 @@ public final class DataNode implements ShardService, Closeable {
   private final ScheduledExecutorService diskThread;
 
   private final SegmentScrubber scrubber;
+  private final TermIndexer termIndexer;
 
   /** Null once the boot is complete, because it holds the replayed log. */
   private volatile @Nullable DiskRecovery recovery;
@@ -98,6 +100,8 @@ public final class DataNode implements ShardService, Closeable {
                     .formatted(LOG_STALL_TIMEOUT.toSeconds())
                 : null);
     this.scrubber = new SegmentScrubber(context.copies, executors.createScheduler("segment-scrub"));
+    this.termIndexer =
+        new TermIndexer(context.terms, registry, executors.createScheduler("term-directory"));
   }
 
   /** Replays the log and returns. Copies appear once the controller has registered this boot. */
@@ -185,6 +189,11 @@ public final class DataNode implements ShardService, Closeable {
   }
 
   @Override
+  public TermDirectory getTermDirectory() {
+    return context.terms;
+  }
+
+  @Override
   public boolean isLogStalled() {
     WriteAheadLog startedLog = log;
     // The wait for disk space is reported as a full disk.
@@ -216,6 +225,7 @@ public final class DataNode implements ShardService, Closeable {
       throw new IOException("interrupted while stopping replication", interrupted);
     }
     scrubber.close();
+    termIndexer.close();
     diskThread.close();
     try {
       IOUtils.close(log);

@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.directory.CopyCoverage;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
@@ -39,6 +40,7 @@ final class HostedCopy implements ShardService.LocalCopy {
   final CopyStatus status = new CopyStatus();
   final CopyFailureReporter failures;
   final RecordApplier applier;
+  final CopyCoverage.Copy termCoverage;
   final CopyMaintenance maintenance;
 
   /** Serializes validation. Not the applier's lock, which may be held to index a whole tail. */
@@ -67,7 +69,9 @@ final class HostedCopy implements ShardService.LocalCopy {
     this.initialEnd = index.getAppliedEnd();
     this.failures = new CopyFailureReporter(context, shardId, copyId);
     this.maintenance = new CopyMaintenance(context, this);
-    this.applier = new RecordApplier(context, index, this::shouldIndexOnApply, failures);
+    this.termCoverage = context.terms.getCoverage().createCopy(shardId, copyId, index);
+    this.applier =
+        new RecordApplier(context, index, termCoverage, this::shouldIndexOnApply, failures);
   }
 
   @Nullable PrimaryWrites getWrites() {

@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.directory.CopyCoverage;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RecordBatch;
 import java.time.Duration;
@@ -26,6 +27,7 @@ final class RecordApplier {
 
   private final ShardContext context;
   private final ShardIndex index;
+  private final CopyCoverage.Copy termCoverage;
   private final Predicate<RecordBatch> shouldIndex;
   private final CopyFailureReporter failures;
   private final Queue<RecordBatch> batches = new ConcurrentLinkedQueue<>();
@@ -43,10 +45,12 @@ final class RecordApplier {
   RecordApplier(
       ShardContext context,
       ShardIndex index,
+      CopyCoverage.Copy termCoverage,
       Predicate<RecordBatch> shouldIndex,
       CopyFailureReporter failures) {
     this.context = context;
     this.index = index;
+    this.termCoverage = termCoverage;
     this.shouldIndex = shouldIndex;
     this.failures = failures;
   }
@@ -123,6 +127,7 @@ final class RecordApplier {
     }
     try {
       long bytesBefore = index.getUnflushedBytes();
+      termCoverage.announceEnd(batch.end());
       if (shouldIndex.test(batch)) {
         index.applyAndIndex(batch);
       } else {

@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.ShardId;
@@ -31,6 +32,7 @@ final class ShardContext {
   final ExecutorService mergers;
   final MemoryAccounting memory;
   final ProtocolAccess protocol;
+  final TermDirectory terms;
   final CopyRegistry copies = new CopyRegistry();
   final ActivationWaiters activationWaiters = new ActivationWaiters(Duration.ofMillis(100));
 
@@ -50,7 +52,8 @@ final class ShardContext {
       @Nullable CommitStore commitStore,
       ProtocolLoop loop,
       HeapBudgets budgets,
-      NodeExecutors executors) {
+      NodeExecutors executors)
+      throws IOException {
     this.nodeName = nodeName;
     this.directory = directory;
     this.transport = transport;
@@ -60,6 +63,11 @@ final class ShardContext {
     this.budgets = budgets;
 
     engineResources = budgets.createEngineResources();
+    terms =
+        new TermDirectory(
+            directory.getTermsDirectory(),
+            budgets.termBufferBytes,
+            shardId -> metadata.getState().indices().get(shardId.indexUuid()));
     workers = executors.shardWorkers;
     flushers = executors.flushers;
     mergers = executors.mergers;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
@@ -62,6 +63,7 @@ final class ReadCluster implements AutoCloseable {
           "{'properties':{'@timestamp':{'type':'date'},'value':{'type':'long'},'tag':{'type':'keyword'},'note':{'type':'text'}}}");
 
   final ScriptedMetadata metadata = new ScriptedMetadata();
+  final Map<String, TermDirectory> termDirectories = new ConcurrentHashMap<>();
   Predicate<String> permittedNames = _ -> true;
   RequestContext requestContext = RequestContext.DETACHED;
   volatile Runnable stateProcessing = () -> {};
@@ -254,6 +256,7 @@ final class ReadCluster implements AutoCloseable {
                     Copy copy = copies.get(name + arguments[0]);
                     yield copy == null ? null : createStub(LocalCopy.class, copy::answerCall);
                   }
+                  case "getTermDirectory" -> termDirectories.get(name);
                   case "waitUntilStateIsProcessed" ->
                       CompletableFuture.runAsync(stateProcessing, Runnable::run);
                   default -> throw new UnsupportedOperationException(method);

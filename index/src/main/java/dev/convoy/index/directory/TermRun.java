@@ -1,0 +1,181 @@
+package dev.convoy.index.directory;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ShardId;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.zip.CRC32C;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * An immutable file of entries in key order, in which a lookup reads one page. Thread-safe. See
+ * docs/term-directory.md for the format.
+ */
+final class TermRun implements Closeable {
+  static final int FORMAT_VERSION = 1;
+  static final int CHECKSUM_BYTES = Long.BYTES;
+  private static final int FOOTER_BYTES = Long.BYTES + CHECKSUM_BYTES;
+
+  final Path path;
+  final long sizeBytes;
+
+  /** In ascending order of their keys. A posting names its shard by an index of this list. */
+  final List<ShardSummary> summaries;
+
+  private final Map<String, List<List<ShardId>>> shardsByUncoveredField = new HashMap<>();
+  private final FileChannel channel;
+  private final long[] firstPrefixes;
+
+  /** Has one more element, the end of the last page. */
+  private final long[] pageOffsets;
+
+  private volatile boolean isDamaged;
+
+  /** Throws a {@link CorruptDataException} for a damaged trailer or another format version. */
+  TermRun(Path path) throws IOException {
+    this.path = path;
+    channel = FileChannel.open(path);
+    try {
+      sizeBytes = channel.size();
+      long trailerEnd = sizeBytes - FOOTER_BYTES;
+      ByteReader trailer = readBlock(readBlock(trailerEnd, sizeBytes).readLong(), trailerEnd);
+      if (trailer.readVarInt() != FORMAT_VERSION) {
+        throw new CorruptDataException(path + " does not have format version " + FORMAT_VERSION);
+      }
+      summaries = ShardSummary.readAll(trailer);
+      firstPrefixes = new long[trailer.readCount()];
+      pageOffsets = new long[firstPrefixes.length + 1];
+      for (int page = 0; page < firstPrefixes.length; page++) {
+        firstPrefixes[page] = trailer.readVarLong();
+        pageOffsets[page + 1] = pageOffsets[page] + trailer.readVarLong();
+      }
+    } catch (IOException | RuntimeException failure) {
+      IOUtils.closeWhileHandlingException(channel);
+      throw failure;
+    }
+    var groups = new IdentityHashMap<Set<String>, List<ShardId>>();
+    summaries.forEach(
+        summary ->
+            groups
+                .computeIfAbsent(summary.fields().uncovered(), _ -> new ArrayList<>())
+                .add(summary.shardId()));
+    groups.forEach(
+        (fields, group) ->
+            fields.forEach(
+                field ->
+                    shardsByUncoveredField
+                        .computeIfAbsent(field, _ -> new ArrayList<>())
+                        .add(group)));
+  }
+
+  /** Returns, in groups, the shards that map {@code field} as anything but an indexed keyword. */
+  List<List<ShardId>> listShardsNotCovering(String field) {
+    return shardsByUncoveredField.getOrDefault(field, List.of());
+  }
+
+  static long computeChecksum(byte[] bytes, int length, long fileOffset) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return fileOffset << Integer.SIZE | checksum.getValue();
+  }
+
+  /** Adds the postings of {@code key} and of its fingerprint. */
+  void findPostings(TermKey key, Postings output) throws IOException {
+    int found = Arrays.binarySearch(firstPrefixes, key.getPrefix());
+    int pageIndex = found >= 0 ? found : -found - 2;
+    if (pageIndex < 0) {
+      return;
+    }
+    for (RunPage page = readPage(pageIndex); page.next() && page.getPrefix() <= key.getPrefix(); ) {
+      if (page.getPrefix() == key.getPrefix()
+          && (page.getKey().isFingerprint() || page.getKey().equals(key))) {
+        page.readPostings(IntUnaryOperator.identity(), output);
+      }
+    }
+  }
+
+  TermCursor openCursor() {
+    return new TermCursor() {
+      private RunPage page = new RunPage(new ByteReader(new byte[0]), 0);
+      private int nextPageIndex;
+
+      @Override
+      public boolean next() throws IOException {
+        while (!page.next()) {
+          if (nextPageIndex == firstPrefixes.length) {
+            return false;
+          }
+          page = readPage(nextPageIndex++);
+        }
+        return true;
+      }
+
+      @Override
+      public TermKey getKey() {
+        return page.getKey();
+      }
+
+      @Override
+      public void readPostings(IntUnaryOperator ordinalMap, Postings output) {
+        page.readPostings(ordinalMap, output);
+      }
+    };
+  }
+
+  /** Returns whether a page could not be read. */
+  boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** A file that cannot be deleted is harmless, and the next start finds it outdated. */
+  void delete() {
+    IOUtils.closeWhileHandlingException(channel);
+    IOUtils.deleteFilesIgnoringExceptions(path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private RunPage readPage(int index) throws IOException {
+    try {
+      return new RunPage(
+          readBlock(pageOffsets[index], pageOffsets[index + 1]), firstPrefixes[index]);
+    } catch (IOException | CorruptDataException failure) {
+      isDamaged = true;
+      throw failure;
+    }
+  }
+
+  private ByteReader readBlock(long start, long end) throws IOException {
+    if (start < 0 || end - start < CHECKSUM_BYTES) {
+      throw new CorruptDataException(path + " has no block from offset " + start + " to " + end);
+    }
+    ByteBuffer block = ByteBuffer.allocate(Math.toIntExact(end - start));
+    while (block.hasRemaining()) {
+      if (channel.read(block, start + block.position()) < 0) {
+        throw new CorruptDataException(path + " ends before offset " + end);
+      }
+    }
+    int length = block.capacity() - CHECKSUM_BYTES;
+    if (new ByteReader(block.array(), length, CHECKSUM_BYTES).readLong()
+        != computeChecksum(block.array(), length, start)) {
+      throw new CorruptDataException(
+          path + " has a wrong checksum in the block at offset " + start);
+    }
+    return new ByteReader(block.array(), 0, length);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.convoy.index.search;
+
+import dev.convoy.index.directory.TermDirectory;
+import dev.convoy.index.directory.TermMatches;
+import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.search.common.Options;
+import dev.convoy.index.search.common.SearchBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A clause that every match of a query satisfies, looked up in the node's {@link TermDirectory}. It
+ * is read from the JSON, because compiling the query for each mapping would cost more than the
+ * lookup. An invalid query fails when a shard compiles it.
+ *
+ * @param isWholeQuery whether the clause matches exactly the query's documents
+ */
+public record TermLookup(TermMatches matches, boolean isWholeQuery) {
+  private static final int MAX_CLAUSE_COUNT = 3;
+
+  /** After a clause with this few shards, another one would save less than its reads cost. */
+  private static final int SELECTIVE_SHARD_COUNT = 128;
+
+  private static final int MAX_TRIAL_VALUE_COUNT = 16;
+
+  private record Clause(String field, Set<String> values, boolean isWholeQuery) {}
+
+  /** Returns null if the directory cannot exclude any shard from {@code request}. */
+  public static @Nullable TermLookup lookUpQuery(
+      SearchRequest request, TermDirectory directory, SearchBudget budget) {
+    var clauses = new ArrayList<Clause>();
+    if (!request.aggregations().readsUnmatchedDocuments()) {
+      collectClauses(request.query(), true, clauses);
+    }
+    TermLookup best = null;
+    for (Clause clause : clauses) {
+      if (!directory.isLookupCheap() || clause.values.size() > MAX_TRIAL_VALUE_COUNT) {
+        budget.abortTrial();
+      }
+      TermMatches matches =
+          directory.findMatches(clause.field, clause.values, budget::checkDeadline);
+      if (matches != null
+          && (best == null || matches.countCandidates() < best.matches.countCandidates())) {
+        best = new TermLookup(matches, clause.isWholeQuery);
+        if (matches.countCandidates() <= SELECTIVE_SHARD_COUNT) {
+          break;
+        }
+      }
+    }
+    return best;
+  }
+
+  private static void collectClauses(JsonNode query, boolean isWholeQuery, List<Clause> clauses) {
+    if (!query.isObject() || query.size() != 1 || clauses.size() == MAX_CLAUSE_COUNT) {
+      return;
+    }
+    Map.Entry<String, JsonNode> entry = query.properties().iterator().next();
+    JsonNode body = entry.getValue();
+    switch (entry.getKey()) {
+      case "constant_score" -> collectClauses(body.path("filter"), isWholeQuery, clauses);
+      case "bool" -> {
+        var required = new ArrayList<>(Options.toList(body.path("filter")));
+        required.addAll(Options.toList(body.path("must")));
+        boolean hasOneClause =
+            required.size() == 1
+                && !body.has("minimum_should_match")
+                && Options.toList(body.path("must_not")).isEmpty();
+        required.forEach(clause -> collectClauses(clause, isWholeQuery && hasOneClause, clauses));
+      }
+      case "ids" ->
+          addClause(ColumnSet.ID_FIELD, Options.toList(body.path("values")), isWholeQuery, clauses);
+      case "term", "terms", "match", "match_phrase" -> {
+        if (body.isObject() && body.size() == 1) {
+          Map.Entry<String, JsonNode> field = body.properties().iterator().next();
+          addClause(
+              field.getKey(), listValues(entry.getKey(), field.getValue()), isWholeQuery, clauses);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static List<JsonNode> listValues(String type, JsonNode options) {
+    if (type.equals("terms")) {
+      return Options.toList(options);
+    }
+    if (!options.isObject()) {
+      return List.of(options);
+    }
+    // Another option, such as case_insensitive or an analyzer, can change the terms.
+    return options.size() == 1
+        ? List.of(options.path(type.equals("term") ? "value" : "query"))
+        : List.of();
+  }
+
+  private static void addClause(
+      String field, List<JsonNode> values, boolean isWholeQuery, List<Clause> clauses) {
+    boolean isMetadata = field.startsWith("_") && !field.equals(ColumnSet.ID_FIELD);
+    if (!isMetadata
+        && !field.contains("*")
+        && !values.isEmpty()
+        && values.stream().allMatch(value -> value.isString() || value.isIntegralNumber())) {
+      clauses.add(
+          new Clause(
+              field,
+              values.stream().map(JsonNode::asString).collect(Collectors.toSet()),
+              isWholeQuery));
+    }
+  }
+}
