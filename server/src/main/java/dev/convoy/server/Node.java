@@ -266,7 +266,10 @@ public final class Node implements Closeable {
     List<LinkTraffic> links = new ArrayList<>();
     for (TrafficCounters.Total total : transport.getTraffic().listTotals()) {
       String purpose = total.purpose().name().toLowerCase(Locale.ROOT);
-      links.add(createLink(total.cluster(), total.zone(), purpose, total.sentBytes()));
+      links.add(
+          createLink(total.cluster(), total.zone(), purpose, total.sentBytes()).toBuilder()
+              .setMessageCount(total.sentMessages())
+              .build());
     }
     for (StoreModule.StoreTraffic total : store.listTraffic()) {
       links.add(createLink(total.cluster(), "", "upload", total.sentBytes()));

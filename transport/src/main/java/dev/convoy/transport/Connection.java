@@ -69,6 +69,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   abstract boolean prepareWrite(Frame frame);
 
   final void initializeChannel(Channel newChannel, @Nullable SslHandler tlsHandler) {
+    if (closed) {
+      var _ = newChannel.close();
+      return;
+    }
     channel = newChannel;
     newChannel.pipeline().addLast(monitor);
     if (tlsHandler != null) {
@@ -110,9 +114,15 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     return peer;
   }
 
-  final void sendHandshake(Purpose purpose) {
+  final void sendHandshake(Purpose purpose, long stripeId, boolean isExtraLane) {
     Frame frame =
-        new Handshake(transport.getLocalPeer(), purpose, FeatureLevel.LATEST.getNumber()).encode();
+        new Handshake(
+                transport.getLocalPeer(),
+                purpose,
+                FeatureLevel.LATEST.getNumber(),
+                stripeId,
+                isExtraLane)
+            .encode();
     int size = computeMaxEncodedBytes(frame);
     queuedBytes.addAndGet(size);
     writeFrames(List.of(frame), size);
@@ -145,10 +155,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       if (tlsHandler != null) {
         TransportTls tls = Objects.requireNonNull(transport.getTls());
         handshake =
-            new Handshake(
-                tls.authenticatePeer(tlsHandler.engine().getSession(), handshake.sender()),
-                handshake.purpose(),
-                handshake.featureLevel());
+            handshake.withSender(
+                tls.authenticatePeer(tlsHandler.engine().getSession(), handshake.sender()));
       }
       transport.checkFeatureLevel(handshake);
       completeHandshake(handshake);
@@ -231,6 +239,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     for (Frame frame : frames) {
       codec.encode(frame, compressionEnabled, buffer);
     }
+    monitor.countMessages(frames.size());
     channel
         .writeAndFlush(buffer)
         .addListener(

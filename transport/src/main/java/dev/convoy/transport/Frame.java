@@ -6,6 +6,7 @@ import dev.convoy.model.ConvoyException;
 
 /** The unit of the wire format. See {@link FrameCodec}. Fields that a type lacks are 0. */
 record Frame(Type type, int actionCode, long requestId, byte[] payload) {
+  static final int NO_ACTION = 0;
   static final Frame PING = new Frame(Type.PING, 0, 0, new byte[0]);
 
   /** The wire format stores the index in this list. */
@@ -15,14 +16,18 @@ record Frame(Type type, int actionCode, long requestId, byte[] payload) {
     MESSAGE,
     REQUEST,
     RESPONSE,
-    ERROR;
+    ERROR,
+    /** A part of a message. Its request id is its number, and only the last has an action code. */
+    FRAGMENT,
+    /** Its request id is the size of a fragment that has arrived. */
+    FRAGMENT_ACK;
 
     boolean hasActionCode() {
-      return this == MESSAGE || this == REQUEST;
+      return this == MESSAGE || this == REQUEST || this == FRAGMENT;
     }
 
     boolean hasRequestId() {
-      return this == REQUEST || this == RESPONSE || this == ERROR;
+      return this != HANDSHAKE && this != PING && this != MESSAGE;
     }
   }
 

@@ -10,10 +10,17 @@ import dev.convoy.transport.Action.Purpose;
  * The first frame in each direction. The connecting side sends its own first.
  *
  * @param featureLevel the highest level that the sender supports. The first release omits it and
- *     ignores it
+ *     ignores it and the later fields
+ * @param stripeId identifies the connections of one {@link StripeSender}, or is 0
+ * @param isExtraLane whether an earlier connection has begun that stripe
  */
-record Handshake(Peer sender, Purpose purpose, int featureLevel) {
+record Handshake(
+    Peer sender, Purpose purpose, int featureLevel, long stripeId, boolean isExtraLane) {
   private static final String PROTOCOL = "convoy/1";
+
+  Handshake withSender(Peer authenticated) {
+    return new Handshake(authenticated, purpose, featureLevel, stripeId, isExtraLane);
+  }
 
   Frame encode() {
     ByteWriter writer = new ByteWriter(128);
@@ -24,6 +31,8 @@ record Handshake(Peer sender, Purpose purpose, int featureLevel) {
     writer.writeString(sender.address());
     writer.writeString(purpose.name());
     writer.writeVarLong(featureLevel);
+    writer.writeVarLong(stripeId);
+    writer.writeBoolean(isExtraLane);
     return new Frame(Frame.Type.HANDSHAKE, 0, 0, writer.toByteArray());
   }
 
@@ -41,6 +50,8 @@ record Handshake(Peer sender, Purpose purpose, int featureLevel) {
         new Peer(
             reader.readString(), reader.readString(), reader.readString(), reader.readString()),
         Purpose.valueOf(reader.readString()),
-        reader.remaining() == 0 ? FeatureLevel.INITIAL.getNumber() : reader.readVarInt());
+        reader.remaining() == 0 ? FeatureLevel.INITIAL.getNumber() : reader.readVarInt(),
+        reader.remaining() == 0 ? 0 : reader.readVarLong(),
+        reader.remaining() > 0 && reader.readBoolean());
   }
 }

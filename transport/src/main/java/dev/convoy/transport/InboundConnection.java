@@ -4,6 +4,7 @@ import dev.convoy.model.CorruptDataException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** The accepting end of a connection: receives messages and requests, and sends responses. */
 final class InboundConnection extends Connection {
@@ -13,6 +14,9 @@ final class InboundConnection extends Connection {
 
   private int ticksWithoutInput;
   private boolean wroteSinceTick;
+  private @Nullable StripeReceiver stripe;
+  private long stripeId;
+  private boolean isExtraLane;
 
   InboundConnection(NettyTransport transport, EventLoop eventLoop) {
     super(transport, eventLoop);
@@ -20,7 +24,22 @@ final class InboundConnection extends Connection {
 
   @Override
   void onHandshake(Handshake handshake) {
-    sendHandshake(handshake.purpose());
+    stripeId = handshake.stripeId();
+    isExtraLane = handshake.isExtraLane();
+    var key = new StripeReceiver.Key(handshake.sender(), stripeId);
+    if (isExtraLane) {
+      stripe = transport.inboundStripes.get(key);
+      if (stripe == null) {
+        close("the first connection of the stripe has closed");
+        return;
+      }
+    } else if (stripeId != 0) {
+      stripe =
+          new StripeReceiver(
+              message -> transport.getDispatcher().dispatchMessage(key.sender(), message));
+      transport.inboundStripes.put(key, stripe);
+    }
+    sendHandshake(handshake.purpose(), 0, false);
   }
 
   @Override
@@ -28,6 +47,7 @@ final class InboundConnection extends Connection {
     switch (frame.type()) {
       case MESSAGE -> transport.getDispatcher().dispatchMessage(sender, frame);
       case REQUEST -> transport.getDispatcher().dispatchRequest(sender, frame, this::sendResponse);
+      case FRAGMENT -> receiveFragment(sender, frame);
       default -> throw new CorruptDataException("unexpected " + frame.type() + " from " + sender);
     }
   }
@@ -53,7 +73,8 @@ final class InboundConnection extends Connection {
   @Override
   void onClosed(String reason) {
     Peer peer = getPeer();
-    if (peer != null) {
+    if (peer != null && !isExtraLane) {
+      transport.inboundStripes.remove(new StripeReceiver.Key(peer, stripeId));
       transport.reportDisconnect(peer.address());
     }
   }
@@ -62,6 +83,16 @@ final class InboundConnection extends Connection {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     context.channel().config().setAutoRead(context.channel().isWritable());
+  }
+
+  private void receiveFragment(Peer sender, Frame fragment) {
+    if (stripe == null) {
+      throw new CorruptDataException("a FRAGMENT from " + sender + " belongs to no stripe");
+    }
+    stripe.addFragment(fragment);
+    if (fragment.payload().length >= StripeSender.MIN_ACKNOWLEDGED_BYTES) {
+      sendResponse(new Frame(Frame.Type.FRAGMENT_ACK, 0, fragment.payload().length, new byte[0]));
+    }
   }
 
   private void sendResponse(Frame response) {

@@ -32,7 +32,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The TCP implementation of {@link Transport}: one connection per peer, purpose and direction.
+ * The TCP implementation of {@link Transport}: one connection per peer, purpose and direction. A
+ * {@link StripeSender} adds connections for the messages of following.
  *
  * <p>Payload arrays are not copied when queued, so a caller must not modify one after passing it.
  */
@@ -44,6 +45,8 @@ public final class NettyTransport implements Transport, Closeable {
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final WriteBufferWaterMark RESPONSE_WATER_MARK =
       new WriteBufferWaterMark(8 << 20, 16 << 20);
+
+  final Map<StripeReceiver.Key, StripeReceiver> inboundStripes = new ConcurrentHashMap<>();
 
   private final TransportSettings settings;
   private final EventLoopGroup eventLoops;
@@ -184,6 +187,17 @@ public final class NettyTransport implements Transport, Closeable {
     return dispatcher;
   }
 
+  void scheduleConnect(OutboundConnection connection, long delayMillis) {
+    CompletableFuture.delayedExecutor(
+            delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(
+            () -> {
+              if (!closed) {
+                connection.connect(clientTemplate, settings);
+              }
+            });
+  }
+
   void removeConnection(ConnectionKey key, OutboundConnection connection, boolean wasEstablished) {
     if (!wasEstablished) {
       unreachableKeys.add(key);
@@ -220,15 +234,7 @@ public final class NettyTransport implements Transport, Closeable {
     boolean followsFailure = unreachableKeys.remove(key);
     OutboundConnection connection =
         new OutboundConnection(this, eventLoops.next(), key, followsFailure);
-    long delayMillis = followsFailure ? RECONNECT_DELAY_MILLIS : 0;
-    CompletableFuture.delayedExecutor(
-            delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-        .execute(
-            () -> {
-              if (!closed) {
-                connection.connect(clientTemplate, settings);
-              }
-            });
+    scheduleConnect(connection, followsFailure ? RECONNECT_DELAY_MILLIS : 0);
     return connection;
   }
 

@@ -1,6 +1,7 @@
 package dev.convoy.transport;
 
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.transport.Action.Purpose;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -47,6 +48,12 @@ final class OutboundConnection extends Connection {
   private final AtomicLong lastRequestId = new AtomicLong();
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
   private volatile @Nullable String closeReason;
+  private final long stripeId;
+  private final boolean isExtraLane;
+
+  /** Null until the peer is known to accept fragments. */
+  private volatile @Nullable StripeSender stripe;
+
   private boolean awaitingInput = true;
   private int ticksAwaitingInput;
   private int idleTicks;
@@ -56,6 +63,27 @@ final class OutboundConnection extends Connection {
     super(transport, eventLoop);
     this.followsFailure = followsFailure;
     this.key = key;
+    stripeId =
+        key.purpose() == Purpose.FOLLOWING
+            ? ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE)
+            : 0;
+    isExtraLane = false;
+  }
+
+  private OutboundConnection(OutboundConnection first) {
+    super(first.transport, first.eventLoop);
+    followsFailure = false;
+    key = first.key;
+    stripeId = first.stripeId;
+    stripe = first.stripe;
+    isExtraLane = true;
+  }
+
+  /** Opens another connection of this one's stripe, on the same event loop. */
+  OutboundConnection openLane() {
+    var lane = new OutboundConnection(this);
+    transport.scheduleConnect(lane, 0);
+    return lane;
   }
 
   /** Blocks on name resolution, so it must not run on an event loop. */
@@ -72,7 +100,7 @@ final class OutboundConnection extends Connection {
           .addListener(
               attempt -> {
                 if (attempt.isSuccess()) {
-                  sendHandshake(key.purpose());
+                  sendHandshake(key.purpose(), stripeId, isExtraLane);
                 } else {
                   execute(() -> close(attempt.cause().toString()));
                 }
@@ -83,8 +111,14 @@ final class OutboundConnection extends Connection {
   }
 
   void sendMessage(Action action, byte[] payload) {
-    if (getQueuedBytes() < MAX_QUEUED_BYTES) {
+    if (getQueuedBytes() >= MAX_QUEUED_BYTES) {
+      return;
+    }
+    StripeSender sender = stripe;
+    if (sender == null) {
       enqueue(new Frame(Frame.Type.MESSAGE, action.getCode(), 0, payload));
+    } else {
+      sender.sendMessage(action, payload);
     }
   }
 
@@ -118,6 +152,12 @@ final class OutboundConnection extends Connection {
   @Override
   void onHandshake(Handshake handshake) {
     ticksAwaitingInput = 0;
+    if (stripe != null) {
+      stripe.sendFragments();
+    } else if (stripeId != 0 && handshake.featureLevel() >= FeatureLevel.BRANCHES.getNumber()) {
+      // The first fragment takes this connection, and so follows the whole messages in its queue.
+      stripe = new StripeSender(this);
+    }
   }
 
   @Override
@@ -136,6 +176,10 @@ final class OutboundConnection extends Connection {
 
   @Override
   void onFrame(Peer sender, Frame frame) {
+    if (frame.type() == Frame.Type.FRAGMENT_ACK && stripe != null) {
+      stripe.onAcknowledged(this, frame.requestId());
+      return;
+    }
     RuntimeException error =
         switch (frame.type()) {
           case RESPONSE -> null;
@@ -154,6 +198,9 @@ final class OutboundConnection extends Connection {
   /** The accepting end answers any input within a tick, so silence after a write is a failure. */
   @Override
   void onTick(boolean received) {
+    if (stripe != null && !isExtraLane) {
+      stripe.closeIdleLanes();
+    }
     if (received) {
       awaitingInput = getPeer() == null;
       ticksAwaitingInput = 0;
@@ -170,13 +217,21 @@ final class OutboundConnection extends Connection {
   @Override
   void onClosed(String reason) {
     closeReason = reason;
+    if (stripe != null) {
+      stripe.onLaneClosed(this, reason);
+    }
+    if (isExtraLane) {
+      return;
+    }
     transport.removeConnection(key, this, getPeer() != null);
     pendingRequests.keySet().forEach(requestId -> failRequest(requestId, reason));
     transport.reportDisconnect(key.address());
   }
 
   private boolean hasWork() {
-    return !pendingRequests.isEmpty() || getQueuedBytes() > 0;
+    return !pendingRequests.isEmpty()
+        || getQueuedBytes() > 0
+        || (stripe != null && stripe.awaitsAcknowledgement(this));
   }
 
   private ChannelInitializer<Channel> createInitializer(

@@ -15,7 +15,12 @@ final class SocketMonitor extends ChannelDuplexHandler {
   void assignCounter(Counter linkCounter) {
     linkCounter.sentBytes().add(counter.sentBytes().sum());
     linkCounter.receivedBytes().add(counter.receivedBytes().sum());
+    linkCounter.sentMessages().add(counter.sentMessages().sum());
     counter = linkCounter;
+  }
+
+  void countMessages(int count) {
+    counter.sentMessages().add(count);
   }
 
   /** Returns whether a byte arrived since the previous call. */

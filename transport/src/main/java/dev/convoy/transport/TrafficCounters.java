@@ -10,20 +10,34 @@ import java.util.concurrent.atomic.LongAdder;
 public final class TrafficCounters {
   private final Map<Link, Counter> counters = new ConcurrentHashMap<>();
 
-  /** The bytes exchanged for one purpose with the nodes of one zone of one cluster. */
+  /**
+   * The bytes exchanged for one purpose with the nodes of one zone of one cluster.
+   *
+   * @param sentMessages the frames of every type, including pings and fragments
+   */
   public record Total(
-      String cluster, String zone, Purpose purpose, long sentBytes, long receivedBytes) {}
+      String cluster,
+      String zone,
+      Purpose purpose,
+      long sentBytes,
+      long receivedBytes,
+      long sentMessages) {}
 
-  record Counter(LongAdder sentBytes, LongAdder receivedBytes) {
+  record Counter(LongAdder sentBytes, LongAdder receivedBytes, LongAdder sentMessages) {
     Counter() {
-      this(new LongAdder(), new LongAdder());
+      this(new LongAdder(), new LongAdder(), new LongAdder());
     }
   }
 
   private record Link(String cluster, String zone, Purpose purpose) {
     Total toTotal(Counter counter) {
       return new Total(
-          cluster, zone, purpose, counter.sentBytes().sum(), counter.receivedBytes().sum());
+          cluster,
+          zone,
+          purpose,
+          counter.sentBytes().sum(),
+          counter.receivedBytes().sum(),
+          counter.sentMessages().sum());
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  */
 public interface Transport {
   /**
-   * Sends a one-way message. Messages of one action to one address arrive in order, but any may be
+   * Sends a one-way message. Messages of one purpose to one address arrive in order, but any may be
    * dropped when the connection fails or its bounded queue is full.
    */
   void send(String address, Action action, byte[] payload);

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** A SOCKS5 proxy to IPv4 loopback ports that counts bytes and can discard them. */
 final class TestSocksProxy implements Closeable {
   final AtomicLong forwardedBytes = new AtomicLong();
-  private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final ServerSocket server = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Set<Socket> discardingSockets = ConcurrentHashMap.newKeySet();
@@ -38,6 +38,15 @@ final class TestSocksProxy implements Closeable {
 
   void discardExistingConnections() {
     discardingSockets.addAll(sockets);
+  }
+
+  int getConnectionCount() {
+    return sockets.size() / 2;
+  }
+
+  /** Discards what the client sends on the connection that was opened at {@code index}. */
+  void discardConnection(int index) {
+    discardingSockets.add(sockets.get(2 * index));
   }
 
   private void openTunnel(Socket client) throws IOException {

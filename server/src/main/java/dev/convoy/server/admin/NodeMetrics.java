@@ -70,18 +70,23 @@ public final class NodeMetrics implements HttpServer.ResponseObserver {
   /** Reads files under {@code /proc}, so it must not run on an I/O thread. */
   synchronized RestResponse scrape() {
     for (LinkTraffic traffic : sources.traffic().get()) {
-      Counter counter =
-          Counter.builder("convoy.traffic.bytes")
-              .tag(
-                  "kind",
-                  LinkKind.classify(config.clusterName(), config.zone(), traffic).toString())
-              .tag("peer_cluster", traffic.getCluster())
-              .tag("peer_zone", traffic.getZone())
-              .tag("purpose", traffic.getPurpose())
-              .register(registry);
-      counter.increment(traffic.getBytes() - counter.count());
+      setTrafficCounter("convoy.traffic.bytes", traffic, traffic.getBytes());
+      if (traffic.getMessageCount() > 0) {
+        setTrafficCounter("convoy.transport.messages", traffic, traffic.getMessageCount());
+      }
     }
     return RestResponse.ofText(CONTENT_TYPE, registry.scrape());
+  }
+
+  private void setTrafficCounter(String name, LinkTraffic traffic, long total) {
+    Counter counter =
+        Counter.builder(name)
+            .tag("kind", LinkKind.classify(config.clusterName(), config.zone(), traffic).toString())
+            .tag("peer_cluster", traffic.getCluster())
+            .tag("peer_zone", traffic.getZone())
+            .tag("purpose", traffic.getPurpose())
+            .register(registry);
+    counter.increment(total - counter.count());
   }
 
   private void addClusterGauges(MetadataService metadata) {

@@ -51,7 +51,9 @@ public final class StoreModule implements Closeable {
     } else {
       Map<String, ObjectStoreConfig> stores = new TreeMap<>(config.remoteStores());
       stores.put(config.clusterName(), localStore);
-      stores.forEach((cluster, store) -> clients.put(cluster, createClient(store)));
+      stores.forEach(
+          (cluster, store) ->
+              clients.put(cluster, createClient(store, !cluster.equals(config.clusterName()))));
       clients.forEach(
           (cluster, client) ->
               monitoredStores.put(cluster, new MonitoredStore(cluster, client, System::nanoTime)));
@@ -76,12 +78,17 @@ public final class StoreModule implements Closeable {
   }
 
   public static S3ObjectStore createClient(ObjectStoreConfig store) {
+    return createClient(store, /* isRemote= */ false);
+  }
+
+  private static S3ObjectStore createClient(ObjectStoreConfig store, boolean isRemote) {
     return new S3ObjectStore(
         URI.create(store.endpoint()),
         store.region(),
         store.bucket(),
         store.accessKey(),
-        store.secretKey());
+        store.secretKey(),
+        isRemote);
   }
 
   public @Nullable CommitStore getCommitStore() {

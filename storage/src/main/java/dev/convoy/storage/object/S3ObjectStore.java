@@ -7,10 +7,16 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -39,6 +45,11 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 public final class S3ObjectStore implements ObjectStore, Closeable {
   private static final int MAX_KEYS_PER_DELETE = 1000;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int PART_BYTES = 1 << 20;
+
+  /** Leaves some of the SDK's 50 connections for first parts and other requests. */
+  private static final int MAX_CONCURRENT_PARTS = 32;
 
   /** The socket timeout covers only reads; this also ends a stalled upload. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
@@ -46,9 +57,26 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
   private final S3TrafficCounter traffic = new S3TrafficCounter();
   private final S3Client client;
   private final String bucket;
+  private final boolean readsInParts;
+  private final Semaphore partPermits = new Semaphore(MAX_CONCURRENT_PARTS, true);
 
   public S3ObjectStore(
       URI endpoint, String region, String bucket, String accessKey, String secretKey) {
+    this(endpoint, region, bucket, accessKey, secretKey, /* readsInParts= */ false);
+  }
+
+  /**
+   * With {@code readsInParts}, a large object is read over several connections at once. Use it for
+   * a store in another region, where packet loss limits the rate of each connection.
+   */
+  public S3ObjectStore(
+      URI endpoint,
+      String region,
+      String bucket,
+      String accessKey,
+      String secretKey,
+      boolean readsInParts) {
+    this.readsInParts = readsInParts;
     this.bucket = bucket;
     this.client =
         S3Client.builder()
@@ -93,9 +121,16 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
 
   @Override
   public byte @Nullable [] getObject(String key, int maxBytes) throws IOException {
-    try (var body = client.getObject(request -> request.bucket(bucket).key(key))) {
+    String firstRange = readsInParts ? formatRange(0, PART_BYTES) : null;
+    try (var body =
+        client.getObject(request -> request.bucket(bucket).key(key).range(firstRange))) {
       Long length = body.response().contentLength();
       InputStream input = new MinimumRateInputStream(body);
+      String range = body.response().contentRange();
+      if (range != null) {
+        long objectBytes = Long.parseLong(range.substring(range.indexOf('/') + 1));
+        return readParts(key, input, Math.clamp(objectBytes, 0, maxBytes));
+      }
       if (length == null) {
         return input.readNBytes(maxBytes);
       }
@@ -106,6 +141,10 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
     } catch (NoSuchKeyException e) {
       return null;
     } catch (SdkException e) {
+      // Only an empty object has no first part.
+      if (e instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
+        return new byte[0];
+      }
       if (e instanceof S3Exception refusal
           && refusal.awsErrorDetails() != null
           && "AccessDenied".equals(refusal.awsErrorDetails().errorCode())) {
@@ -169,7 +208,50 @@ public final class S3ObjectStore implements ObjectStore, Closeable {
     client.close();
   }
 
-  private IOException createFailure(String operation, String key, SdkException cause) {
+  private byte[] readParts(String key, InputStream firstPart, int byteCount) throws IOException {
+    var content = new byte[byteCount];
+    List<Future<?>> parts = new ArrayList<>();
+    try {
+      for (int offset = PART_BYTES; offset < byteCount; offset += PART_BYTES) {
+        int start = offset;
+        var part = new FutureTask<>(() -> readPart(key, content, start));
+        parts.add(part);
+        Thread.startVirtualThread(part);
+      }
+      new DataInputStream(firstPart).readFully(content, 0, Math.min(PART_BYTES, byteCount));
+      for (Future<?> part : parts) {
+        part.get();
+      }
+      return content;
+    } catch (ExecutionException e) {
+      throw createFailure("read", key, Objects.requireNonNullElse(e.getCause(), e));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw createFailure("read", key, e);
+    } finally {
+      parts.forEach(part -> part.cancel(true));
+    }
+  }
+
+  /** Fills {@code content} from {@code start}, and returns the number of bytes read. */
+  private int readPart(String key, byte[] content, int start)
+      throws IOException, InterruptedException {
+    int length = Math.min(PART_BYTES, content.length - start);
+    String range = formatRange(start, length);
+    partPermits.acquire();
+    try (var body = client.getObject(request -> request.bucket(bucket).key(key).range(range))) {
+      new DataInputStream(new MinimumRateInputStream(body)).readFully(content, start, length);
+      return length;
+    } finally {
+      partPermits.release();
+    }
+  }
+
+  private static String formatRange(int start, int length) {
+    return "bytes=" + start + "-" + (start + length - 1);
+  }
+
+  private IOException createFailure(String operation, String key, Throwable cause) {
     return new IOException(
         "cannot %s [%s] in bucket [%s]: %s".formatted(operation, key, bucket, cause.getMessage()),
         cause);

@@ -10,6 +10,8 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
+import java.util.Random;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -27,8 +29,9 @@ class S3ObjectStoreTest {
   @BeforeEach
   void startServer() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
-    store = createStore();
+    store = createStore(/* readsInParts= */ false);
   }
 
   @AfterEach
@@ -52,6 +55,33 @@ class S3ObjectStoreTest {
 
     assertThatThrownBy(() -> store.getObject("key", 100))
         .isExactlyInstanceOf(expectsAccessDenied ? AccessDeniedException.class : IOException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,1", "1048576,1", "1048577,2", "8388608,8"})
+  void readsThePartsOfAnObjectConcurrently(int byteCount, int expectedPartCount)
+      throws IOException {
+    var content = new byte[byteCount];
+    new Random(1).nextBytes(content);
+    var allRequested = new Phaser(expectedPartCount);
+    server.createContext(
+        "/",
+        exchange -> {
+          allRequested.arriveAndAwaitAdvance();
+          String[] range = exchange.getRequestHeaders().getFirst("Range").split("[=-]", -1);
+          int start = Integer.parseInt(range[1]);
+          int end = Math.min(byteCount, Integer.parseInt(range[2]) + 1);
+          exchange
+              .getResponseHeaders()
+              .set("Content-Range", "bytes %d-%d/%d".formatted(start, end - 1, byteCount));
+          exchange.sendResponseHeaders(start < end ? 206 : 416, end - start);
+          exchange.getResponseBody().write(content, start, end - start);
+          exchange.close();
+        });
+
+    try (S3ObjectStore remoteStore = createStore(/* readsInParts= */ true)) {
+      assertThat(remoteStore.getObject("key", 1 << 24)).isEqualTo(content);
+    }
   }
 
   @Test
@@ -83,19 +113,20 @@ class S3ObjectStoreTest {
           exchange.close();
         });
     System.setProperty(property, "true");
-    try (S3ObjectStore configuredStore = createStore()) {
+    try (S3ObjectStore configuredStore = createStore(/* readsInParts= */ false)) {
       assertThat(configuredStore.getObject("key", 100)).containsExactly(7);
     } finally {
       System.clearProperty(property);
     }
   }
 
-  private S3ObjectStore createStore() {
+  private S3ObjectStore createStore(boolean readsInParts) {
     return new S3ObjectStore(
         URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
         "us-east-1",
         "bucket",
         "access",
-        "secret");
+        "secret",
+        readsInParts);
   }
 }
