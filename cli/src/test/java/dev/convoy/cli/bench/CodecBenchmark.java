@@ -38,20 +38,7 @@ final class CodecBenchmark implements FieldVisitor {
   private long checksum;
 
   private CodecBenchmark(Schema schema, int minEventBytes, int shardCount, int eventCount) {
-    // The events span one hour, like a backing index.
-    var workload =
-        new Workload(
-            new Workload.Parameters(
-                schema,
-                1,
-                "codec",
-                shardCount,
-                1_799_020_800_000L,
-                eventCount / 3600.0,
-                0,
-                0,
-                false,
-                minEventBytes));
+    Workload workload = createWorkload(schema, minEventBytes, shardCount, eventCount);
     this.index = IndexInfo.newBuilder().setMappingJson(schema.loadMappings().toString()).build();
     this.shardCount = shardCount;
     this.shards = IntStream.range(0, eventCount).map(workload::getStreamIndex).toArray();
@@ -72,6 +59,22 @@ final class CodecBenchmark implements FieldVisitor {
     benchmark.measureAlternatives();
   }
 
+  static Workload createWorkload(Schema schema, int minEventBytes, int shardCount, int eventCount) {
+    // The events span one hour, like a backing index.
+    return new Workload(
+        new Workload.Parameters(
+            schema,
+            1,
+            "codec",
+            shardCount,
+            1_799_020_800_000L,
+            eventCount / 3600.0,
+            0,
+            0,
+            false,
+            minEventBytes));
+  }
+
   private void measureCodec() {
     var decoders = new RecordDecoder[shardCount];
     var encoders = new RecordEncoder[shardCount];
@@ -83,7 +86,8 @@ final class CodecBenchmark implements FieldVisitor {
         "encode",
         event ->
             records[event] =
-                encodeRecord(encoders[shards[event]], ends[shards[event]]++, sources[event]));
+                encodeRecord(
+                    encoders[shards[event]], index, ends[shards[event]]++, sources[event]));
     int[] offsets = new int[sources.length];
     printCpuTime(
         "scan",
@@ -117,7 +121,8 @@ final class CodecBenchmark implements FieldVisitor {
         checksum);
   }
 
-  private RecordBatch encodeRecord(RecordEncoder encoder, long seqNo, byte[] source) {
+  static RecordBatch encodeRecord(
+      RecordEncoder encoder, IndexInfo index, long seqNo, byte[] source) {
     var body = new ByteWriter(64);
     var document =
         encoder.parseSource(source, 0, source.length, encoder.updateMapping(index), index);
@@ -143,10 +148,14 @@ final class CodecBenchmark implements FieldVisitor {
   }
 
   private void printCpuTime(String label, IntConsumer action) {
+    printCpuTime(label, sources.length, () -> IntStream.range(0, sources.length).forEach(action));
+  }
+
+  static void printCpuTime(String label, int eventCount, Runnable action) {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    IntStream.range(0, sources.length).forEach(action);
+    action.run();
     long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
-    System.out.printf("%s %.2f us, ", label, nanos / 1000.0 / sources.length);
+    System.out.printf("%s %.2f us, ", label, nanos / 1000.0 / eventCount);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.convoy.index.document;
 
+import java.util.Arrays;
+import org.apache.lucene.util.BitUtil;
+
 /** Reads what {@link BitWriter} wrote. */
 public final class BitReader {
   private byte[] bytes = new byte[0];
@@ -30,6 +33,28 @@ public final class BitReader {
     }
     return (ByteSearch.readWord(bytes, (int) (position >>> 3)) >>> (position & 7))
         & ((1L << width) - 1);
+  }
+
+  /** Sets {@code count} elements of {@code target} to {@code base} plus consecutive fields. */
+  public void readPackedValues(long position, int width, long base, long[] target, int count) {
+    byte[] source = bytes;
+    if (width == 0) {
+      Arrays.fill(target, 0, count, base);
+      return;
+    }
+    // Up to here a field lies in one word, and that word in the array.
+    long wordBits = (source.length - (long) Long.BYTES) * Byte.SIZE - position;
+    int fastCount = width > BitWriter.MAX_WIDTH ? 0 : Math.clamp(wordBits / width, 0, count);
+    long mask = (1L << width) - 1;
+    long next = position;
+    for (int index = 0; index < fastCount; index++, next += width) {
+      target[index] =
+          base
+              + (((long) BitUtil.VH_LE_LONG.get(source, (int) (next >>> 3)) >>> (next & 7)) & mask);
+    }
+    for (int index = fastCount; index < count; index++, next += width) {
+      target[index] = base + readBitsAt(next, width);
+    }
   }
 
   public int readGamma() {

@@ -82,7 +82,7 @@ final class ColumnBuffer {
     if (binding != null) {
       binding.writeTo(output);
     }
-    output.writeByte(variableCount + 1);
+    output.writeByte(variableCount - RowDictionary.WORDS);
     output.writeVarLong(templates.size());
     templates.forEach(output::writeByteArray);
   }

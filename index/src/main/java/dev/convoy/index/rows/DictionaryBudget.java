@@ -1,6 +1,7 @@
 package dev.convoy.index.rows;
 
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
 import org.apache.lucene.util.StringHelper;
 
 /**
@@ -8,12 +9,22 @@ import org.apache.lucene.util.StringHelper;
  * is bounded, and takes most entries only when they repeat.
  */
 final class DictionaryBudget {
-  private static final int MAX_BYTES = 48 << 10;
   private static final int MAX_ENTRY_BYTES = 4 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 4;
 
-  private final int[] seenHashes = new int[1 << 13];
+  private final int maxBytes;
+  private final int[] seenHashes = new int[1 << 14];
   private int usedBytes;
+
+  DictionaryBudget(int maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Returns the index of {@code entry} in {@code entries}, or -1 if it is new and not admitted. */
+  int findOrAdd(BytesRefHash entries, BytesRef entry, boolean isPreferred) {
+    int index = entries.find(entry);
+    return index < 0 && admitEntry(entry, isPreferred) ? entries.add(entry) : index;
+  }
 
   /**
    * Returns whether {@code entry} is to be added, and then counts its size.
@@ -23,7 +34,7 @@ final class DictionaryBudget {
   boolean admitEntry(BytesRef entry, boolean isPreferred) {
     int entryBytes = entry.length + ENTRY_OVERHEAD_BYTES;
     if (entryBytes > MAX_ENTRY_BYTES
-        || usedBytes + entryBytes > (isPreferred ? MAX_BYTES : MAX_BYTES - MAX_BYTES / 4)) {
+        || usedBytes + entryBytes > (isPreferred ? maxBytes : maxBytes - maxBytes / 4)) {
       return false;
     }
     // BytesRef.hashCode has a seed per process, which would make the output irreproducible.

@@ -52,8 +52,9 @@ final class FieldWriter {
     return template.column;
   }
 
-  ColumnBuffer addLiteral(byte[] text, int start, int end) {
-    ColumnBuffer column = getColumn(RowDictionary.LITERAL);
+  /** {@code kind} is {@link RowDictionary#LITERAL} or {@link RowDictionary#WORDS}. */
+  ColumnBuffer addLiteral(int kind, byte[] text, int start, int end) {
+    ColumnBuffer column = getColumn(kind);
     column.addLiteral(text, start, end);
     return column;
   }

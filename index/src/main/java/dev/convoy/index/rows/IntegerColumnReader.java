@@ -120,6 +120,11 @@ public final class IntegerColumnReader {
     public long getValue(int index) {
       return width == 0 ? base : base + bits.readBitsAt(position + (long) index * width, width);
     }
+
+    @Override
+    public void copyTo(long[] target, int valueCount) {
+      bits.readPackedValues(position, width, base, target, valueCount);
+    }
   }
 
   private record Exceptions(Packed regular, int count, Packed indexes, Packed exceptions)
@@ -141,6 +146,16 @@ public final class IntegerColumnReader {
       }
       return regular.getValue(index);
     }
+
+    @Override
+    public void copyTo(long[] target, int valueCount) {
+      regular.copyTo(target, valueCount);
+      for (int exception = 0;
+          exception < count && indexes.getValue(exception) < valueCount;
+          exception++) {
+        target[(int) indexes.getValue(exception)] = exceptions.getValue(exception);
+      }
+    }
   }
 
   private record Line(float slope, IntegerColumn predictor, long origin, IntegerColumn residuals)
@@ -148,6 +163,14 @@ public final class IntegerColumnReader {
     @Override
     public long getValue(int index) {
       return residuals.getValue(index) + predictValue(slope, predictor.getValue(index) - origin);
+    }
+
+    @Override
+    public void copyTo(long[] target, int valueCount) {
+      residuals.copyTo(target, valueCount);
+      for (int index = 0; index < valueCount; index++) {
+        target[index] += predictValue(slope, predictor.getValue(index) - origin);
+      }
     }
   }
 
@@ -158,6 +181,21 @@ public final class IntegerColumnReader {
       int runCount = countSetBits(starts, index);
       long first = firstValues.getValue(runCount - 1);
       return isBitSet(starts, index) ? first : first + differences.getValue(index - runCount);
+    }
+
+    @Override
+    public void copyTo(long[] target, int valueCount) {
+      int runCount = valueCount == 0 ? 0 : countSetBits(starts, valueCount - 1);
+      firstValues.copyTo(target, runCount);
+      long[] offsets = new long[valueCount - runCount];
+      differences.copyTo(offsets, offsets.length);
+      // In descending order, a first value is overwritten only after its last use.
+      for (int index = valueCount - 1; index >= 0; index--) {
+        target[index] =
+            isBitSet(starts, index)
+                ? target[--runCount]
+                : target[runCount - 1] + offsets[index - runCount];
+      }
     }
   }
 }

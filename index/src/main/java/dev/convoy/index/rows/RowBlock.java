@@ -119,44 +119,16 @@ public final class RowBlock {
    */
   public void visitField(
       Mapping mapping, MappedField field, IntConsumer rowListener, FieldVisitor visitor) {
-    try {
-      decodeField(mapping, field, rowListener, visitor);
-    } catch (IndexOutOfBoundsException | DateTimeException malformed) {
-      throw createError(malformed);
+    var reader = new FieldReader(mapping, field, visitor);
+    for (int row = 0; row < rowCount; row++) {
+      rowListener.accept(row);
+      reader.visitRow(row);
     }
   }
 
-  private void decodeField(
-      Mapping mapping, MappedField field, IntConsumer rowListener, FieldVisitor visitor) {
-    @Nullable Binding[] bindings = new Binding[valuesByColumn.length];
-    for (Values values : usedColumns) {
-      Binding binding = values.column.binding();
-      bindings[values.columnIndex] = binding == null ? null : binding.selectTarget(field);
-    }
-    var converter = new ValueConverter(false);
-    int[] counts = new int[bindings.length];
-    for (int row = 0; row < rowCount; row++) {
-      rowListener.accept(row);
-      converter.startDocument();
-      Edge[] shape = getShape(row);
-      for (int index = 0; index < shape.length - 1; index++) {
-        int column = shape[index].column();
-        Binding binding = bindings[column];
-        if (binding == null) {
-          continue;
-        }
-        Values values = getValues(column);
-        int valueIndex = counts[column]++;
-        double number = binding.takesNumbers(field) ? values.decodeNumber(valueIndex) : Double.NaN;
-        if (Double.isNaN(number)) {
-          readValue(values, valueIndex);
-          converter.convertValue(
-              mapping, binding, value.bytes, value.offset, value.offset + value.length, visitor);
-        } else {
-          converter.convertNumber(field, binding.role(), number, visitor);
-        }
-      }
-    }
+  /** Visits the values of {@code field} in one row. */
+  public void visitField(Mapping mapping, MappedField field, int row, FieldVisitor visitor) {
+    new FieldReader(mapping, field, visitor).visitRow(Objects.checkIndex(row, rowCount));
   }
 
   /** Returns the predictor of the sequence numbers. */
@@ -186,13 +158,10 @@ public final class RowBlock {
 
   private Row decodeRow(int row) {
     long seqNo = getSeqNo(row);
-    seekRow(row);
     var source = new ByteWriter(ValueTemplates.MAX_VALUE_BYTES);
     var ranges = new SplitSource.Builder();
     String id = null;
-    // A failure must not leave the value indexes between two rows.
-    nextRow = Integer.MAX_VALUE;
-    for (Edge edge : getShape(row)) {
+    for (Edge edge : enterRow(row)) {
       source.writeBytes(edge.text(), 0, edge.text().length);
       if (edge.column() == RowDictionary.END_COLUMN) {
         break;
@@ -217,7 +186,11 @@ public final class RowBlock {
         ranges.build(source.toByteArray()));
   }
 
-  private void seekRow(int row) {
+  /**
+   * Moves {@link #valueIndexes} to {@code row} and returns its shape. The caller advances them and
+   * then sets {@link #nextRow}, so that the next call starts over after a failure.
+   */
+  private Edge[] enterRow(int row) {
     if (row < nextRow) {
       Arrays.fill(valueIndexes, 0);
       nextRow = 0;
@@ -228,6 +201,8 @@ public final class RowBlock {
         valueIndexes[shape[index].column()]++;
       }
     }
+    nextRow = Integer.MAX_VALUE;
+    return getShape(row);
   }
 
   private Edge[] getShape(int row) {
@@ -250,6 +225,15 @@ public final class RowBlock {
       int[] offsets = requireNonNull(values.literalOffsets);
       value.offset = offsets[index];
       value.length = offsets[index + 1] - offsets[index];
+      if (values.column.variableCount() == RowDictionary.WORDS) {
+        var text = new ByteWriter(value.length);
+        dictionary
+            .getWords()
+            .decodeText(new ByteReader(value.bytes, value.offset, value.length), text);
+        value.bytes = text.array();
+        value.offset = 0;
+        value.length = text.length();
+      }
     } else {
       value.bytes = valueText;
       value.offset = 0;
@@ -283,6 +267,54 @@ public final class RowBlock {
     return new CorruptDataException("a row block is malformed: " + cause);
   }
 
+  /** Converts the values of one field, and skips those of the others without decoding them. */
+  private final class FieldReader {
+    private final Mapping mapping;
+    private final MappedField field;
+    private final FieldVisitor visitor;
+    private final ValueConverter converter = new ValueConverter(false);
+    private final @Nullable Binding[] bindingsByColumn = new Binding[valuesByColumn.length];
+
+    FieldReader(Mapping mapping, MappedField field, FieldVisitor visitor) {
+      this.mapping = mapping;
+      this.field = field;
+      this.visitor = visitor;
+      for (Values values : usedColumns) {
+        Binding binding = values.column.binding();
+        bindingsByColumn[values.columnIndex] = binding == null ? null : binding.selectTarget(field);
+      }
+    }
+
+    void visitRow(int row) {
+      converter.startDocument();
+      try {
+        Edge[] shape = enterRow(row);
+        for (int index = 0; index < shape.length - 1; index++) {
+          int column = shape[index].column();
+          int valueIndex = valueIndexes[column]++;
+          Binding binding = bindingsByColumn[column];
+          if (binding != null) {
+            visitValue(binding, getValues(column), valueIndex);
+          }
+        }
+        nextRow = row + 1;
+      } catch (IndexOutOfBoundsException | DateTimeException malformed) {
+        throw createError(malformed);
+      }
+    }
+
+    private void visitValue(Binding binding, Values values, int index) {
+      double number = binding.takesNumbers(field) ? values.decodeNumber(index) : Double.NaN;
+      if (Double.isNaN(number)) {
+        readValue(values, index);
+        converter.convertValue(
+            mapping, binding, value.bytes, value.offset, value.offset + value.length, visitor);
+      } else {
+        converter.convertNumber(field, binding.role(), number, visitor);
+      }
+    }
+  }
+
   /** One column's values in this block. */
   private static final class Values {
     final int columnIndex;
@@ -303,7 +335,7 @@ public final class RowBlock {
     }
 
     boolean isLiteral() {
-      return column.variableCount() == RowDictionary.LITERAL;
+      return column.variableCount() < 0;
     }
 
     byte[] getTemplate(int index) {

@@ -26,9 +26,10 @@ public final class RowBlockWriter {
   public static final int MAX_ROW_COUNT = 128;
 
   private static final int MAX_SOURCE_BYTES = 512 << 10;
+  private static final int MAX_TEMPLATE_BYTES = 48 << 10;
 
   /** Reading one row can decompress all literals and shapes of its block. */
-  private static final int MAX_LITERAL_BYTES = 32 << 10;
+  private static final int MAX_LITERAL_BYTES = 16 << 10;
 
   /** The years 2001 to 2286 in epoch milliseconds. */
   private static final long MIN_TIMESTAMP = 1_000_000_000_000L;
@@ -36,12 +37,13 @@ public final class RowBlockWriter {
   private static final long MAX_TIMESTAMP = 10 * MIN_TIMESTAMP;
 
   private final List<ColumnBuffer> columns = new ArrayList<>();
-  private final DictionaryBudget templateBudget = new DictionaryBudget();
+  private final DictionaryBudget templateBudget = new DictionaryBudget(MAX_TEMPLATE_BYTES);
 
   /** {@link Binding#readFrom} interns its results. */
   private final IdentityHashMap<Binding, FieldWriter> fields = new IdentityHashMap<>();
 
   private final FieldWriter ids = new FieldWriter(null, columns, templateBudget);
+  private final WordList.Builder words = new WordList.Builder();
   private final ShapeWriter shapes = new ShapeWriter();
   private final Map<Branch, Integer> branches = new LinkedHashMap<>();
 
@@ -112,6 +114,7 @@ public final class RowBlockWriter {
     branches.keySet().forEach(branch -> branch.writeTo(content));
     content.writeVarLong(columns.size());
     columns.forEach(column -> column.writeDefinition(content));
+    words.writeTo(content);
     shapes.writeDictionary(content);
     var output = new ByteWriter(content.length());
     CompressedBlock.writeTo(output, content.array(), content.length());
@@ -139,8 +142,13 @@ public final class RowBlockWriter {
     if (column != null) {
       return column.getIndex();
     }
+    var codes = new ByteWriter((end - start) / 2);
+    if (words.encodeText(text, start, end, codes)) {
+      literalBytes += codes.length();
+      return field.addLiteral(RowDictionary.WORDS, codes.array(), 0, codes.length()).getIndex();
+    }
     literalBytes += end - start;
-    return field.addLiteral(text, start, end).getIndex();
+    return field.addLiteral(RowDictionary.LITERAL, text, start, end).getIndex();
   }
 
   /** Empties the columns. Sequence numbers are predicted from the first column of timestamps. */

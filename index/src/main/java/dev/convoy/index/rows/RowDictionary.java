@@ -24,12 +24,16 @@ public final class RowDictionary {
   /** As a column's variable count: its values are stored as bytes, without templates. */
   static final int LITERAL = -1;
 
+  /** Likewise, where the bytes are the codes of a {@link WordList}. */
+  static final int WORDS = -2;
+
   private static final int ENTRY_HEAP_BYTES = 48;
 
   private final Branch[] branches;
   private final Column[] columns;
   private final Edge[] edges;
   private final Edge[][] shapes;
+  private final WordList words;
   private final long heapBytes;
 
   private RowDictionary(ByteReader input) {
@@ -38,6 +42,7 @@ public final class RowDictionary {
     Arrays.setAll(branches, _ -> Branch.readFrom(input));
     columns = new Column[input.readCount()];
     Arrays.setAll(columns, _ -> Column.readFrom(input));
+    words = new WordList(input);
     edges = new Edge[input.readCount()];
     Arrays.setAll(edges, _ -> readEdge(input));
     shapes = new Edge[input.readCount()][];
@@ -47,7 +52,7 @@ public final class RowDictionary {
         Arrays.stream(columns).mapToLong(column -> 1L + column.templates.length).sum();
     heapBytes =
         contentBytes
-            + Integer.BYTES * shapeBytes
+            + Integer.BYTES * (shapeBytes + words.getWordCount())
             + ENTRY_HEAP_BYTES * (entryCount + edges.length + shapes.length);
   }
 
@@ -69,6 +74,10 @@ public final class RowDictionary {
 
   Branch getBranch(int index) {
     return branches[index];
+  }
+
+  WordList getWords() {
+    return words;
   }
 
   int getColumnCount() {
@@ -107,7 +116,7 @@ public final class RowDictionary {
   record Column(@Nullable Binding binding, int variableCount, byte[][] templates) {
     private static Column readFrom(ByteReader input) {
       Binding binding = input.readBoolean() ? Binding.readFrom(input) : null;
-      int variableCount = input.readByte() - 1;
+      int variableCount = input.readByte() + WORDS;
       byte[][] templates = new byte[input.readCount()][];
       Arrays.setAll(templates, _ -> input.readByteArray());
       return new Column(binding, variableCount, templates);

@@ -9,6 +9,7 @@ import org.apache.lucene.util.BytesRefHash;
 final class ShapeWriter {
   private static final int PREFERRED_EDGE_COUNT = 128;
   private static final int PREFERRED_SHAPE_COUNT = 4;
+  private static final int MAX_TABLE_BYTES = 48 << 10;
 
   private final EntryTable edges = new EntryTable(PREFERRED_EDGE_COUNT);
   private final EntryTable shapes = new EntryTable(PREFERRED_SHAPE_COUNT);
@@ -61,7 +62,7 @@ final class ShapeWriter {
 
   private static final class EntryTable {
     private final BytesRefHash entries = new BytesRefHash();
-    private final DictionaryBudget budget = new DictionaryBudget();
+    private final DictionaryBudget budget = new DictionaryBudget(MAX_TABLE_BYTES);
     private final int preferredCount;
 
     EntryTable(int preferredCount) {
@@ -71,10 +72,7 @@ final class ShapeWriter {
     /** Returns the index of the entry at the end of {@code buffer}, or -1 if it is refused. */
     int findOrAdd(ByteWriter buffer, int start) {
       var entry = new BytesRef(buffer.array(), start, buffer.length() - start);
-      int index = entries.find(entry);
-      return index < 0 && budget.admitEntry(entry, entries.size() < preferredCount)
-          ? entries.add(entry)
-          : index;
+      return budget.findOrAdd(entries, entry, entries.size() < preferredCount);
     }
 
     void writeTo(ByteWriter output) {

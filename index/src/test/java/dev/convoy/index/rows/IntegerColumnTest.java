@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.index.document.BitReader;
 import dev.convoy.index.document.BitWriter;
 import dev.convoy.model.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
@@ -76,6 +77,11 @@ class IntegerColumnTest {
     var reader = new IntegerColumnReader(input);
     for (long[] expected : columns) {
       IntegerColumn column = reader.readColumn(expected.length);
+      for (int count : List.of(expected.length, expected.length / 2)) {
+        long[] copied = new long[count];
+        column.copyTo(copied, count);
+        assertThat(copied).isEqualTo(Arrays.copyOf(expected, count));
+      }
       assertThat(IntStream.range(0, expected.length).mapToLong(column::getValue).toArray())
           .isEqualTo(expected);
     }

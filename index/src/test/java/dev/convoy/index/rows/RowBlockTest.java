@@ -129,6 +129,18 @@ class RowBlockTest {
   }
 
   @Test
+  void freeTextKeepsItsSpacesAndCostsAboutOneCodePerWord() {
+    List<String> words = new ArrayList<>(List.of("", "\\n", "é", "x".repeat(30), "y".repeat(31)));
+    random.longs(2000, 0, Long.MAX_VALUE).forEach(value -> words.add(Long.toString(value, 36)));
+    for (int count = 0; count < 1000; count++) {
+      List<String> text = random.ints(100, 0, words.size()).mapToObj(words::get).toList();
+      addRow(toJson("{'k':'" + String.join(" ", text) + "'}"));
+    }
+    checkRoundTrip();
+    assertThat(blocks.stream().mapToInt(block -> block.length).sum()).isLessThan(250 * rows.size());
+  }
+
+  @Test
   void verificationDetectsAnotherSourceOrVersion() {
     addRow(toJson("{'k':1.0}"));
     addRow(toJson("{'k':1.00}"));
