@@ -67,7 +67,6 @@ class S3ObjectStoreTest {
     server.createContext(
         "/",
         exchange -> {
-          allRequested.arriveAndAwaitAdvance();
           String[] range = exchange.getRequestHeaders().getFirst("Range").split("[=-]", -1);
           int start = Integer.parseInt(range[1]);
           int end = Math.min(byteCount, Integer.parseInt(range[2]) + 1);
@@ -75,6 +74,9 @@ class S3ObjectStoreTest {
               .getResponseHeaders()
               .set("Content-Range", "bytes %d-%d/%d".formatted(start, end - 1, byteCount));
           exchange.sendResponseHeaders(start < end ? 206 : 416, end - start);
+          // The client needs the first part's headers for the object's size.
+          exchange.getResponseBody().flush();
+          allRequested.arriveAndAwaitAdvance();
           exchange.getResponseBody().write(content, start, end - start);
           exchange.close();
         });
