@@ -5,13 +5,25 @@ public interface LongArray {
   long get(int index);
 
   /** Copies the first {@code count} elements to {@code target}, starting at {@code offset}. */
-  void copyTo(long[] target, int offset, int count);
+  default void copyTo(long[] target, int offset, int count) {
+    for (int index = 0; index < count; index++) {
+      target[offset + index] = get(index);
+    }
+  }
 
   /** Copies {@code count} elements, which must fit an int, from index {@code from} on. */
-  void copyRange(int from, int count, int[] target);
+  default void copyRange(int from, int count, int[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = (int) get(from + index);
+    }
+  }
 
   /** Copies the elements at the first {@code count} of {@code indexes}. */
-  void gather(int[] indexes, int count, long[] target);
+  default void gather(int[] indexes, int count, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = get(indexes[index]);
+    }
+  }
 
   /** A view of a {@code long[]}. */
   record OfLongs(long[] values) implements LongArray {

@@ -1,10 +1,36 @@
 package dev.convoy.index.engine.column;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
-/** A bit set in a mapped file. Each 64-bit word is followed by the count of set bits before it. */
+/** An encoded bit set. Each 64-bit word is followed by the count of set bits before it. */
 public record RankBitmap(ByteBuffer buffer, int offset, int wordCount) {
   private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+
+  /**
+   * Encodes a bitmap of {@code length} bits with the first {@code count} ascending {@code bits}
+   * set.
+   */
+  public static byte[] encodeBits(int[] bits, int count, int length) {
+    int wordCount = Math.ceilDiv(length, Long.SIZE);
+    ByteBuffer output = ByteBuffer.allocate(wordCount * ENTRY_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    int index = 0;
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      int rank = index;
+      long word = 0;
+      for (; index < count && bits[index] >>> 6 == wordIndex; index++) {
+        word |= 1L << bits[index];
+      }
+      output.putLong(word).putInt(rank);
+    }
+    return output.array();
+  }
+
+  /** Returns a view of what {@link #encodeBits} returned. */
+  public static RankBitmap wrapBytes(byte[] bytes, int offset, int length) {
+    return new RankBitmap(
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN), offset, length / ENTRY_BYTES);
+  }
 
   boolean contains(int bit) {
     return bit >>> 6 < wordCount && (getWord(bit >>> 6) & (1L << bit)) != 0;

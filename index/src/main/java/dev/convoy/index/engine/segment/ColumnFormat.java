@@ -12,6 +12,7 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * the values, and the bounds (numeric) and value index (geo point, some integers).
  */
 final class ColumnFormat {
-  private static final int DENSE = 0;
-  private static final int BITMAP = 1;
-  private static final int LIST = 2;
+  static final int DENSE = 0;
+  static final int BITMAP = 1;
+  static final int LIST = 2;
 
   /** A list is smaller than a bitmap if fewer than one in this many documents have a value. */
   private static final int MAX_BITMAP_SPARSITY = 8;
@@ -54,13 +55,14 @@ final class ColumnFormat {
         type == ColumnType.NUMERIC
             ? PackedArray.readNumbers(input, metadata)
             : PackedArray.read(input, metadata);
+    Supplier<LongArray> arrays = () -> PackedArray.read(input, metadata);
     ValueBounds bounds =
-        terms == null && type != ColumnType.GEO_POINT ? readBounds(input, metadata) : null;
+        terms == null && type != ColumnType.GEO_POINT ? readBounds(metadata, arrays) : null;
     GeoPoints points =
         type == ColumnType.GEO_POINT ? new GeoPoints(documents, values, input, metadata) : null;
     ValueIndex valueIndex =
         type == ColumnType.INTEGRAL && metadata.readBoolean()
-            ? SortedValues.read(input, metadata)
+            ? SortedValues.read(metadata, arrays)
             : points;
     return new Column(name, type, documents, values, bounds, terms, points, valueIndex);
   }
@@ -91,12 +93,12 @@ final class ColumnFormat {
       PackedArray.write(buffer.values, buffer.count, output, metadata);
     }
     switch (type) {
-      case NUMERIC, SEQ_NO -> writeBounds();
+      case NUMERIC, SEQ_NO -> writeBounds(buffer, maxDoc, metadata, this::writeArray);
       case INTEGRAL -> {
-        writeBounds();
+        writeBounds(buffer, maxDoc, metadata, this::writeArray);
         metadata.writeBoolean(sortsValues);
         if (sortsValues) {
-          SortedValues.write(buffer, output, metadata);
+          SortedValues.write(buffer, metadata, this::writeArray);
         }
       }
       case GEO_POINT -> GeoPoints.write(buffer, output, metadata);
@@ -129,7 +131,7 @@ final class ColumnFormat {
     boolean isSingleValued = buffer.documentCount == buffer.count;
     if (isSingleValued && buffer.count == maxDoc) {
       metadata.writeByte(DENSE);
-    } else if (isSingleValued && isBitmapAllowed && buffer.count > maxDoc / MAX_BITMAP_SPARSITY) {
+    } else if (isBitmapAllowed && prefersBitmap(buffer, maxDoc)) {
       metadata.writeByte(BITMAP);
       writeBitmap();
     } else {
@@ -139,47 +141,47 @@ final class ColumnFormat {
     }
   }
 
-  private void writeBitmap() throws IOException {
-    int wordCount = Math.ceilDiv(maxDoc, Long.SIZE);
-    metadata.writeVarLong(output.getPosition());
-    metadata.writeVarLong(wordCount);
-    int[] documents = buffer.documents;
-    int index = 0;
-    for (int word = 0; word < wordCount; word++) {
-      int rank = index;
-      long bits = 0;
-      for (; index < buffer.count && documents[index] >>> 6 == word; index++) {
-        bits |= 1L << documents[index];
-      }
-      output.writeLong(bits);
-      output.writeInt(rank);
-    }
+  static boolean prefersBitmap(ValueBuffer buffer, int maxDoc) {
+    return buffer.documentCount == buffer.count && buffer.count > maxDoc / MAX_BITMAP_SPARSITY;
   }
 
-  private static ValueBounds readBounds(SegmentInput input, ByteReader metadata) {
+  private void writeBitmap() throws IOException {
+    metadata.writeVarLong(output.getPosition());
+    metadata.writeVarLong(Math.ceilDiv(maxDoc, Long.SIZE));
+    byte[] bitmap = RankBitmap.encodeBits(buffer.documents, buffer.count, maxDoc);
+    output.writeBytes(bitmap, 0, bitmap.length);
+  }
+
+  private void writeArray(long[] values, int count) throws IOException {
+    PackedArray.write(values, count, output, metadata);
+  }
+
+  static ValueBounds readBounds(ByteReader metadata, Supplier<LongArray> arrays) {
     return new ValueBounds(
         metadata.readZigZag(),
         metadata.readZigZag(),
         BOUNDS_BLOCK_SHIFT,
-        PackedArray.read(input, metadata),
-        PackedArray.read(input, metadata),
-        PackedArray.read(input, metadata));
+        arrays.get(),
+        arrays.get(),
+        arrays.get());
   }
 
-  private void writeBounds() throws IOException {
+  static void writeBounds(ValueBuffer buffer, int maxDoc, ByteWriter metadata, ArrayWriter arrays)
+      throws IOException {
     int blockCount = Math.ceilDiv(maxDoc, 1 << BOUNDS_BLOCK_SHIFT);
     long[] minimums = new long[blockCount];
     long[] maximums = new long[blockCount];
     long[] documentCounts = new long[blockCount];
-    computeBounds(minimums, maximums, documentCounts);
+    computeBounds(buffer, minimums, maximums, documentCounts);
     metadata.writeZigZag(Arrays.stream(minimums).min().orElseThrow());
     metadata.writeZigZag(Arrays.stream(maximums).max().orElseThrow());
-    PackedArray.write(minimums, blockCount, output, metadata);
-    PackedArray.write(maximums, blockCount, output, metadata);
-    PackedArray.write(documentCounts, blockCount, output, metadata);
+    arrays.writeArray(minimums, blockCount);
+    arrays.writeArray(maximums, blockCount);
+    arrays.writeArray(documentCounts, blockCount);
   }
 
-  private void computeBounds(long[] minimums, long[] maximums, long[] documentCounts) {
+  private static void computeBounds(
+      ValueBuffer buffer, long[] minimums, long[] maximums, long[] documentCounts) {
     int[] documents = buffer.documents;
     int index = 0;
     for (int block = 0; block < minimums.length; block++) {

@@ -1,5 +1,6 @@
 package dev.convoy.index.engine.segment;
 
+import dev.convoy.index.engine.block.BlockFile;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.lucene.store.FSDirectory;
 
@@ -22,8 +25,14 @@ import org.apache.lucene.store.FSDirectory;
 public final class CommitVerifier {
   private CommitVerifier() {}
 
-  /** Verifies the trailer and every page of the segment file {@code file}. */
+  /** Verifies every byte of the hot or sealed segment file {@code file}. */
   public static void verifyFile(Path file) throws IOException {
+    if (BlockFile.hasMagicNumber(file)) {
+      try (var sealed = new BlockFile(file, SealedSections.ALL)) {
+        sealed.verifyBody();
+      }
+      return;
+    }
     try (var input = new SegmentInput(file)) {
       input.verifyAllPages();
     } catch (InternalError fault) {
@@ -53,19 +62,39 @@ public final class CommitVerifier {
                 Comparator.comparingLong(SegmentName::firstSeqNo)
                     .thenComparingLong(name -> -name.end()))
             .toList();
+    // The sources of a compaction may still be present in place of its damaged result.
+    var compactionEnds = new TreeSet<>(Set.of(0L));
+    names.forEach(name -> compactionEnds.add(name.compactionEnd()));
+    for (long compactionEnd : compactionEnds.descendingSet()) {
+      List<Path> files = listIntactCommit(directory, shardId, names, compactionEnd);
+      if (!files.isEmpty()) {
+        return files;
+      }
+    }
+    return List.of();
+  }
+
+  /** Uses sealed files below {@code compactionEnd}, and hot files from there on. */
+  private static List<Path> listIntactCommit(
+      Path directory, ShardId shardId, List<SegmentName> names, long compactionEnd) {
     List<Path> files = new ArrayList<>();
     int commitFileCount = 0;
     long end = 0;
-    long requiredEnd = 0;
+    long requiredEnd = compactionEnd;
     for (SegmentName name : names) {
-      if (name.firstSeqNo() != end) {
+      if (name.firstSeqNo() != end
+          || name.compactionEnd() != (end < compactionEnd ? compactionEnd : 0)) {
         continue;
       }
       try {
         verifyFile(name.resolvePath(directory));
-        Segment segment = Segment.open(directory, name, shardId);
-        requiredEnd = Math.max(requiredEnd, segment.getRequiredEnd());
-        segment.release();
+        if (name.isSealed()) {
+          SealedSegment.open(directory, name, shardId).release();
+        } else {
+          Segment segment = Segment.open(directory, name, shardId);
+          requiredEnd = Math.max(requiredEnd, segment.getRequiredEnd());
+          segment.release();
+        }
       } catch (IOException | CorruptDataException _) {
         // The sources of a merge may still be present in place of its result.
         continue;

@@ -33,16 +33,19 @@ record DocumentOrder(int[][] documentMaps, int documentCount, boolean isSorted) 
     if (!hasOneValuePerDocument(buffer, documentCount)) {
       return new DocumentOrder(maps, documentCount, false);
     }
-    int[] ranks = rankDescending(buffer.values, documentCount);
+    renumberDocuments(maps, rankDescending(buffer.values, documentCount));
+    return new DocumentOrder(maps, documentCount, true);
+  }
+
+  static void renumberDocuments(int[][] maps, int[] ranks) {
     for (int[] map : maps) {
       for (int document = 0; document < map.length; document++) {
         map[document] = map[document] < 0 ? -1 : ranks[map[document]];
       }
     }
-    return new DocumentOrder(maps, documentCount, true);
   }
 
-  private static int numberLiveDocuments(
+  static int numberLiveDocuments(
       ColumnSet source, @Nullable LongPredicate isDeleted, int[] map, int firstNumber) {
     int number = firstNumber;
     LongArray seqNos = source.getSeqNos();

@@ -22,6 +22,10 @@ record FieldSources(List<Column> columns, List<int[]> documentMaps) {
     return result;
   }
 
+  String getName() {
+    return columns.getFirst().name();
+  }
+
   ColumnType getType() {
     return columns.getFirst().type();
   }

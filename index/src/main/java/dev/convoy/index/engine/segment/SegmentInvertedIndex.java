@@ -75,17 +75,30 @@ record SegmentInvertedIndex(
 
   @Override
   public void visitTokens(int[] documentMap, TokenVisitor visitor) {
+    visitConcatenatedPostings(this, documentMap, visitor);
+  }
+
+  /**
+   * The postings of {@code terms} must be adjacent ranges of one array, in the order of the ids.
+   */
+  static void visitConcatenatedPostings(
+      InvertedIndex terms, int[] documentMap, TokenVisitor visitor) {
+    Statistics statistics = terms.getStatistics();
+    if (statistics.termCount() == 0) {
+      return;
+    }
+    Postings first = terms.getPostings(0);
     int[] batchDocuments = new int[TOKEN_BATCH_SIZE];
     int[] batchPositions = new int[TOKEN_BATCH_SIZE];
     int id = -1;
     int termEnd = 0;
     for (int from = 0; from < statistics.sumTotalTermFreq(); from += TOKEN_BATCH_SIZE) {
       int count = Math.min(TOKEN_BATCH_SIZE, statistics.sumTotalTermFreq() - from);
-      documents.copyRange(from, count, batchDocuments);
-      Objects.requireNonNull(positions).copyRange(from, count, batchPositions);
+      first.documents().copyRange(from, count, batchDocuments);
+      Objects.requireNonNull(first.positions()).copyRange(from, count, batchPositions);
       for (int index = 0; index < count; index++) {
         if (from + index == termEnd) {
-          termEnd = (int) postingEnds.get(++id);
+          termEnd = terms.getPostings(++id).to();
         }
         int document = documentMap[batchDocuments[index]];
         if (document >= 0) {

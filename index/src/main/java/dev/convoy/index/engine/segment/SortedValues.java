@@ -9,6 +9,7 @@ import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.LongSummaryStatistics;
+import java.util.function.Supplier;
 import org.apache.lucene.internal.hppc.IntArrayList;
 
 /**
@@ -21,18 +22,19 @@ record SortedValues(LongArray order, int leafCount, LongArray boundaries) implem
   private static final int MIN_VALUE_SPAN = 4_096;
 
   static boolean isWorthWriting(ValueBuffer buffer) {
+    return hasSpan(buffer, MIN_VALUE_SPAN);
+  }
+
+  static boolean hasSpan(ValueBuffer buffer, long minSpan) {
     LongSummaryStatistics span = Arrays.stream(buffer.values, 0, buffer.count).summaryStatistics();
-    return Long.compareUnsigned(span.getMax() - span.getMin(), MIN_VALUE_SPAN) >= 0;
+    return Long.compareUnsigned(span.getMax() - span.getMin(), minSpan) >= 0;
   }
 
-  static SortedValues read(SegmentInput input, ByteReader metadata) {
-    return new SortedValues(
-        PackedArray.read(input, metadata),
-        metadata.readVarInt(),
-        PackedArray.read(input, metadata));
+  static SortedValues read(ByteReader metadata, Supplier<LongArray> arrays) {
+    return new SortedValues(arrays.get(), metadata.readVarInt(), arrays.get());
   }
 
-  static void write(ValueBuffer buffer, SegmentOutput output, ByteWriter metadata)
+  static void write(ValueBuffer buffer, ByteWriter metadata, ArrayWriter arrays)
       throws IOException {
     long[] keys = new long[buffer.count];
     int[] order = new int[buffer.count];
@@ -42,14 +44,14 @@ record SortedValues(LongArray order, int leafCount, LongArray boundaries) implem
     }
     RadixSort.sortByKey(keys, order, 0);
     new LongArray.OfInts(order).copyTo(buffer.scratchValues, 0, order.length);
-    PackedArray.write(buffer.scratchValues, order.length, output, metadata);
+    arrays.writeArray(buffer.scratchValues, order.length);
 
     int leafCount = Math.ceilDiv(order.length, LEAF_SIZE);
     long[] boundaries = new long[leafCount + 1];
     Arrays.setAll(
         boundaries, leaf -> buffer.values[order[Math.min(leaf * LEAF_SIZE, order.length - 1)]]);
     metadata.writeVarLong(leafCount);
-    PackedArray.write(boundaries, boundaries.length, output, metadata);
+    arrays.writeArray(boundaries, boundaries.length);
   }
 
   @Override

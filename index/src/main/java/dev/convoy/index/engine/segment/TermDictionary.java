@@ -220,7 +220,7 @@ record TermDictionary(
     }
   }
 
-  /** Takes terms in ascending order. Nothing else may use the output meanwhile. */
+  /** Takes distinct terms in ascending order. Nothing else may use the output meanwhile. */
   static final class Writer {
     private final SegmentOutput output;
     private final ByteWriter block = new ByteWriter(256);
@@ -237,8 +237,7 @@ record TermDictionary(
       keys = new long[offsets.length];
     }
 
-    /** Returns the ordinal. A term that equals the previous one is stored once. */
-    int addTerm(BytesRef term) throws IOException {
+    void addTerm(BytesRef term) throws IOException {
       int prefixLength =
           Arrays.mismatch(
               previous.bytes(),
@@ -247,9 +246,6 @@ record TermDictionary(
               term.bytes,
               term.offset,
               term.offset + term.length);
-      if (prefixLength < 0 && termCount > 0) {
-        return termCount - 1;
-      }
       if (termCount % BLOCK_SIZE == 0) {
         finishBlock();
         keys[termCount / BLOCK_SIZE] = computeKey(term);
@@ -260,11 +256,10 @@ record TermDictionary(
       if (filterWords.length > 0) {
         TermFilter.addTerm(filterWords, term);
       }
-      return termCount++;
+      termCount++;
     }
 
-    /** Returns the number of terms. */
-    int finishDictionary(ByteWriter metadata) throws IOException {
+    void finishDictionary(ByteWriter metadata) throws IOException {
       finishBlock();
       int blockCount = Math.ceilDiv(termCount, BLOCK_SIZE);
       metadata.writeVarLong(termCount);
@@ -272,7 +267,6 @@ record TermDictionary(
       PackedArray.write(keys, blockCount, output, metadata);
       PackedArray.write(filterWords, filterWords.length, output, metadata);
       metadata.writeVarLong(filterWords.length);
-      return termCount;
     }
 
     private void writeEntry(byte[] bytes, int suffixOffset, int prefixLength, int suffixLength) {

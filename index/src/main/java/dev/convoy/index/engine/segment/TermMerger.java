@@ -1,23 +1,26 @@
 package dev.convoy.index.engine.segment;
 
-import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.InvertedIndex;
-import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.PriorityQueue;
 
 /** Merges the sources' terms into one dictionary. */
 final class TermMerger {
   private TermMerger() {}
 
+  /** Receives distinct terms in ascending order. A term is valid only during the call. */
+  interface TermConsumer {
+    void addTerm(BytesRef term) throws IOException;
+  }
+
   /**
-   * Writes the terms whose global ids have a nonzero element in {@code ordinals}, sets that to the
-   * term's ordinal, and returns the number of terms.
+   * Passes on the terms whose global ids have a nonzero element in {@code ordinals}, sets that to
+   * the term's ordinal, and returns the number of terms.
    */
-  static int writeDictionary(
-      FieldSources field, int[] ordinals, SegmentOutput output, ByteWriter metadata)
+  static int mergeTerms(FieldSources field, int[] ordinals, TermConsumer consumer)
       throws IOException {
     List<InvertedIndex> sources = field.listTerms();
     PriorityQueue<Source> queue =
@@ -37,19 +40,26 @@ final class TermMerger {
         queue.add(source);
       }
     }
-    boolean hasFilter = field.columns().getFirst().name().equals(ColumnSet.ID_FIELD);
-    var writer = new TermDictionary.Writer(output, idCount, hasFilter);
-    mergeTerms(queue, ordinals, writer);
-    return writer.finishDictionary(metadata);
+    return drainQueue(queue, ordinals, consumer);
   }
 
-  private static void mergeTerms(
-      PriorityQueue<Source> queue, int[] ordinals, TermDictionary.Writer writer)
+  private static int drainQueue(PriorityQueue<Source> queue, int[] ordinals, TermConsumer consumer)
       throws IOException {
+    // One source has no duplicates, which saves a flush the comparisons.
+    boolean mayRepeat = queue.size() > 1;
+    var previous = new BytesRefBuilder();
+    int termCount = 0;
     while (queue.size() > 0) {
       Source source = queue.top();
       if (ordinals[source.globalId] != 0) {
-        ordinals[source.globalId] = writer.addTerm(source.term);
+        if (!mayRepeat || termCount == 0 || !previous.get().bytesEquals(source.term)) {
+          consumer.addTerm(source.term);
+          termCount++;
+          if (mayRepeat) {
+            previous.copyBytes(source.term);
+          }
+        }
+        ordinals[source.globalId] = termCount - 1;
       }
       if (source.nextTerm()) {
         queue.updateTop();
@@ -57,6 +67,7 @@ final class TermMerger {
         queue.pop();
       }
     }
+    return termCount;
   }
 
   private static final class Source {

@@ -1,0 +1,117 @@
+package dev.convoy.index.engine.block;
+
+import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.rows.IntegerColumn;
+import dev.convoy.model.ByteReader;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Integers in blocks of 1,024, each with its own encoding. Thread-safe. */
+public final class BlockArray implements LongArray {
+  public static final int BLOCK_SHIFT = 10;
+  static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
+
+  /** The gaps of a block are encoded in groups, so that a rare term widens few others. */
+  static final int GAP_GROUP_SIZE = 256;
+
+  /** Element {@code i} is {@code i}, and there are no blocks. */
+  static final int IDENTITY = 0;
+
+  static final int VALUES = 1;
+
+  /** Each element is stored as its distance from the previous one, modulo a limit. */
+  static final int GAPS = 2;
+
+  /** Null for {@link #IDENTITY}. */
+  private final @Nullable CachedBlocks<IntegerColumn> blocks;
+
+  private BlockArray(@Nullable CachedBlocks<IntegerColumn> blocks) {
+    this.blocks = blocks;
+  }
+
+  /** Opens an array of a {@link BlockArrayWriter}, without reading a block. */
+  public static BlockArray read(BlockFile file, ByteReader header) {
+    int count = header.readVarInt();
+    int encoding = Objects.checkIndex(header.readByte(), GAPS + 1);
+    if (encoding == IDENTITY) {
+      return new BlockArray(null);
+    }
+    int modulus = encoding == GAPS ? header.readVarInt() : 0;
+    BlockList list = BlockList.read(file, header);
+    return new BlockArray(
+        new CachedBlocks<>(
+            list,
+            0,
+            index -> {
+              ByteReader block = list.readBlock(index);
+              int length = Math.min(BLOCK_SIZE, count - (index << BLOCK_SHIFT));
+              return encoding == GAPS
+                  ? decodeGaps(block, length, modulus)
+                  : new Decoded<>(IntegerLists.readList(block, length), block.array().length);
+            }));
+  }
+
+  /** Returns whether the block of element {@code index} is cached, or continues a scan. */
+  public boolean isCachedOrSequential(int index) {
+    int block = index >>> BLOCK_SHIFT;
+    return blocks == null || blocks.isNearLastBlock(block) || blocks.isCached(block);
+  }
+
+  @Override
+  public long get(int index) {
+    return getBlock(index >>> BLOCK_SHIFT).getValue(index & (BLOCK_SIZE - 1));
+  }
+
+  @Override
+  public void copyTo(long[] target, int offset, int count) {
+    for (int from = 0; from < count; from += BLOCK_SIZE) {
+      IntegerColumn block = getBlock(from >>> BLOCK_SHIFT);
+      for (int index = 0; index < Math.min(BLOCK_SIZE, count - from); index++) {
+        target[offset + from + index] = block.getValue(index);
+      }
+    }
+  }
+
+  @Override
+  public void copyRange(int from, int count, int[] target) {
+    for (int index = 0; index < count; ) {
+      IntegerColumn block = getBlock((from + index) >>> BLOCK_SHIFT);
+      int blockStart = index - ((from + index) & (BLOCK_SIZE - 1));
+      for (int end = Math.min(count, blockStart + BLOCK_SIZE); index < end; index++) {
+        target[index] = (int) block.getValue(index - blockStart);
+      }
+    }
+  }
+
+  @Override
+  public void gather(int[] indexes, int count, long[] target) {
+    for (int index = 0; index < count; ) {
+      int blockIndex = indexes[index] >>> BLOCK_SHIFT;
+      IntegerColumn block = getBlock(blockIndex);
+      for (; index < count && indexes[index] >>> BLOCK_SHIFT == blockIndex; index++) {
+        target[index] = block.getValue(indexes[index] & (BLOCK_SIZE - 1));
+      }
+    }
+  }
+
+  private IntegerColumn getBlock(int blockIndex) {
+    return blocks == null
+        ? index -> ((long) blockIndex << BLOCK_SHIFT) + index
+        : blocks.getBlock(blockIndex);
+  }
+
+  private static Decoded<IntegerColumn> decodeGaps(ByteReader block, int length, int modulus) {
+    int[] values = new int[length];
+    long value = block.readVarInt();
+    for (int from = 0; from < length; from += GAP_GROUP_SIZE) {
+      int groupLength = Math.min(GAP_GROUP_SIZE, length - from);
+      IntegerColumn gaps = IntegerLists.readList(block, groupLength);
+      for (int index = 0; index < groupLength; index++) {
+        value += gaps.getValue(index);
+        value -= value >= modulus ? modulus : 0;
+        values[from + index] = (int) value;
+      }
+    }
+    return new Decoded<>(index -> values[index], (long) Integer.BYTES * length);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.convoy.index.engine.block;
+
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.model.format.VersionRange;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.zip.CRC32;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.SameThreadExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open file of a {@link BlockFileWriter}. Thread-safe.
+ *
+ * <p>The file is not mapped. Each block is one positional read of exactly its bytes, whose checksum
+ * is verified every time. Damage and read errors throw {@link CorruptDataException}.
+ */
+public final class BlockFile implements Closeable {
+  private static final VersionRange READABLE_VERSIONS =
+      new VersionRange("a sealed segment file", 1, BlockFileWriter.VERSION);
+  private static final int FOOTER_BYTES = BlockFileWriter.FOOTER_BYTES;
+  private static final int MIN_TRAILER_READ_BYTES = 8 << 10;
+
+  /** The directory is typically below this fraction of the file, so one read covers it. */
+  private static final int TRAILER_READ_DIVISOR = 512;
+
+  /** Bounds the direct buffer that the JDK keeps for each reading thread. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  private static final int SECTION_HEAP_BYTES = 128;
+  private static final int HEADER_DECODER_ID = -1;
+  private static final AtomicLong NEXT_ID = new AtomicLong();
+  private static final ExecutorService CALLER_EXECUTOR = new SameThreadExecutorService();
+
+  private final long id = NEXT_ID.incrementAndGet();
+  private final Path path;
+
+  /** Reads on the caller's thread. An interrupt would close a FileChannel for all its users. */
+  private final AsynchronousFileChannel channel;
+
+  private final long sizeBytes;
+  private final Map<SectionKey, Section> sections = new HashMap<>();
+  private final LongAdder readCount = new LongAdder();
+  private final Trailer trailer;
+
+  private record SectionKey(SectionType type, String name) {}
+
+  private record Section(
+      int index, long offset, long length, int headerLength, byte @Nullable [] residentHeader) {}
+
+  private record Trailer(long bodyLength, int bodyChecksum) {}
+
+  /** Ignores optional sections outside {@code knownTypes}, and refuses required ones. */
+  public BlockFile(Path path, List<SectionType> knownTypes) throws IOException {
+    this.path = path;
+    channel = AsynchronousFileChannel.open(path, Set.of(StandardOpenOption.READ), CALLER_EXECUTOR);
+    try {
+      sizeBytes = channel.size();
+      trailer = readTrailer(knownTypes);
+    } catch (IOException | RuntimeException failure) {
+      channel.close();
+      throw failure;
+    }
+  }
+
+  /** Returns whether the footer of {@code path} has this format's magic number. */
+  public static boolean hasMagicNumber(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      ByteBuffer magic = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      file.read(magic, Math.max(0, file.size() - 2 * Integer.BYTES));
+      return magic.getInt(0) == BlockFileWriter.MAGIC;
+    }
+  }
+
+  /** Returns a number that no other instance in this process has. */
+  public long getId() {
+    return id;
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the number of reads so far, those that the page cache served included. */
+  public long getReadCount() {
+    return readCount.sum();
+  }
+
+  /** Excludes the decoded blocks, which the shared cache bounds. */
+  public long estimateHeapBytes() {
+    return sizeBytes - trailer.bodyLength + (long) SECTION_HEAP_BYTES * sections.size();
+  }
+
+  public List<String> listSectionNames(SectionType type) {
+    return sections.keySet().stream()
+        .filter(key -> key.type.equals(type))
+        .map(SectionKey::name)
+        .toList();
+  }
+
+  public boolean hasSection(SectionType type, String name) {
+    return sections.containsKey(new SectionKey(type, name));
+  }
+
+  /** Returns the header of a section that must exist. The caller must not modify the bytes. */
+  public ByteReader readHeader(SectionType type, String name) {
+    Section section = getSection(type, name);
+    if (section.residentHeader != null) {
+      return new ByteReader(section.residentHeader);
+    }
+    long end = section.offset + section.length;
+    return readBlock(end - Integer.BYTES - section.headerLength, end);
+  }
+
+  /** Like {@link #readHeader}, through the cache. A section must always get the same decoder. */
+  @SuppressWarnings("unchecked")
+  public <T> T decodeHeader(
+      SectionType type, String name, Function<ByteReader, Decoded<T>> decoder) {
+    BlockCache.Key key = createHeaderKey(getSection(type, name));
+    return (T)
+        BlockCache.loadEntry(this, key, 0, _ -> decoder.apply(readHeader(type, name))).value();
+  }
+
+  /** Reads the whole file, unknown sections included, and compares it with its checksum. */
+  public void verifyBody() {
+    var checksum = new CRC32();
+    for (long offset = 0; offset < trailer.bodyLength; offset += MAX_READ_BYTES) {
+      checksum.update(readRange(offset, Math.min(trailer.bodyLength, offset + MAX_READ_BYTES)));
+    }
+    if ((int) checksum.getValue() != trailer.bodyChecksum) {
+      throw createError("checksum mismatch in the body");
+    }
+  }
+
+  public CorruptDataException createError(String reason) {
+    return new CorruptDataException("sealed segment file " + path + ": " + reason);
+  }
+
+  @Override
+  public void close() throws IOException {
+    // Decoded headers refer to this file, and would keep its directory in the heap.
+    sections.values().forEach(section -> BlockCache.removeEntry(createHeaderKey(section)));
+    channel.close();
+  }
+
+  /** Returns the verified content of the block whose checksum ends at {@code end}. */
+  ByteReader readBlock(long start, long end) {
+    byte[] bytes = readRange(start, end);
+    if (!hasValidChecksum(bytes, 0, start)) {
+      throw createError("checksum mismatch in the block at offset " + start);
+    }
+    return new ByteReader(bytes, 0, bytes.length - Integer.BYTES);
+  }
+
+  private static boolean hasValidChecksum(byte[] bytes, int offset, long fileOffset) {
+    int end = bytes.length - Integer.BYTES;
+    return end >= offset
+        && BlockFileWriter.computeChecksum(bytes, offset, end - offset, fileOffset)
+            == (int) BitUtil.VH_LE_INT.get(bytes, end);
+  }
+
+  private BlockCache.Key createHeaderKey(Section section) {
+    return new BlockCache.Key(id, section.index, HEADER_DECODER_ID);
+  }
+
+  private Section getSection(SectionType type, String name) {
+    Section section = sections.get(new SectionKey(type, name));
+    if (section == null) {
+      throw createError("no section [" + name + "] of " + type);
+    }
+    return section;
+  }
+
+  private Trailer readTrailer(List<SectionType> knownTypes) {
+    if (sizeBytes < FOOTER_BYTES) {
+      throw createError("invalid length " + sizeBytes);
+    }
+    long estimatedBytes =
+        Math.min(MAX_READ_BYTES, MIN_TRAILER_READ_BYTES + sizeBytes / TRAILER_READ_DIVISOR);
+    byte[] bytes = readRange(Math.max(0, sizeBytes - estimatedBytes), sizeBytes);
+    ByteBuffer footer =
+        ByteBuffer.wrap(bytes, bytes.length - FOOTER_BYTES, FOOTER_BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    int bodyChecksum = footer.getInt();
+    int directoryLength = footer.getInt();
+    int version = footer.getInt();
+    long bodyLength = sizeBytes - FOOTER_BYTES - directoryLength;
+    if (footer.getInt() != BlockFileWriter.MAGIC || directoryLength < 0 || bodyLength < 0) {
+      throw createError("invalid footer");
+    }
+    if (sizeBytes - bodyLength > bytes.length) {
+      bytes = readRange(bodyLength, sizeBytes);
+    }
+    int directoryOffset = bytes.length - FOOTER_BYTES - directoryLength;
+    if (!hasValidChecksum(bytes, directoryOffset, bodyLength)) {
+      throw createError("checksum mismatch in the trailer");
+    }
+    READABLE_VERSIONS.checkVersion(version);
+    var directory = new ByteReader(bytes, directoryOffset, directoryLength);
+    while (directory.remaining() > 0) {
+      readDirectoryEntry(directory, knownTypes);
+    }
+    return new Trailer(bodyLength, bodyChecksum);
+  }
+
+  private void readDirectoryEntry(ByteReader directory, List<SectionType> knownTypes) {
+    var type =
+        new SectionType(directory.readVarInt(), directory.readVarInt(), directory.readBoolean());
+    // Thousands of files have the same section names.
+    String name = directory.readString().intern();
+    long offset = directory.readVarLong();
+    long length = directory.readVarLong();
+    int headerLength = directory.readVarInt();
+    byte[] header = null;
+    if (directory.readBoolean()) {
+      int start = directory.skip(headerLength);
+      header = Arrays.copyOfRange(directory.array(), start, start + headerLength);
+    }
+    int typeIndex = knownTypes.indexOf(type);
+    if (typeIndex >= 0) {
+      sections.put(
+          new SectionKey(knownTypes.get(typeIndex), name),
+          new Section(sections.size(), offset, length, headerLength, header));
+    } else if (type.isRequired()) {
+      throw new UnsupportedFormatException(
+          "sealed segment file %s requires section kind %d in version %d, which this release cannot read"
+              .formatted(path, type.kind(), type.version()));
+    }
+  }
+
+  private byte[] readRange(long start, long end) {
+    if (start < 0 || start > end || end > sizeBytes || end - start > ArrayUtil.MAX_ARRAY_LENGTH) {
+      throw createError("the range [" + start + ", " + end + ") is outside the file");
+    }
+    ByteBuffer buffer = ByteBuffer.allocate((int) (end - start));
+    while (buffer.position() < buffer.capacity()) {
+      buffer.limit(
+          buffer.position() + Math.min(MAX_READ_BYTES, buffer.capacity() - buffer.position()));
+      readCount.increment();
+      // CALLER_EXECUTOR has completed the read when this call returns.
+      Future<Integer> read = channel.read(buffer, start + buffer.position());
+      if (read.state() == Future.State.FAILED) {
+        throw read.exceptionNow() instanceof ClosedChannelException closed
+            ? new IllegalStateException(path + " is closed", closed)
+            : createError("cannot read offset " + start + ": " + read.exceptionNow());
+      }
+      if (read.resultNow() < 0) {
+        throw createError("truncated before offset " + end);
+      }
+    }
+    return buffer.array();
+  }
+}

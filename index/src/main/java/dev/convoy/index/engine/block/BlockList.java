@@ -1,0 +1,46 @@
+package dev.convoy.index.engine.block;
+
+import dev.convoy.index.rows.IntegerColumn;
+import dev.convoy.model.ByteReader;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.Objects;
+import org.apache.lucene.internal.hppc.LongArrayList;
+
+/** Adjacent blocks of one section. Their offsets stay encoded in the section's header. */
+public record BlockList(BlockFile file, int blockCount, IntegerColumn offsets) {
+  public static BlockList read(BlockFile file, ByteReader header) {
+    int blockCount = header.readVarInt();
+    return new BlockList(file, blockCount, IntegerLists.readList(header, blockCount + 1));
+  }
+
+  /** Reads and verifies a block, bypassing the cache. */
+  public ByteReader readBlock(int index) {
+    return file.readBlock(getOffset(index), offsets.getValue(index + 1));
+  }
+
+  long getOffset(int index) {
+    return offsets.getValue(Objects.checkIndex(index, blockCount));
+  }
+
+  /** Nothing else may use {@code output} before {@link #finishList}. */
+  public static final class Writer {
+    private final BlockFileWriter output;
+    private final LongArrayList offsets = new LongArrayList();
+
+    public Writer(BlockFileWriter output) {
+      this.output = output;
+      offsets.add(output.getPosition());
+    }
+
+    public void addBlock(byte[] content, int length) throws IOException {
+      output.writeBlock(content, length);
+      offsets.add(output.getPosition());
+    }
+
+    public void finishList(ByteWriter header) {
+      header.writeVarLong(offsets.size() - 1L);
+      IntegerLists.writeList(offsets.toArray(), header);
+    }
+  }
+}

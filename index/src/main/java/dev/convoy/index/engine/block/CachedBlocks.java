@@ -1,0 +1,53 @@
+package dev.convoy.index.engine.block;
+
+import java.lang.ref.WeakReference;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The blocks of a {@link BlockList} in decoded form, through the shared cache. Thread-safe. */
+public final class CachedBlocks<T> {
+  private static final WeakReference<BlockCache.@Nullable Entry> NO_ENTRY =
+      new WeakReference<BlockCache.@Nullable Entry>(null);
+
+  private final BlockList blocks;
+  private final int decoderId;
+  private final IntFunction<Decoded<T>> decoder;
+
+  /** Saves sequential readers the cache lookup. It is weak so that an idle file holds no blocks. */
+  private volatile WeakReference<BlockCache.@Nullable Entry> lastEntry = NO_ENTRY;
+
+  /**
+   * Creates a view whose {@code decoder} reads and decodes the block at an index.
+   *
+   * @param decoderId non-negative, and different for each decoder of the same {@code blocks}
+   */
+  public CachedBlocks(BlockList blocks, int decoderId, IntFunction<Decoded<T>> decoder) {
+    this.blocks = blocks;
+    this.decoderId = decoderId;
+    this.decoder = decoder;
+  }
+
+  @SuppressWarnings("unchecked")
+  public T getBlock(int index) {
+    BlockCache.Entry entry = lastEntry.get();
+    if (entry == null || entry.blockIndex() != index) {
+      entry = BlockCache.loadEntry(blocks.file(), createKey(index), index, decoder);
+      lastEntry = new WeakReference<>(entry);
+    }
+    return (T) entry.value();
+  }
+
+  /** Returns whether the last requested block is {@code index} or adjacent to it. */
+  public boolean isNearLastBlock(int index) {
+    BlockCache.Entry entry = lastEntry.get();
+    return entry != null && Math.abs(entry.blockIndex() - index) <= 1;
+  }
+
+  public boolean isCached(int index) {
+    return BlockCache.findEntry(createKey(index)) != null;
+  }
+
+  private BlockCache.Key createKey(int index) {
+    return new BlockCache.Key(blocks.file().getId(), blocks.getOffset(index), decoderId);
+  }
+}

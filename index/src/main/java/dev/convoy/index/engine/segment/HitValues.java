@@ -1,0 +1,72 @@
+package dev.convoy.index.engine.segment;
+
+import dev.convoy.index.engine.block.BlockArray;
+import dev.convoy.index.engine.column.LongArray;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timestamps or sequence numbers of a sealed segment, which are both in a column and in the
+ * rows. A scan reads the column. A lookup reads the rows, which it needs for its hits anyway. Both
+ * give the same values, so races on the access statistics affect only the number of reads.
+ */
+final class HitValues implements LongArray {
+  /** Reading more values than this from one block of the column counts as a scan. */
+  private static final int MAX_LOOKUP_COUNT = 128;
+
+  /** A larger batch comes from a filter or an aggregation. */
+  private static final int MAX_LOOKUP_BATCH_SIZE = 32;
+
+  private final BlockArray column;
+  private final IntToLongFunction rows;
+  private final @Nullable DocumentHints hints;
+  private int lookupBlock = -1;
+  private int lookupCount;
+
+  /** {@code hints} receives the document of each value that {@link #get} returns. */
+  HitValues(BlockArray column, IntToLongFunction rows, @Nullable DocumentHints hints) {
+    this.column = column;
+    this.rows = rows;
+    this.hints = hints;
+  }
+
+  @Override
+  public long get(int document) {
+    long value = isLookup(document) ? rows.applyAsLong(document) : column.get(document);
+    if (hints != null) {
+      hints.putDocument(value, document);
+    }
+    return value;
+  }
+
+  @Override
+  public void copyTo(long[] target, int offset, int count) {
+    column.copyTo(target, offset, count);
+  }
+
+  @Override
+  public void copyRange(int from, int count, int[] target) {
+    column.copyRange(from, count, target);
+  }
+
+  @Override
+  public void gather(int[] documents, int count, long[] target) {
+    if (count > MAX_LOOKUP_BATCH_SIZE) {
+      column.gather(documents, count, target);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      target[index] = get(documents[index]);
+    }
+  }
+
+  private boolean isLookup(int document) {
+    if (column.isCachedOrSequential(document)) {
+      return false;
+    }
+    int block = document >>> BlockArray.BLOCK_SHIFT;
+    lookupCount = block == lookupBlock ? lookupCount + 1 : 1;
+    lookupBlock = block;
+    return lookupCount <= MAX_LOOKUP_COUNT;
+  }
+}

@@ -1,0 +1,136 @@
+package dev.convoy.index.engine.segment;
+
+import dev.convoy.index.engine.block.BlockArrayWriter;
+import dev.convoy.index.engine.block.BlockFileWriter;
+import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.ColumnType;
+import dev.convoy.index.engine.column.LongArray;
+import dev.convoy.index.engine.column.RankBitmap;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes the fields of a sealed segment, which {@link SealedColumnReader} reads. */
+final class SealedColumnWriter {
+  /** The document space of every field that is not nested. */
+  static final String ROOT_SPACE = "";
+
+  /** A narrower field is always repeated as a column. */
+  private static final int MAX_NARROW_BITS = 20;
+
+  /** A wide field is repeated too if scanning the rows would read this many times its bytes. */
+  private static final int MAX_SCAN_AMPLIFICATION = 8;
+
+  /** Integers of a smaller span are rarely identifiers, and are searched by a scan. */
+  private static final long MIN_INDEXED_SPAN = 1L << MAX_NARROW_BITS;
+
+  private final BlockArrayWriter arrays;
+  private final ByteWriter header;
+  private final ValueBuffer buffer;
+  private final int maxDoc;
+  private final List<String> rowFields = new ArrayList<>();
+  private int maxValueCount;
+
+  SealedColumnWriter(BlockFileWriter output, ByteWriter header, ValueBuffer buffer, int maxDoc) {
+    this.arrays = new BlockArrayWriter(output, header);
+    this.header = header;
+    this.buffer = buffer;
+    this.maxDoc = maxDoc;
+  }
+
+  /** Returns the largest number of values or tokens in one of the written columns. */
+  int getMaxValueCount() {
+    return maxValueCount;
+  }
+
+  /** Lists the written fields whose values are only in the rows. */
+  List<String> listRowFields() {
+    return rowFields;
+  }
+
+  /** Writes nothing and returns false if no document has a value. */
+  boolean writeColumn(FieldSources field, long rowBytes) throws IOException {
+    field.loadValues(buffer);
+    if (buffer.count == 0) {
+      return false;
+    }
+    buffer.sortByDocument(maxDoc);
+    maxValueCount = Math.max(maxValueCount, buffer.count);
+    ColumnType type = field.getType();
+    header.writeString(ROOT_SPACE);
+    header.writeString(type.name());
+    switch (type) {
+      case KEYWORD -> writeTerms(field, InvertedField.invertKeywords(field, buffer, _ -> {}));
+      case TEXT -> writeTerms(field, InvertedField.invertText(field, maxDoc, _ -> {}));
+      case NUMERIC, INTEGRAL, SEQ_NO ->
+          ColumnFormat.writeBounds(buffer, maxDoc, header, arrays::writeValues);
+      case GEO_POINT -> {}
+    }
+    boolean hasValues = writeValues(field, rowBytes);
+    writeDocumentIndex(hasValues);
+    return true;
+  }
+
+  /** Writes an index over the last column's values if they look like identifiers. */
+  boolean writeValueIndex(ColumnType type) throws IOException {
+    if (type != ColumnType.INTEGRAL || !SortedValues.hasSpan(buffer, MIN_INDEXED_SPAN)) {
+      return false;
+    }
+    SortedValues.write(buffer, header, arrays::writeValues);
+    return true;
+  }
+
+  private void writeTerms(FieldSources field, InvertedField inverted) throws IOException {
+    maxValueCount = Math.max(maxValueCount, inverted.statistics().sumTotalTermFreq());
+    SealedTermsWriter.writeField(field, inverted, maxDoc, arrays);
+  }
+
+  /** Returns false if the values are left to the rows. */
+  private boolean writeValues(FieldSources field, long rowBytes) throws IOException {
+    DecimalScale scale =
+        field.getType() == ColumnType.NUMERIC
+            ? DecimalScale.encodeValues(buffer.values, buffer.count, buffer.scratchValues)
+            : null;
+    long[] codes = scale == null ? buffer.values : buffer.scratchValues;
+    boolean hasValues = !mayReadFromRows(field) || isWorthRepeating(codes, rowBytes);
+    header.writeBoolean(hasValues);
+    if (hasValues) {
+      arrays.writeValues(codes, buffer.count);
+      DecimalScale.writeTo(header, scale);
+    } else {
+      rowFields.add(field.getName());
+    }
+    return hasValues;
+  }
+
+  /** A row has no term ordinals, and the candidates of a value index are scattered. */
+  private boolean mayReadFromRows(FieldSources field) {
+    return (field.getType() == ColumnType.NUMERIC || field.getType() == ColumnType.GEO_POINT)
+        && buffer.count == buffer.documentCount
+        && !field.getName().equals(ColumnSet.TIMESTAMP_FIELD);
+  }
+
+  private boolean isWorthRepeating(long[] codes, long rowBytes) {
+    double bits = BlockArrayWriter.estimateBitsPerValue(codes, buffer.count);
+    return bits <= MAX_NARROW_BITS
+        || bits / Byte.SIZE * buffer.count * MAX_SCAN_AMPLIFICATION < (double) rowBytes;
+  }
+
+  /** A bitmap cannot map a value to its document, which reading from the rows requires. */
+  private void writeDocumentIndex(boolean isBitmapAllowed) throws IOException {
+    header.writeVarLong(buffer.documentCount);
+    header.writeVarLong(buffer.count);
+    boolean isSingleValued = buffer.documentCount == buffer.count;
+    if (isSingleValued && buffer.documents[buffer.count - 1] == buffer.count - 1) {
+      header.writeByte(ColumnFormat.DENSE);
+    } else if (isBitmapAllowed && ColumnFormat.prefersBitmap(buffer, maxDoc)) {
+      header.writeByte(ColumnFormat.BITMAP);
+      header.writeByteArray(RankBitmap.encodeBits(buffer.documents, buffer.count, maxDoc));
+    } else {
+      header.writeByte(ColumnFormat.LIST);
+      new LongArray.OfInts(buffer.documents).copyTo(buffer.scratchValues, 0, buffer.count);
+      arrays.writeValues(buffer.scratchValues, buffer.count);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.convoy.index.engine.segment;
+
+import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.rows.Row;
+import dev.convoy.model.ShardId;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input of a sealed segment for the sequence numbers from {@code firstSeqNo} to {@code end}.
+ *
+ * @param mapping the mapping at {@code end}, with the field ordinals of the log
+ * @param sources hot or sealed
+ * @param isDropped tests the sequence number of each document
+ * @param rows called twice for each document that is kept, in any order
+ * @param sortField ignored unless it is a keyword or numeric field of some document
+ * @param engineBlocks opaque. It is consumed after each row has been read once.
+ * @param engineState opaque, and in the heap while the file is open. It is called last.
+ */
+public record SealedContent(
+    ShardId shardId,
+    long firstSeqNo,
+    long end,
+    Mapping mapping,
+    List<ColumnSet> sources,
+    LongPredicate isDropped,
+    RowSource rows,
+    @Nullable String sortField,
+    Iterator<byte[]> engineBlocks,
+    Supplier<byte[]> engineState) {
+
+  /** Reads a document of one of the {@code sources}. */
+  @FunctionalInterface
+  public interface RowSource {
+    Row readRow(int sourceIndex, int document);
+  }
+}

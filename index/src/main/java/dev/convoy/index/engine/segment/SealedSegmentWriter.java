@@ -1,0 +1,187 @@
+package dev.convoy.index.engine.segment;
+
+import static dev.convoy.index.engine.segment.SealedSections.UNNAMED;
+
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.block.BlockArrayWriter;
+import dev.convoy.index.engine.block.BlockFileWriter;
+import dev.convoy.index.engine.block.BlockList;
+import dev.convoy.index.engine.block.IntegerLists;
+import dev.convoy.index.engine.block.SectionType;
+import dev.convoy.index.rows.Row;
+import dev.convoy.index.rows.RowBlockWriter;
+import dev.convoy.model.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/**
+ * Writes the files that {@link SealedSegment} reads. Like {@link SegmentWriter}, it holds one field
+ * at a time in the heap, and it streams the rows.
+ */
+public final class SealedSegmentWriter {
+  /**
+   * A resident header may take this much, and one byte per {@link #DOCUMENTS_PER_RESIDENT_BYTE}.
+   */
+  private static final int RESIDENT_BASE_BYTES = 8 << 10;
+
+  private static final int DOCUMENTS_PER_RESIDENT_BYTE = 8;
+
+  private final SealedContent content;
+  private final BlockFileWriter output;
+  private final ValueBuffer buffer = new ValueBuffer();
+  private final ByteWriter header = new ByteWriter(4096);
+  private final SealedOrder order;
+  private final SealedColumnWriter columns;
+
+  private SealedSegmentWriter(SealedContent content, BlockFileWriter output) throws IOException {
+    this.content = content;
+    this.output = output;
+    order = new SealedOrder(content, buffer);
+    columns = new SealedColumnWriter(output, header, buffer, order.getDocumentCount());
+  }
+
+  /**
+   * Writes and fsyncs {@code path}, then decodes every row from it and compares it with its source.
+   * Returns the checksum for the file's name. The caller deletes the file after a failure.
+   */
+  public static int writeFile(Path path, SealedContent content) throws IOException {
+    try (var output = new BlockFileWriter(path)) {
+      var writer = new SealedSegmentWriter(content, output);
+      writer.writeSections();
+      int checksum = output.finishFile();
+      var name = new SegmentName(content.firstSeqNo(), content.end(), checksum, content.end());
+      SealedSegment segment = SealedSegment.openFile(path, name, content.shardId());
+      try {
+        writer.verifySegment(segment);
+      } finally {
+        segment.release();
+      }
+      return checksum;
+    }
+  }
+
+  private void writeSections() throws IOException {
+    long[] firstRows = writeRows();
+    long rowBytes = output.getPosition();
+    order.collectField(ShardSnapshot.SEQ_NO_FIELD).loadValues(buffer);
+    buffer.sortByDocument(order.getDocumentCount());
+    SeqNoIndex.write(buffer, firstRows, new BlockArrayWriter(output, header));
+    finishSection(SealedSections.SEQ_NO_INDEX, UNNAMED, false);
+    writeFields(rowBytes);
+    writeEngineState();
+    SealedRows.writeMapping(content.mapping(), header);
+    finishSection(SealedSections.MAPPING, UNNAMED, true);
+    writeSummary();
+  }
+
+  /** Returns the first document of each block, followed by the document count. */
+  private long[] writeRows() throws IOException {
+    var rows = new RowBlockWriter();
+    var blocks = new BlockList.Writer(output);
+    LongStream.Builder boundaries = LongStream.builder().add(0);
+    order.visitDocuments(
+        (document, sourceIndex, sourceDocument) -> {
+          rows.addRow(content.rows().readRow(sourceIndex, sourceDocument));
+          if (rows.isFull() || document + 1 == order.getDocumentCount()) {
+            byte[] block = rows.finishBlock();
+            blocks.addBlock(block, block.length);
+            boundaries.add(document + 1L);
+          }
+        });
+    long[] firstRows = boundaries.build().toArray();
+    blocks.finishList(header);
+    IntegerLists.writeList(firstRows, header);
+    // SealedRows keeps this header at any size, so the file's heap estimate must include it.
+    output.finishSection(SealedSections.ROWS, UNNAMED, header, true);
+    header.truncate(0);
+    header.writeByteArray(rows.finishDictionary());
+    finishSection(SealedSections.ROW_DICTIONARY, UNNAMED, true);
+    return firstRows;
+  }
+
+  private void writeFields(long rowBytes) throws IOException {
+    var fields = new TreeSet<String>();
+    content.sources().forEach(source -> fields.addAll(source.listFields()));
+    for (String field : fields) {
+      FieldSources sources = order.collectField(field);
+      if (!columns.writeColumn(sources, rowBytes)) {
+        continue;
+      }
+      finishSection(
+          SealedSections.FIELD,
+          field,
+          field.equals(order.getSortField()) || SealedColumnReader.isReadForEveryHit(field));
+      if (columns.writeValueIndex(sources.getType())) {
+        finishSection(SealedSections.VALUE_INDEX, field, false);
+      }
+    }
+  }
+
+  private void writeEngineState() throws IOException {
+    var blocks = new BlockList.Writer(output);
+    while (content.engineBlocks().hasNext()) {
+      byte[] block = content.engineBlocks().next();
+      blocks.addBlock(block, block.length);
+    }
+    blocks.finishList(header);
+    header.writeByteArray(content.engineState().get());
+    finishSection(SealedSections.ENGINE_STATE, UNNAMED, true);
+  }
+
+  private void writeSummary() throws IOException {
+    List<SealedSummary.SortKey> sortKeys = new ArrayList<>();
+    String sortField = order.getSortField();
+    if (sortField != null) {
+      sortKeys.add(new SealedSummary.SortKey(sortField, false));
+    }
+    if (order.hasTimestamps()) {
+      sortKeys.add(SealedSummary.NEWEST_FIRST);
+    }
+    new SealedSummary(
+            content.shardId(),
+            content.firstSeqNo(),
+            content.end(),
+            order.getDocumentCount(),
+            columns.getMaxValueCount(),
+            sortKeys)
+        .writeTo(header);
+    finishSection(SealedSections.SUMMARY, UNNAMED, true);
+  }
+
+  /** A header that every lookup needs is resident, unless it is large for the document count. */
+  private void finishSection(SectionType type, String name, boolean isNeededByLookups)
+      throws IOException {
+    int maxBytes = RESIDENT_BASE_BYTES + order.getDocumentCount() / DOCUMENTS_PER_RESIDENT_BYTE;
+    output.finishSection(type, name, header, isNeededByLookups && header.length() <= maxBytes);
+    header.truncate(0);
+  }
+
+  private void verifySegment(SealedSegment segment) throws IOException {
+    order.visitDocuments(
+        (document, sourceIndex, sourceDocument) -> {
+          Row expected = content.rows().readRow(sourceIndex, sourceDocument);
+          if (!segment.readRow(document).equals(expected)) {
+            throw new IllegalStateException(
+                "the sealed row of seqNo %d in shard %s differs from its source"
+                    .formatted(expected.seqNo(), content.shardId()));
+          }
+        });
+    for (String field : columns.listRowFields()) {
+      order.collectField(field).loadValues(buffer);
+      buffer.sortByDocument(order.getDocumentCount());
+      long[] actual = buffer.scratchValues;
+      Objects.requireNonNull(segment.findColumn(field)).values().copyTo(actual, 0, buffer.count);
+      if (!Arrays.equals(buffer.values, 0, buffer.count, actual, 0, buffer.count)) {
+        throw new IllegalStateException(
+            "the sealed rows of shard %s do not reproduce the values of field [%s]"
+                .formatted(content.shardId(), field));
+      }
+    }
+  }
+}
