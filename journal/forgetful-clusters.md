@@ -139,3 +139,10 @@ counts only under the leader's *base incarnation* in which it was made, and a no
 value changes with a boot, a promotion or an election that may lose operations. The first version used the current incarnation, with which
 every ordinary change of a primary would resubscribe all shards. The survey
 accepts only nodes that have the fenced leader's catalog.
+
+## A successor that lost a shard after it had caught up
+
+All three copies of one shard were damaged between the successor's survey and its promotion, and it then answered as complete with an empty
+shard. Two rules were missing. A follower's election may lose operations without a trace, so a successor now inherits nothing if any shard has
+changed its term since the survey. And the leader's own lossy election had only waited for some new incarnation. Another shard's ordinary
+election began one first, which requests no reports. It now waits for a new base incarnation.

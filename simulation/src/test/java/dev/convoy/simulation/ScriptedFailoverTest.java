@@ -7,7 +7,9 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.RepairShards;
 import dev.convoy.protocol.controller.EpochProofs;
+import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.MemberReports;
 import dev.convoy.simulation.Network.Disruption;
 import dev.convoy.simulation.Network.Effect;
@@ -110,6 +112,23 @@ class ScriptedFailoverTest extends ScriptedTestCase {
           promoteRegion(east);
 
           assertThat(EpochProofs.listUnproven(east.getState().cluster())).isEmpty();
+        });
+  }
+
+  @Test
+  void shardElectionAfterTheSuccessorsSurveyLeavesTheOldEpochUnproven() {
+    runScript(
+        3,
+        () -> {
+          scheduler.runFor(3 * SECOND);
+          east.getController().failover.requestPromotion(false);
+          waitUntil(() -> Leadership.hasResigned(home.getState().cluster()));
+          east.submitCommand(
+              Command.newBuilder()
+                  .setRepairShards(RepairShards.newBuilder().addKeys(getPlainShard().getKey())));
+          waitUntil(() -> world.findLeader().equals(east));
+
+          assertThat(EpochProofs.listUnproven(east.getState().cluster())).hasSize(1);
         });
   }
 

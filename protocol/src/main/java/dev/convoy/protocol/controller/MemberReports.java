@@ -74,6 +74,17 @@ public final class MemberReports {
     restartAll(transaction);
   }
 
+  /**
+   * Returns whether {@link #requestAfterLoss} has taken effect after {@code incarnation} began. A
+   * follower has no reports to request for a local index, so any later incarnation counts there.
+   */
+  public static boolean isLossRecordedAfter(ClusterInfo cluster, long incarnation) {
+    return incarnation
+        < (Leadership.isLeader(cluster) && Completeness.isTracked(cluster)
+            ? cluster.getLeadership().getBaseIncarnation()
+            : cluster.getIncarnation());
+  }
+
   /** Call it for every message that {@code grantor} sent in this leader's epoch. */
   public static void observeGrantor(Transaction transaction, String grantor) {
     Member member = Members.getMember(transaction.getCluster(), grantor);

@@ -44,7 +44,7 @@ final class ShardRepairs {
 
   /** All shards that start their terms in {@code incarnation} share one successor of it. */
   static void endIncarnation(Transaction transaction, long incarnation) {
-    if (transaction.getCluster().getIncarnation() == incarnation) {
+    if (!MemberReports.isLossRecordedAfter(transaction.getCluster(), incarnation)) {
       MemberReports.requestAfterLoss(transaction);
     }
   }

@@ -414,7 +414,7 @@ public final class FailoverAgent {
           election.getProposedEpoch(),
           manual == null || leaderVote == null
               ? Leadership.Handover.NONE
-              : manual.classifyHandover(cluster, leaderVote),
+              : manual.classifyHandover(transaction.getState(), leaderVote),
           nowNanos);
     }
   }

@@ -40,6 +40,7 @@ public final class ManualPromotion {
   /** A local state version with the fenced leader's catalog, and so with its last branch, or 0. */
   private long minStateVersion;
 
+  private ClusterState surveyedState = ClusterState.EMPTY;
   private boolean caughtUp;
   private boolean followsEveryShard;
   private boolean leaderSilent;
@@ -136,8 +137,12 @@ public final class ManualPromotion {
   }
 
   /** Returns what this cluster has taken over from the leader that sent {@code leaderVote}. */
-  Leadership.Handover classifyHandover(ClusterInfo cluster, FailoverMessage leaderVote) {
-    if (!caughtUp || !followsEveryShard || leaderVote.getSwitchoverVersion() != switchoverVersion) {
+  Leadership.Handover classifyHandover(ClusterState state, FailoverMessage leaderVote) {
+    ClusterInfo cluster = state.cluster();
+    if (!caughtUp
+        || hasNewTerm(state)
+        || !followsEveryShard
+        || leaderVote.getSwitchoverVersion() != switchoverVersion) {
       return Leadership.Handover.NONE;
     }
     return leaderVote.getCompletionId() != 0
@@ -170,6 +175,7 @@ public final class ManualPromotion {
     if (finalEnds == null || surveyedVersion != switchoverVersion) {
       return;
     }
+    surveyedState = state;
     caughtUp = true;
     followsEveryShard = true;
     for (ShardSample sample : finalEnds.getSamplesList()) {
@@ -197,6 +203,15 @@ public final class ManualPromotion {
     switchoverVersion = 0;
     finalEnds = null;
     caughtUp = false;
+  }
+
+  /** A follower's election may lose operations that the survey has counted. */
+  private boolean hasNewTerm(ClusterState state) {
+    return surveyedState.shards().entrySet().stream()
+        .anyMatch(
+            shard ->
+                state.shards().getOrDefault(shard.getKey(), shard.getValue()).getTerm()
+                    != shard.getValue().getTerm());
   }
 
   private Step advanceDrain(long nowNanos) {

@@ -5,6 +5,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.controller.MemberReports;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -43,7 +44,8 @@ final class Candidate implements CopyRole {
 
   /** Returns whether the incarnation that this candidate asked for has begun. */
   boolean isRecountDue() {
-    return incarnationRequest != null && hasNewIncarnation();
+    return incarnationRequest != null
+        && (incarnationRequest.hasEndIncarnation() ? isLossRecorded() : hasNewIncarnation());
   }
 
   /** Returns whether this copy has won. Otherwise nominates a better voter, if there is one. */
@@ -139,7 +141,7 @@ final class Candidate implements CopyRole {
   private void requestIncarnationIfNeeded(NavigableMap<String, LogSummary> votes) {
     if (copy.getIndex().hasFollow()
         || !FeatureLevel.BRANCHES.isActive(node.state.cluster())
-        || hasNewIncarnation()) {
+        || isLossRecorded()) {
       return;
     }
     String formerPrimary = copy.findPrimaryOfLastTerm();
@@ -147,9 +149,10 @@ final class Candidate implements CopyRole {
     if (!Election.hasReliableMajority(copy.getPlacement(), votes)) {
       incarnationRequest = copy.createReport().setEndIncarnation(initialIncarnation).build();
       reportDue = true;
-    } else if (formerLog == null
-        || formerLog.abstaining()
-        || LogSummary.BY_RECENCY.compare(formerLog, copy.summarizeLog()) > 0) {
+    } else if (!hasNewIncarnation()
+        && (formerLog == null
+            || formerLog.abstaining()
+            || LogSummary.BY_RECENCY.compare(formerLog, copy.summarizeLog()) > 0)) {
       incarnationRequest =
           copy.createReport().setObservedIncarnation(initialIncarnation + 1).build();
       // In a handover the missing vote is about to arrive, so the request waits for the next
@@ -157,6 +160,11 @@ final class Candidate implements CopyRole {
       NodeInfo formerNode = node.state.nodes().get(formerPrimary);
       reportDue |= formerLog != null || formerNode == null || !formerNode.getAlive();
     }
+  }
+
+  /** Unlike any other new incarnation, one that records a loss also requests the members' tails. */
+  private boolean isLossRecorded() {
+    return MemberReports.isLossRecordedAfter(node.state.cluster(), initialIncarnation);
   }
 
   private boolean hasNewIncarnation() {

@@ -11,6 +11,21 @@ class CompletenessTest {
   private final ControllerFixture home = new ControllerFixture("home", 1, "east");
 
   @Test
+  void lossRequestsReportsOnceEvenIfAnotherIncarnationHasBegunMeanwhile() {
+    var leader = new ControllerFixture("home", 1, "east");
+    leader.update(Completeness::trackLineage);
+    leader.update(transaction -> MemberReports.admitNewMember(transaction, "east"));
+    long incarnation = leader.getState().cluster().getIncarnation();
+    leader.update(transaction -> Incarnations.observeIncarnation(transaction, incarnation + 1));
+
+    leader.update(transaction -> ShardRepairs.endIncarnation(transaction, incarnation));
+    leader.update(transaction -> ShardRepairs.endIncarnation(transaction, incarnation));
+
+    assertThat(Completeness.mayLackWrites(leader.getState().cluster())).isTrue();
+    assertThat(MemberReports.getRound(leader.getState().cluster(), "east")).isOne();
+  }
+
+  @Test
   void leadersBootVoidsEarlierReports() {
     ClusterInfo before =
         updateCluster(
