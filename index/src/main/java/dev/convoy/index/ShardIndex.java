@@ -20,6 +20,11 @@ public interface ShardIndex extends ShardContents, Closeable {
   /** Returns the sequence number after the last applied operation. */
   long getAppliedEnd();
 
+  @Override
+  default long getHistoryStart() {
+    return 0;
+  }
+
   /**
    * Applies committed records that start at {@link #getAppliedEnd}. Deterministic, rejects no
    * record, and does not wait for a flush. Later snapshots contain the records.

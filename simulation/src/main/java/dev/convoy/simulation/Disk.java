@@ -25,6 +25,9 @@ final class Disk {
   /** Copies whose files fail their checks, wherever they are. */
   final Set<Long> corruptCopyIds = new TreeSet<>();
 
+  /** By copy id. */
+  final Map<Long, SealedPrefix> sealedPrefixes = new TreeMap<>();
+
   /** Whether replay fails after the frames that are left. */
   boolean isLogCorrupt;
 
@@ -48,6 +51,7 @@ final class Disk {
     logSegments.forEach(
         (segment, frames) -> snapshot.logSegments.put(segment, new ArrayList<>(frames)));
     snapshot.corruptCopyIds.addAll(corruptCopyIds);
+    snapshot.sealedPrefixes.putAll(sealedPrefixes);
     snapshot.isLogCorrupt = isLogCorrupt;
     snapshot.framesAfterDamage = framesAfterDamage;
     snapshot.flushedCopies.putAll(flushedCopies);
@@ -69,6 +73,10 @@ final class Disk {
   History readCopy(long copyId) {
     FlushedCopy copy = flushedCopies.get(copyId);
     return copy == null ? History.EMPTY : copy.history;
+  }
+
+  SealedPrefix readSealedPrefix(long copyId) {
+    return sealedPrefixes.getOrDefault(copyId, SealedPrefix.NONE);
   }
 
   void writeCopy(long copyId, ShardId shardId, History history) {

@@ -14,6 +14,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.merge.Conflict;
+import dev.convoy.protocol.merge.Purges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,6 +43,7 @@ final class DocumentChecker {
 
   private final Map<String, Map<History, ShardId>> streamRecordsById = new HashMap<>();
   private final Set<String> removedIds = new HashSet<>();
+  private final Map<ShardId, List<History>> purgesByShard = new HashMap<>();
   private final Set<String> rejectedIds = new HashSet<>();
   private final Map<Key, List<Write>> writesByKey = new LinkedHashMap<>();
 
@@ -77,6 +79,10 @@ final class DocumentChecker {
                   streamRecordsById
                       .computeIfAbsent(id, _ -> new LinkedHashMap<>(2))
                       .put(log, shardId));
+    }
+    if (log.lastResetEnd == log.getEnd()
+        && Purges.findHorizon(log.marks).isAfter(Purges.findHorizon(log.getParent().marks))) {
+      purgesByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(log);
     }
     for (Operation operation : operations) {
       writesByKey
@@ -120,8 +126,30 @@ final class DocumentChecker {
                 !record.isLive()
                     || rejectedIds.contains(id)
                     || !contents.findRecord(id).origins().equals(DocumentOrigins.NONE)
-                    || isDeletedBeforeJoin(id, contents, write),
+                    || isDeletedBeforeJoin(id, contents, write)
+                    || precedesHorizon(write, contents),
                 () -> "the marks of %s cover %s, but it lacks id %s".formatted(holder, write, id)));
+  }
+
+  /** The tombstone of such a write may be purged. {@link #checkDocuments} checks the outcome. */
+  private static boolean precedesHorizon(History write, History contents) {
+    return !new Origin(write.branch, write.lastRecord.firstSeqNo())
+        .isAfter(Purges.findHorizon(contents.marks));
+  }
+
+  /**
+   * Such a delete reaches the leader without its tombstone, after a restore or an expired lease.
+   */
+  private boolean isPurgedInTail(Write delete, Function<ShardId, History> contents) {
+    return !contents.apply(delete.shardId).getPrefix(delete.log.getEnd()).equals(delete.log)
+        && purgesByShard.getOrDefault(delete.shardId, List.of()).stream()
+            .anyMatch(purge -> purge.getPrefix(delete.log.getEnd()).equals(delete.log));
+  }
+
+  /** Returns whether a purge follows {@code write} and was logged without it. */
+  private boolean isLate(Write write) {
+    return purgesByShard.getOrDefault(write.shardId, List.of()).stream()
+        .anyMatch(purge -> precedesHorizon(write.log, purge) && !purge.containsWrites(write.log));
   }
 
   /** A leader stores no tombstone of a joiner, so an id that the joiner deleted has no record. */
@@ -191,7 +219,8 @@ final class DocumentChecker {
     // ACKNOWLEDGED_WRITES_SURVIVE requires the marks to cover each write that some disk still
     // holds.
     Predicate<Write> isCovered =
-        hasIndex.and(write -> contents.apply(write.shardId).containsWrites(write.log));
+        hasIndex.and(
+            write -> contents.apply(write.shardId).containsWrites(write.log) && !isLate(write));
     // A joiner's tombstone has no effect, unless the joiner's own index becomes the visible one.
     List<Write> joinerWrites =
         writes.stream().filter(write -> write.operation.precedesJoin).toList();
@@ -204,7 +233,7 @@ final class DocumentChecker {
         () -> "id %s has %s, expected one of %s after %s".formatted(id, actual, expected, writes));
     writes.removeIf(hasIndex.negate());
     if (writes.stream().allMatch(isCovered)) {
-      checkConflicts(id, writes);
+      checkConflicts(id, writes, contents);
     }
   }
 
@@ -257,7 +286,7 @@ final class DocumentChecker {
   }
 
   /** A value that a writer overwrote unseen has an entry, unless a delete follows it. */
-  private void checkConflicts(String id, List<Write> writes) {
+  private void checkConflicts(String id, List<Write> writes, Function<ShardId, History> contents) {
     int lastDelete = -1;
     for (int position = 0; position < writes.size(); position++) {
       lastDelete = writes.get(position).isDelete() ? position : lastDelete;
@@ -266,7 +295,7 @@ final class DocumentChecker {
         writes.size() == 1
             ? List.of()
             : conflicts.stream().filter(conflict -> conflict.documentId().equals(id)).toList();
-    if (lastDelete >= 0) {
+    if (lastDelete >= 0 && !isPurgedInTail(writes.get(lastDelete), contents)) {
       Write delete = writes.get(lastDelete);
       Invariant.CONFLICTS_ARE_RECORDED.check(
           entries.stream()

@@ -3,7 +3,6 @@ package dev.convoy.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.Branch;
-import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.HistorySlice;
@@ -13,13 +12,9 @@ import dev.convoy.model.RecordCursor;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.merge.DocumentRecord;
-import dev.convoy.model.merge.RecordSnapshot;
-import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.TimeRangeSet;
-import dev.convoy.protocol.merge.Rollback;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +30,7 @@ import org.pcollections.TreePMap;
  * The immutable contents of a shard up to one record; it stands in for the search index. Only the
  * primary that logs a record creates its instance, so equal contents are identical objects.
  */
-final class History implements ShardContents, RecordSnapshot {
+final class History {
   static final History EMPTY = new History();
 
   final RecordBatch lastRecord;
@@ -55,9 +50,18 @@ final class History implements ShardContents, RecordSnapshot {
   /** The regions in which a copy has received the last record as committed. */
   final Set<String> committedRegions = new HashSet<>(4);
 
+  /** The end of the last reset, or 0. */
+  final long lastResetEnd;
+
+  /** How many documents the log has replaced or deleted, and how many tombstones it has logged. */
+  final long garbageCount;
+
+  final long tombstoneCount;
+
   private final @Nullable History parent;
   private final LogLineage lineage;
   private final PMap<String, DocumentRecord> records;
+  private final PMap<String, Long> tombstoneEnds;
 
   private History() {
     lastRecord = RecordBatch.empty(0);
@@ -68,6 +72,10 @@ final class History implements ShardContents, RecordSnapshot {
     results = List.of();
     changes = Map.of();
     parent = null;
+    lastResetEnd = 0;
+    garbageCount = 0;
+    tombstoneCount = 0;
+    tombstoneEnds = TreePMap.empty();
     lineage = LogLineage.EMPTY;
     records = TreePMap.empty();
   }
@@ -85,6 +93,33 @@ final class History implements ShardContents, RecordSnapshot {
     results = plan.results;
     changes = plan.changes;
     records = parent.records.plusAll(changes);
+    lastResetEnd = plan.endsWithReset ? record.end() : parent.lastResetEnd;
+    garbageCount =
+        parent.garbageCount
+            + changes.keySet().stream().filter(id -> parent.findRecord(id).isLive()).count();
+    Map<String, Long> tombstones = new HashMap<>();
+    changes.values().stream()
+        .filter(change -> !change.isLive())
+        .forEach(change -> tombstones.put(change.id(), record.end()));
+    tombstoneCount = parent.tombstoneCount + tombstones.size();
+    tombstoneEnds = parent.tombstoneEnds.plusAll(tombstones);
+  }
+
+  /** Returns the longest prefix that ends at or before {@code end}. */
+  History getPrefix(long end) {
+    History prefix = end == 0 ? EMPTY : this;
+    while (prefix.getEnd() > end) {
+      prefix = prefix.getParent();
+    }
+    return prefix;
+  }
+
+  /** Returns the record in a copy that has dropped the tombstones below {@code purgeEnd}. */
+  DocumentRecord findUnpurgedRecord(String id, long purgeEnd) {
+    DocumentRecord record = findRecord(id);
+    return record.isLive() || tombstoneEnds.getOrDefault(id, 0L) > purgeEnd
+        ? record
+        : DocumentRecord.createAbsent(id);
   }
 
   long getEnd() {
@@ -113,38 +148,11 @@ final class History implements ShardContents, RecordSnapshot {
     return prefixes.reversed();
   }
 
-  /**
-   * Returns what a {@link Rollback} replaces this history by, or null if it is a prefix of {@code
-   * upstream}. Throws a {@link ConvoyException} while {@code upstream} lacks its tail.
-   */
-  @Nullable History findReplacement(History upstream) {
-    History[] replacement = {EMPTY};
-    Rollback.Replacement target =
-        batch -> {
-          replacement[0] =
-              batch.end() == 0 ? EMPTY : upstream.listRecordsFrom(batch.end() - 1).getFirst();
-          return replacement[0];
-        };
-    try {
-      Rollback rollback =
-          Rollback.plan(this, request -> Rollback.answerRequest(upstream, request.build()));
-      if (rollback == null) {
-        return null;
-      }
-      rollback.buildReplacement(target);
-      return replacement[0];
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  @Override
-  public LogLineage getLineage() {
+  LogLineage getLineage() {
     return lineage;
   }
 
-  @Override
-  public @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) {
+  @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) {
     List<History> suffix = listRecordsFrom(fromSeqNo);
     History prefix = suffix.isEmpty() ? this : suffix.getFirst().getParent();
     if (prefix.getEnd() != fromSeqNo) {
@@ -159,8 +167,7 @@ final class History implements ShardContents, RecordSnapshot {
     return new HistorySlice(prefix.digest, RecordBatch.concatenate(batches));
   }
 
-  @Override
-  public TimeRangeSet scanTimeRanges(TimeRangeSet excluded) {
+  TimeRangeSet scanTimeRanges(TimeRangeSet excluded) {
     var ranges = new TimeRanges.Builder();
     listRecordsFrom(0).stream()
         .flatMap(prefix -> prefix.changes.values().stream())
@@ -171,18 +178,11 @@ final class History implements ShardContents, RecordSnapshot {
     return ranges.build();
   }
 
-  @Override
-  public RecordSnapshot acquireRecords() {
-    return this;
-  }
-
-  @Override
-  public DocumentRecord findRecord(String id) {
+  DocumentRecord findRecord(String id) {
     return records.getOrDefault(id, DocumentRecord.createAbsent(id));
   }
 
-  @Override
-  public SortedMap<Long, String> listIdsBySeqNo(RecordBatch batch) {
+  SortedMap<Long, String> listIdsBySeqNo(RecordBatch batch) {
     var ids = new TreeMap<Long, String>();
     for (History prefix : listRecordsFrom(batch.firstSeqNo())) {
       if (prefix.getEnd() > batch.end()) {
@@ -195,9 +195,6 @@ final class History implements ShardContents, RecordSnapshot {
     }
     return ids;
   }
-
-  @Override
-  public void close() {}
 
   @Override
   public String toString() {

@@ -14,6 +14,7 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.BootValidator;
 import dev.convoy.protocol.replication.DamagedCopy;
+import dev.convoy.protocol.replication.HistoryDemand;
 import dev.convoy.protocol.replication.LogRetention;
 import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RebuildHost;
@@ -266,6 +267,10 @@ final class NodeProcess implements ReplicationHost {
   @Override
   public boolean isCongested() {
     return log.getUnsyncedFrameCount() > 20;
+  }
+
+  @Nullable HistoryDemand findHistoryDemand(ShardId shardId) {
+    return replication == null ? null : replication.findHistoryDemand(shardId);
   }
 
   private void tick(ReplicationNode node, LogRetention retention) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A region's object store. A corrupt object is still listed, but fails its checksum when read. */
 final class ObjectStore {
   /** The content of a manifest. A chunk has no content beyond the hash in its key. */
-  record Manifest(History history, List<ObjectKey> chunks) {}
+  record Manifest(CopyContents contents, List<ObjectKey> chunks) {}
 
   private final Map<String, Set<ObjectKey>> keysByDirectory = new TreeMap<>();
   private final Map<ObjectKey, Manifest> manifests = new HashMap<>();

@@ -3,6 +3,7 @@ package dev.convoy.simulation;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CreateIndex;
@@ -18,6 +19,7 @@ import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.UpdateIndexSettings;
 import dev.convoy.protocol.controller.IndexSettings;
 import java.util.List;
+import java.util.TreeMap;
 
 /** The administrative commands and client writes of a run. */
 final class Operator {
@@ -52,27 +54,27 @@ final class Operator {
   }
 
   void createIndices(Region region) {
+    var settings = new TreeMap<String, String>();
+    settings.put(IndexSettings.LEASE_PERIOD, world.scenario.retentionLeaseMillis() + "ms");
+    if (world.compactsHistory()) {
+      settings.put(IndexSettings.SEAL_DELAY, "2s");
+      settings.put(IndexSettings.ERASURE_DELAY, "2s");
+    }
     putResource(
         region,
         Resource.Kind.INDEX_TEMPLATE,
         """
-        {"index_patterns": ["stream-*"], "data_stream": {},
-         "template": {"settings": {"index.retention_lease.period": "%dms"}}}
+        {"index_patterns": ["stream-*"], "data_stream": {}, "template": {"settings": %s}}
         """
-            .formatted(world.scenario.retentionLeaseMillis()));
+            .formatted(Json.MAPPER.writeValueAsString(settings)));
     for (int index = 0; index < world.scenario.streamCount(); index++) {
       region.submitCommand(Command.newBuilder().setCreateStream("stream-" + index));
     }
+    settings.put(IndexSettings.SHARD_COUNT, Integer.toString(scheduler.random.nextInt(1, 3)));
     region.submitCommand(
         Command.newBuilder()
             .setCreateIndex(
-                CreateIndex.newBuilder()
-                    .setName(PLAIN_INDEX)
-                    .putSettings(
-                        IndexSettings.LEASE_PERIOD, world.scenario.retentionLeaseMillis() + "ms")
-                    .putSettings(
-                        IndexSettings.SHARD_COUNT,
-                        Integer.toString(scheduler.random.nextInt(1, 3)))));
+                CreateIndex.newBuilder().setName(PLAIN_INDEX).putAllSettings(settings)));
   }
 
   /**

@@ -26,6 +26,7 @@ final class SimulatedCopy implements CopyHost {
   private final long copyId;
   private final CopyStatus status = new CopyStatus();
   private final StoreClient store;
+  private final SimulatedCompaction compaction;
   private History applied;
   private History delivered;
   private @Nullable SimulatedWriter writer;
@@ -42,6 +43,31 @@ final class SimulatedCopy implements CopyHost {
         .listRecordsFrom(0)
         .forEach(prefix -> prefix.committedRegions.add(node.machine.region.name));
     store = new StoreClient(this);
+    compaction = new SimulatedCompaction(this, store);
+  }
+
+  SealedPrefix getSealed() {
+    return node.machine.disk.readSealedPrefix(copyId);
+  }
+
+  CopyContents getContents() {
+    return new CopyContents(applied, getSealed());
+  }
+
+  void flush() {
+    node.machine.disk.writeCopy(copyId, shardId, applied);
+  }
+
+  void requestUpload() {
+    store.requestUpload();
+  }
+
+  void installSealed(SealedPrefix sealed) {
+    if (!deleted) {
+      flush();
+      node.machine.disk.sealedPrefixes.put(copyId, sealed);
+      world.scheduler.trace(this, () -> "has " + sealed);
+    }
   }
 
   History getApplied() {
@@ -79,7 +105,10 @@ final class SimulatedCopy implements CopyHost {
   void tick() {
     world.reads.checkCopy(this, node.getState());
     if (world.scheduler.sampleBoolean(0.1)) {
-      node.machine.disk.writeCopy(copyId, shardId, applied);
+      flush();
+      if (world.compactsHistory()) {
+        compaction.startNextStep();
+      }
     }
     store.uploadIfDue();
     if (writer != null) {
@@ -123,6 +152,11 @@ final class SimulatedCopy implements CopyHost {
   }
 
   @Override
+  public long getHistoryStart() {
+    return getSealed().end();
+  }
+
+  @Override
   public boolean isIdle() {
     return true;
   }
@@ -139,7 +173,8 @@ final class SimulatedCopy implements CopyHost {
   @Override
   public void readHistory(long fromSeqNo, int maxBytes, Consumer<@Nullable HistorySlice> callback) {
     world.countEvent("history reads");
-    HistorySlice slice = applied.readHistory(fromSeqNo, maxBytes);
+    HistorySlice slice =
+        fromSeqNo < getHistoryStart() ? null : applied.readHistory(fromSeqNo, maxBytes);
     node.loop.schedule(
         sampleIndexDelay(),
         () -> {

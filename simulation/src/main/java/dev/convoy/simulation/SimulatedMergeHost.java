@@ -4,19 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
-import dev.convoy.model.HistorySlice;
-import dev.convoy.model.LogLineage;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.MergeWriter;
-import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
-import dev.convoy.model.proto.TimeRangeSet;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.MergeHost;
 import dev.convoy.protocol.merge.RecordLookup;
@@ -26,17 +22,10 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the attempts of merges on a node, one at a time. Starting one abandons the previous one. */
 final class SimulatedMergeHost implements MergeHost {
   private static final long STEP_TIMEOUT_NANOS = 2 * Scheduler.SECOND;
-
-  /** A few records, so that merges take many pages and faults interrupt them. */
-  private static final int MAX_PAGE_BYTES = 150;
-
-  /** Pages grow with each multiple of this many operations, so that a long tail ends in time. */
-  private static final int OPERATIONS_PER_PAGE_STEP = 300;
 
   private final NodeProcess node;
   private final World world;
@@ -74,7 +63,7 @@ final class SimulatedMergeHost implements MergeHost {
 
   @Override
   public ShardContents openPrimary(ShardId shardId, long term) {
-    return new PagedContents(getPrimary(shardId, term).getApplied());
+    return getPrimary(shardId, term).getContents();
   }
 
   @Override
@@ -179,29 +168,5 @@ final class SimulatedMergeHost implements MergeHost {
   @FunctionalInterface
   private interface Handler<T> {
     void answerRequest(MergeHost remote, Callback<T> responder) throws IOException;
-  }
-
-  private record PagedContents(History history) implements ShardContents {
-    @Override
-    public LogLineage getLineage() {
-      return history.getLineage();
-    }
-
-    @Override
-    public @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) {
-      int pageBytes =
-          MAX_PAGE_BYTES * (int) Math.max(1, history.getEnd() / OPERATIONS_PER_PAGE_STEP);
-      return history.readHistory(fromSeqNo, Math.min(maxBytes, pageBytes));
-    }
-
-    @Override
-    public TimeRangeSet scanTimeRanges(TimeRangeSet excluded) {
-      return history.scanTimeRanges(excluded);
-    }
-
-    @Override
-    public RecordSnapshot acquireRecords() {
-      return history;
-    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.proto.StoredCommit;
@@ -7,6 +9,7 @@ import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.store.UploadPlan;
 import java.util.function.Consumer;
 
 /** The store and disk steps of one rebuild, each with a random duration. */
@@ -18,7 +21,7 @@ final class SimulatedRebuild implements RebuildHost {
   private final ObjectStore store;
   private final StoreClient client;
   private final long copyId;
-  private History staged = History.EMPTY;
+  private CopyContents staged = CopyContents.EMPTY;
 
   /** Rises when a step ends, which voids the other continuations of that step. */
   private long stepCount;
@@ -39,11 +42,13 @@ final class SimulatedRebuild implements RebuildHost {
         client.sampleTransferNanos(),
         () -> {
           SimulatedCopy upstream = source.region.findCopy(source.host.name, copy.shardId);
-          History shared;
+          CopyContents shared;
           try {
             shared =
-                copy.getApplied()
-                    .findReplacement(upstream == null ? History.EMPTY : upstream.getApplied());
+                copy.getContents()
+                    .findReplacement(
+                        upstream == null ? CopyContents.EMPTY : upstream.getContents(),
+                        () -> requireNonNull(upstream).requestUpload());
           } catch (ConvoyException unmerged) {
             failStep(callback, unmerged.getReason());
             return;
@@ -58,12 +63,19 @@ final class SimulatedRebuild implements RebuildHost {
   }
 
   @Override
-  public void importCommit(RebuildRequest request, Callback<StoredCommit> callback) {
+  public void importCommit(
+      RebuildRequest request, HighWaterMarks requiredMarks, Callback<StoredCommit> callback) {
     readCommit(
         world.getMachine(request.sourceAddress()),
         request.commit(),
         callback,
         history -> {
+          try {
+            UploadPlan.checkImport(StoreClient.describeCommit(history).build(), requiredMarks);
+          } catch (ConvoyException refusal) {
+            failStep(callback, refusal.getReason());
+            return;
+          }
           world.countEvent("cross-region imports");
           storeHistory(request, history, callback, request.commit());
         });
@@ -91,8 +103,11 @@ final class SimulatedRebuild implements RebuildHost {
             stageHistory(
                 disk.findNewestSetAsideCopy(copy.shardId)
                     .filter(source -> !disk.corruptCopyIds.contains(source.copyId()))
-                    .map(Disk.SetAsideCopy::flushed)
-                    .orElse(History.EMPTY),
+                    .map(
+                        source ->
+                            new CopyContents(
+                                source.flushed(), disk.readSealedPrefix(source.copyId())))
+                    .orElse(CopyContents.EMPTY),
                 callback));
   }
 
@@ -116,7 +131,8 @@ final class SimulatedRebuild implements RebuildHost {
 
   @Override
   public void install(Callback<CopyHost> callback) {
-    node.machine.disk.installCopy(copyId, copy.shardId, staged);
+    node.machine.disk.installCopy(copyId, copy.shardId, staged.history());
+    node.machine.disk.sealedPrefixes.put(copyId, staged.sealed());
     scheduleStep(
         node.sampleDiskNanos(),
         () -> {
@@ -130,8 +146,9 @@ final class SimulatedRebuild implements RebuildHost {
     stepCount++;
   }
 
-  private void stageHistory(History history, Callback<StagedCommit> callback) {
-    staged = history;
+  private void stageHistory(CopyContents contents, Callback<StagedCommit> callback) {
+    staged = contents;
+    History history = contents.history();
     completeStep(
         callback,
         new StagedCommit(
@@ -141,7 +158,7 @@ final class SimulatedRebuild implements RebuildHost {
   }
 
   private <T> void storeHistory(
-      RebuildRequest request, History history, Callback<T> callback, T result) {
+      RebuildRequest request, CopyContents history, Callback<T> callback, T result) {
     if (!store.available
         || world.network.isBlocked(
             world.getMachine(request.sourceAddress()).host, node.machine.host)) {
@@ -165,7 +182,10 @@ final class SimulatedRebuild implements RebuildHost {
   }
 
   private void readCommit(
-      Machine source, StoredCommit lastKnown, Callback<?> callback, Consumer<History> nextStep) {
+      Machine source,
+      StoredCommit lastKnown,
+      Callback<?> callback,
+      Consumer<CopyContents> nextStep) {
     long expectedStepCount = stepCount;
     client.readCommit(
         source,

@@ -36,12 +36,14 @@ final class SimulatedRecord implements MergeWriter {
   final List<WriteResult> results = new ArrayList<>();
   final Map<String, String> mapping;
   HighWaterMarks marks = HighWaterMarks.EMPTY;
+  boolean endsWithReset;
 
   private final World world;
   private final ShardId shardId;
   private final IndexInfo index;
   private final History log;
   private final Branch branch;
+  private final long purgeEnd;
   private final boolean precedesJoin;
   private final List<DocumentChecker.Operation> operations = new ArrayList<>();
   private List<History> unchangedRecords = List.of();
@@ -50,6 +52,7 @@ final class SimulatedRecord implements MergeWriter {
   SimulatedRecord(SimulatedCopy copy, History log, Branch branch) {
     this.log = log;
     this.branch = branch;
+    purgeEnd = copy.getSealed().purgeEnd();
     world = copy.node.world;
     shardId = copy.shardId;
     index = copy.getIndex();
@@ -67,7 +70,7 @@ final class SimulatedRecord implements MergeWriter {
         Objects.requireNonNullElseGet(
             item.id(),
             () -> new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo).toString());
-    DocumentRecord current = changes.getOrDefault(id, log.findRecord(id));
+    DocumentRecord current = changes.getOrDefault(id, findRecord(id));
     // The version stands in for the pair of sequence number and primary term.
     boolean failsCondition =
         item.ifSeqNo() != WriteItem.UNCONDITIONAL
@@ -106,7 +109,7 @@ final class SimulatedRecord implements MergeWriter {
 
   @Override
   public DocumentRecord findRecord(String id) {
-    return log.findRecord(id);
+    return log.findUnpurgedRecord(id, purgeEnd);
   }
 
   @Override
@@ -136,8 +139,9 @@ final class SimulatedRecord implements MergeWriter {
   @Override
   public void putRecord(DocumentRecord record) {
     checkMapping(record);
-    world.countEvent(record.origins().isRemoved() ? "removed duplicates" : "joined records");
-    if (record.origins().isRemoved()) {
+    boolean isDuplicate = record.origins().isRemoved() && !index.getStream().isEmpty();
+    world.countEvent(isDuplicate ? "removed duplicates" : "joined records");
+    if (isDuplicate) {
       world.documents.checkRemoval(shardId, record.id());
     }
     changes.put(record.id(), record);
@@ -148,12 +152,18 @@ final class SimulatedRecord implements MergeWriter {
   public void putDocument(String id, ByteString source) {
     checkMapping(new DocumentRecord(id, DocumentOrigins.NONE, 0, source));
     world.countEvent("documents of joiners");
-    addOperation(WriteItem.Type.INDEX, log.findRecord(id), source);
+    addOperation(WriteItem.Type.INDEX, findRecord(id), source);
   }
 
   @Override
   public void putMarks(HighWaterMarks newMarks) {
     marks = newMarks;
+    operationCount++;
+  }
+
+  @Override
+  public void putReset() {
+    endsWithReset = true;
     operationCount++;
   }
 

@@ -89,6 +89,7 @@ public final class Simulation {
     faultPhase.run();
     waitUntilEmpty(convergence::findUnwritableShard);
     writing = false;
+    world.writesEnded = true;
     waitUntilEmpty(_ -> world.retention.findRetainedGeneration());
     waitUntilEmpty(_ -> convergence.findActiveNode());
     waitUntilEmpty(convergence::findDifference);

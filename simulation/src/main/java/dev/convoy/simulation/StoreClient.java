@@ -3,6 +3,7 @@ package dev.convoy.simulation;
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardPlacement;
@@ -47,6 +48,10 @@ final class StoreClient {
     store = node.machine.region.store;
   }
 
+  void requestUpload() {
+    lastUploadNanos = -world.scenario.uploadIntervalNanos();
+  }
+
   void uploadIfDue() {
     if (!copy.getStatus().isActivePrimary() || !copy.isStarted() || !store.available) {
       return;
@@ -62,12 +67,12 @@ final class StoreClient {
                 && flushed.getEnd() > placement.getCommit().getEnd();
     if (isDue) {
       lastUploadNanos = world.scheduler.getNowNanos();
-      writeCommit(placement.getTerm(), flushed, _ -> {});
+      writeCommit(placement.getTerm(), new CopyContents(flushed, copy.getSealed()), _ -> {});
     }
   }
 
-  /** Stores {@code history}, and calls {@code callback} once with whether it was recorded. */
-  void writeCommit(long term, History history, Consumer<Boolean> callback) {
+  /** Stores {@code contents}, and calls {@code callback} once with whether it was recorded. */
+  void writeCommit(long term, CopyContents contents, Consumer<Boolean> callback) {
     UploadPlan plan;
     try {
       plan = UploadPlan.create(node.getState(), copy.shardId, term, node.getState().version());
@@ -88,7 +93,9 @@ final class StoreClient {
         sampleTransferNanos(),
         () -> {
           StoredCommit commit =
-              history.getEnd() == 0 ? StoredCommit.getDefaultInstance() : putObjects(plan, history);
+              contents.history().getEnd() == 0
+                  ? StoredCommit.getDefaultInstance()
+                  : putObjects(plan, contents);
           submitCommand(
               node.machine,
               plan.createRecordCommand(commit),
@@ -107,9 +114,11 @@ final class StoreClient {
    * @param lastKnown is read without a pin if {@code source} is in another region and does not
    *     answer
    */
-  void readCommit(Machine source, StoredCommit lastKnown, Consumer<Optional<History>> callback) {
+  void readCommit(
+      Machine source, StoredCommit lastKnown, Consumer<Optional<CopyContents>> callback) {
     if (lastKnown.getEnd() == 0) {
-      node.loop.schedule(sampleTransferNanos(), () -> callback.accept(Optional.of(History.EMPTY)));
+      node.loop.schedule(
+          sampleTransferNanos(), () -> callback.accept(Optional.of(CopyContents.EMPTY)));
       return;
     }
     var pin = new ReaderPin(Long.toHexString(world.scheduler.random.nextLong()));
@@ -126,10 +135,10 @@ final class StoreClient {
           node.loop.schedule(
               sampleTransferNanos(),
               () -> {
-                Optional<History> history =
+                Optional<CopyContents> contents =
                     commit.flatMap(selected -> readObjects(source, pin, selected));
                 pin.releasePin().forEach(command -> submitCommand(source, command, _ -> {}));
-                callback.accept(history);
+                callback.accept(contents);
               });
         });
   }
@@ -138,7 +147,8 @@ final class StoreClient {
     return world.scheduler.sampleNanos(5 * MILLISECOND, SECOND / 2);
   }
 
-  private StoredCommit putObjects(UploadPlan plan, History history) {
+  private StoredCommit putObjects(UploadPlan plan, CopyContents contents) {
+    History history = contents.history();
     List<ObjectKey> chunks = new ArrayList<>();
     History prefix = history;
     for (int recordCount : CHUNK_RECORD_COUNTS) {
@@ -152,16 +162,21 @@ final class StoreClient {
       }
       chunks.add(key);
     }
-    ObjectKey manifestKey = plan.createKey(formatHash(chunks.toString().hashCode()));
-    store.putManifest(manifestKey, new ObjectStore.Manifest(history, chunks));
-    return StoredCommit.newBuilder()
-        .setManifestKey(manifestKey.toString())
-        .setEnd(history.getEnd())
-        .setDigest(history.digest)
-        .build();
+    ObjectKey manifestKey =
+        plan.createKey(formatHash((chunks.toString() + contents.sealed()).hashCode()));
+    store.putManifest(manifestKey, new ObjectStore.Manifest(contents, chunks));
+    return describeCommit(contents).setManifestKey(manifestKey.toString()).build();
   }
 
-  private Optional<History> readObjects(Machine source, ReaderPin pin, StoredCommit commit) {
+  static StoredCommit.Builder describeCommit(CopyContents contents) {
+    return StoredCommit.newBuilder()
+        .setEnd(contents.history().getEnd())
+        .setDigest(contents.history().digest)
+        .setMarks(ByteString.copyFrom(contents.history().marks.toBytes()))
+        .setHistoryStart(contents.getHistoryStart());
+  }
+
+  private Optional<CopyContents> readObjects(Machine source, ReaderPin pin, StoredCommit commit) {
     ObjectStore sourceStore = source.region.store;
     ObjectKey manifestKey = ObjectKey.tryParse(commit.getManifestKey());
     if (manifestKey == null || !sourceStore.available) {
@@ -175,15 +190,16 @@ final class StoreClient {
         return Optional.empty();
       }
     }
-    History history = Objects.requireNonNull(manifest).history();
+    CopyContents contents = Objects.requireNonNull(manifest).contents();
+    History history = contents.history();
     Invariant.BOOTSTRAP_EQUALS_SOURCE.check(
         history.digest == commit.getDigest() && world.histories.isCommitted(copy.shardId, history),
         () -> "%s downloads %s for a commit at end %d".formatted(copy, history, commit.getEnd()));
-    return Optional.of(history);
+    return Optional.of(contents);
   }
 
   /** Calls {@code callback} once: with the placement after the command, or nothing at a timeout. */
-  private void submitCommand(
+  void submitCommand(
       Machine target, StoreCommand.Builder builder, Consumer<Optional<ShardPlacement>> callback) {
     Command command = Command.newBuilder().setStore(builder.setKey(copy.shardId.toKey())).build();
     var completed = new AtomicBoolean();

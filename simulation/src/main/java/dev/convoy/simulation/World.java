@@ -33,6 +33,7 @@ final class World {
   final Map<String, Long> counters = new TreeMap<>();
 
   boolean faultsStarted;
+  boolean writesEnded;
 
   /** The lineage that home founded. A region that boots empty has another one until it joins. */
   private final String lineage;
@@ -53,6 +54,12 @@ final class World {
           machine -> machinesByAddress.put(machine.info.getTransportAddress(), machine));
     }
     lineage = regions.getFirst().getController().controller.getState().cluster().getUuid();
+  }
+
+  /** Returns whether indices are compacted within seconds, as in about half of the scenarios. */
+  boolean compactsHistory() {
+    return scenario.writeIntervalNanos() % 2 == 1
+        && !scenario.faults().contains(Scenario.Fault.UPGRADE);
   }
 
   boolean hasJoined(ClusterInfo cluster) {

@@ -314,6 +314,7 @@ final class ShardView {
     }
 
     @SuppressWarnings({"EffectivelyPrivate", "UnusedMethod"})
+    @Override
     public IdPage listIds(long fromSeqNo, int maxBytes) {
       if (fromSeqNo >= end) {
         return new IdPage(new TreeMap<>(), fromSeqNo);

@@ -118,6 +118,7 @@ final class MergePlan implements MergeWriter {
   }
 
   /** Plans a {@link MergeSection.Reset}, after which nothing may be planned. */
+  @Override
   public void putReset() {
     plan.addNoop(null, new MergeSection.Reset());
   }

@@ -22,6 +22,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
@@ -196,6 +197,11 @@ public final class InMemoryShard implements DocumentLookup {
 
       @Override
       public SortedMap<Long, String> listIdsBySeqNo(RecordBatch records) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public IdPage listIds(long fromSeqNo, int maxBytes) {
         throw new UnsupportedOperationException();
       }
 

@@ -32,6 +32,9 @@ public interface MergeWriter extends DocumentView {
   /** Plans to raise the shard's marks, after the operations planned so far. */
   void putMarks(HighWaterMarks marks);
 
+  /** Plans a reset as the record's last operation. Its end can become a compaction point. */
+  void putReset();
+
   /** Drops everything that was planned. */
   void discard();
 }

@@ -18,4 +18,10 @@ public interface RecordSnapshot extends DocumentView, Closeable {
 
   /** Like {@link #listIds}, with an entry for each operation. */
   SortedMap<Long, String> listIdsBySeqNo(RecordBatch records);
+
+  /**
+   * Returns the ids of about {@code maxBytes} of the log from any position on, compacted or not. It
+   * may omit an id that a later operation changed.
+   */
+  IdPage listIds(long fromSeqNo, int maxBytes);
 }

@@ -1,5 +1,6 @@
 package dev.convoy.model.merge;
 
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.proto.TimeRangeSet;
@@ -17,6 +18,9 @@ public interface ShardContents {
    * Returns null if no record starts at {@code fromSeqNo}.
    */
   @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) throws IOException;
+
+  /** Returns the compaction point, below which {@link #readHistory} returns null. */
+  long getHistoryStart() throws IOException;
 
   /** Returns the current records. Indexes no field but the id. */
   RecordSnapshot acquireRecords() throws IOException;
@@ -36,6 +40,9 @@ public interface ShardContents {
   /** Like {@link #readHistory}, for a {@code fromSeqNo} that must be a record boundary. */
   default HistorySlice readPage(long fromSeqNo, int maxBytes) throws IOException {
     HistorySlice slice = readHistory(fromSeqNo, maxBytes);
+    if (slice == null && fromSeqNo < getHistoryStart()) {
+      throw ConvoyException.shardUnavailable("the history at seqNo " + fromSeqNo + " is compacted");
+    }
     if (slice == null) {
       throw new IllegalStateException("no record starts at seqNo " + fromSeqNo);
     }

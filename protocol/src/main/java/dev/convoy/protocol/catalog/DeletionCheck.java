@@ -2,7 +2,7 @@ package dev.convoy.protocol.catalog;
 
 import dev.convoy.model.Branch;
 import dev.convoy.model.LogLineage;
-import dev.convoy.model.RecordBatch;
+import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.IndexInfo;
@@ -38,15 +38,15 @@ public final class DeletionCheck {
   private static boolean hasWriteAfter(ShardContents contents, Branch branch) throws IOException {
     LogLineage lineage = contents.getLineage();
     for (long seqNo = findFirstSeqNoAfter(lineage, branch); seqNo < lineage.getEnd(); ) {
-      RecordBatch page = contents.readPage(seqNo, PAGE_BYTES).batch();
       try (RecordSnapshot snapshot = contents.acquireRecords()) {
-        if (snapshot.listIds(page).stream()
+        IdPage page = snapshot.listIds(seqNo, PAGE_BYTES);
+        seqNo = page.end();
+        if (page.idsBySeqNo().values().stream()
             .flatMap(id -> snapshot.findRecord(id).origins().streamOrigins())
             .anyMatch(origin -> origin.branch().compareTo(branch) > 0)) {
           return true;
         }
       }
-      seqNo = page.end();
     }
     return false;
   }

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.TreeSet;
 
 /** Keys in the order of their deadlines. A key has at most one deadline. */
-final class DeadlineQueue<K extends Comparable<K>> {
-  static final long NEVER = Long.MAX_VALUE;
+public final class DeadlineQueue<K extends Comparable<K>> {
+  public static final long NEVER = Long.MAX_VALUE;
 
   private record Entry<K>(long deadlineMillis, K key) {}
 
@@ -18,12 +18,12 @@ final class DeadlineQueue<K extends Comparable<K>> {
           Comparator.<Entry<K>>comparingLong(Entry::deadlineMillis).thenComparing(Entry::key));
 
   /** Returns the sum, or {@link #NEVER} if the delay is unlimited or the sum overflows. */
-  static long computeDeadline(long startMillis, long delayMillis) {
+  public static long computeDeadline(long startMillis, long delayMillis) {
     return delayMillis >= NEVER - Math.max(0, startMillis) ? NEVER : startMillis + delayMillis;
   }
 
   /** Replaces the deadline of {@code key}. {@link #NEVER} removes the key. */
-  void setDeadline(K key, long deadlineMillis) {
+  public void setDeadline(K key, long deadlineMillis) {
     Entry<K> previous = entriesByKey.remove(key);
     if (previous != null) {
       entries.remove(previous);
@@ -36,7 +36,7 @@ final class DeadlineQueue<K extends Comparable<K>> {
   }
 
   /** Returns at most {@code maxCount} keys whose deadline has been reached. They stay queued. */
-  List<K> listDueKeys(long nowMillis, int maxCount) {
+  public List<K> listDueKeys(long nowMillis, int maxCount) {
     return entries.stream()
         .takeWhile(entry -> entry.deadlineMillis <= nowMillis)
         .limit(maxCount)

@@ -3,6 +3,8 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.Wildcards;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.SettingsChange;
@@ -17,6 +19,9 @@ public final class IndexSettings {
   public static final String LIFECYCLE_NAME = "index.lifecycle.name";
   public static final String LEASE_PERIOD = "index.retention_lease.period";
 
+  public static final String SORT_FIELD = "index.sort.field";
+  public static final String SEAL_DELAY = "index.compaction.seal_delay";
+  public static final String ERASURE_DELAY = "index.compaction.erasure_delay";
   static final String FIELD_LIMIT = "index.mapping.total_fields.limit";
   static final String DEPTH_LIMIT = "index.mapping.depth.limit";
   static final int DEFAULT_VOTER_COUNT = 3;
@@ -35,6 +40,9 @@ public final class IndexSettings {
           Map.entry(SEARCH_REPLICA_COUNT, Settings.requireInteger(0, MAX_REPLICA_COUNT)),
           Map.entry(LIFECYCLE_NAME, (_, value) -> Names.checkResourceName(value)),
           Map.entry(LEASE_PERIOD, Quantities::parseDuration),
+          Map.entry(SORT_FIELD, IndexSettings::checkSortField),
+          Map.entry(SEAL_DELAY, Quantities::parseDuration),
+          Map.entry(ERASURE_DELAY, Quantities::parseDuration),
           Map.entry(FIELD_LIMIT, POSITIVE),
           Map.entry(DEPTH_LIMIT, POSITIVE),
           Map.entry("index.max_result_window", Settings.requireInteger(1, MAX_RESULT_WINDOW)),
@@ -96,6 +104,22 @@ public final class IndexSettings {
       expanded.addAllRemoved(keys);
     }
     return expanded.build();
+  }
+
+  /** Refuses the settings that a node of the initial feature level could not load. */
+  static void checkFeatureLevel(ClusterInfo cluster, Map<String, String> settings) {
+    for (String key : List.of(SORT_FIELD, SEAL_DELAY, ERASURE_DELAY)) {
+      if (settings.containsKey(key) && !FeatureLevel.BRANCHES.isActive(cluster)) {
+        throw Settings.createError(
+            "setting [%s] is available once every node is upgraded".formatted(key));
+      }
+    }
+  }
+
+  private static void checkSortField(String key, String value) {
+    if (value.isBlank() || value.contains(",")) {
+      throw Settings.createError("[%s] must name one field but was [%s]".formatted(key, value));
+    }
   }
 
   static void validate(Map<String, String> settings) {

@@ -41,6 +41,7 @@ final class Indices {
               .formatted(name, template.name()));
     }
     IndexSettings.validate(request.getSettingsMap());
+    IndexSettings.checkFeatureLevel(transaction.getCluster(), request.getSettingsMap());
     TemplateContent content =
         (template == null ? TemplateContent.EMPTY : template.composeContent(transaction.getState()))
             .overrideWith(
@@ -108,6 +109,7 @@ final class Indices {
   /** Validates and returns a new index's mapping. */
   static String buildMapping(
       Transaction transaction, TemplateContent content, boolean backsStream) {
+    IndexSettings.checkFeatureLevel(transaction.getCluster(), content.settings());
     MappingMerger merger = transaction.getMappingMerger();
     Map<String, String> settings = content.settings();
     List<String> layers = content.mappings().stream().filter(json -> !json.isEmpty()).toList();
@@ -178,6 +180,7 @@ final class Indices {
   static void updateSettings(Transaction transaction, UpdateIndexSettings request) {
     SettingsChange change = IndexSettings.expandRemovals(request.getChange());
     IndexSettings.validate(change.getUpdatedMap());
+    IndexSettings.checkFeatureLevel(transaction.getCluster(), change.getUpdatedMap());
 
     List<String> keys =
         Lists.computeUnion(change.getUpdatedMap().keySet(), change.getRemovedList());

@@ -35,6 +35,8 @@ public final class StoreCommands {
       case RECORD_COMMIT -> {
         checkPreconditions(placement, command.getRecordCommit());
         result.setCommit(command.getRecordCommit().getCommit());
+        result.setCollectedStart(
+            Math.min(result.getCollectedStart(), result.getCommit().getHistoryStart()));
         damagedObjects.removeAll(command.getRecordCommit().getReplacedObjectsList());
       }
       case ACQUIRE_PIN -> acquirePin(placement, pins, command.getAcquirePin(), runningMillis);
@@ -43,6 +45,18 @@ public final class StoreCommands {
         String name = command.getReportDamage();
         if (!damagedObjects.contains(name) && damagedObjects.size() < MAX_DAMAGED_OBJECTS) {
           damagedObjects.add(name);
+        }
+      }
+      case RECORD_GARBAGE -> {
+        if (!placement.hasGarbageSinceMillis()) {
+          result.setGarbageSinceMillis(runningMillis);
+        }
+      }
+      case RECORD_COLLECTION -> {
+        if (command.getRecordCollection().equals(placement.getCommit().getManifestKey())) {
+          result
+              .setCollectedStart(placement.getCommit().getHistoryStart())
+              .clearGarbageSinceMillis();
         }
       }
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the store command has no kind");

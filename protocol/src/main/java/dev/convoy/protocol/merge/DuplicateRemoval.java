@@ -7,12 +7,12 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.GeneratedId;
-import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.Command;
@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,9 +105,7 @@ final class DuplicateRemoval {
       var events = new ArrayList<DocumentRecord>();
       long batchEnd = scannedEnd;
       while (batchEnd < end && events.size() < MIN_LOOKUP_IDS) {
-        RecordBatch page = contents.readPage(batchEnd, TailExport.DECODED_PAGE_BYTES).batch();
-        events.addAll(listClientEvents(contents, page));
-        batchEnd = page.end();
+        batchEnd = readClientEvents(contents, batchEnd, events::add);
       }
       if (events.isEmpty()) {
         finishPage(batchEnd);
@@ -182,10 +181,13 @@ final class DuplicateRemoval {
         || RetryWindow.areCheckedById(state, first, second);
   }
 
-  private List<DocumentRecord> listClientEvents(ShardContents contents, RecordBatch page)
+  /** Passes one page of events, without sources, to {@code consumer}. Returns the page's end. */
+  private long readClientEvents(
+      ShardContents contents, long fromSeqNo, Consumer<DocumentRecord> consumer)
       throws IOException {
     try (RecordSnapshot snapshot = contents.acquireRecords()) {
-      return snapshot.listIds(page).stream()
+      IdPage page = snapshot.listIds(fromSeqNo, TailExport.DECODED_PAGE_BYTES);
+      page.idsBySeqNo().values().stream()
           .filter(id -> GeneratedId.parse(id, task.shardId().indexUuid()) == null)
           .map(snapshot::findRecord)
           .filter(record -> record.origins().event().isPresent())
@@ -193,7 +195,8 @@ final class DuplicateRemoval {
               record ->
                   new DocumentRecord(
                       record.id(), record.origins(), record.version(), ByteString.EMPTY))
-          .toList();
+          .forEach(consumer);
+      return page.end();
     }
   }
 
@@ -202,10 +205,9 @@ final class DuplicateRemoval {
       throws IOException {
     var builder = new TimeRanges.Builder();
     for (long seqNo = scannedEnd; seqNo < end; ) {
-      RecordBatch page = contents.readPage(seqNo, TailExport.DECODED_PAGE_BYTES).batch();
-      listClientEvents(contents, page)
-          .forEach(record -> builder.add(record.origins().event().timestampMillis()));
-      seqNo = page.end();
+      seqNo =
+          readClientEvents(
+              contents, seqNo, record -> builder.add(record.origins().event().timestampMillis()));
     }
     TimeRangeSet ranges = builder.build();
     IndexInfo index = task.getIndex(host.getState());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * larger than the offered ones, so a page can take several steps.
  */
 final class PageJoin {
+  private final TailTask task;
   private final ShardId shardId;
   private final SortedMap<Long, DocumentRecord> records;
   private final HighWaterMarks holderMarks;
@@ -28,27 +29,28 @@ final class PageJoin {
    * @param progress present if documents get new origins and tombstones have no effect
    */
   PageJoin(
-      ShardId shardId,
+      TailTask task,
       SortedMap<Long, DocumentRecord> records,
       HighWaterMarks holderMarks,
       HighWaterMarks marksToLog,
       @Nullable JoinerProgress progress) {
-    this.shardId = shardId;
+    this.task = task;
+    this.shardId = task.shardId();
     this.records = records;
     this.holderMarks = holderMarks;
     this.marksToLog = marksToLog;
     this.progress = progress;
   }
 
-  void joinPage(MergeHost host, long term, MergeHost.Continuation next) {
-    new DisplacingStep<>(host, shardId, term, this::planStep)
+  void joinPage(MergeHost host, MergeHost.Continuation next) {
+    new DisplacingStep<>(host, shardId, task.term(), this::planStep)
         .runStep(
             joinedEnd -> {
               records.headMap(joinedEnd).clear();
               if (records.isEmpty()) {
                 next.run();
               } else {
-                joinPage(host, term, next);
+                joinPage(host, next);
               }
             });
   }
@@ -69,7 +71,12 @@ final class PageJoin {
       DocumentRecord own = writer.findRecord(offered.id());
       sourceBytes += own.source().size();
       if (progress == null) {
-        planJoin(writer, own, offered, ownMarks, conflicts);
+        planJoin(
+            writer,
+            applyHorizon(own, ownMarks),
+            applyHorizon(offered, holderMarks),
+            ownMarks,
+            conflicts);
       } else if (offered.isLive() && entry.getKey() >= storedEnd) {
         conflicts.add(planNewWrite(writer, own, offered));
       }
@@ -78,6 +85,13 @@ final class PageJoin {
       writer.putMarks(marksToLog);
     }
     return Long.MAX_VALUE;
+  }
+
+  /** Two indices of one name ignore each other's purges. */
+  private DocumentRecord applyHorizon(DocumentRecord record, HighWaterMarks marks) {
+    return task.isFromOtherIndex()
+        ? record
+        : Purges.applyHorizon(record, Purges.findHorizon(marks));
   }
 
   private void planJoin(

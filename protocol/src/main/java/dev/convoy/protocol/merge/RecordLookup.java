@@ -58,7 +58,7 @@ public final class RecordLookup {
   }
 
   /** Returns the address of the shard's primary, or an empty string. */
-  static String findPrimaryAddress(ClusterState state, ShardId shardId) {
+  public static String findPrimaryAddress(ClusterState state, ShardId shardId) {
     ShardPlacement placement =
         state.shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance());
     return state

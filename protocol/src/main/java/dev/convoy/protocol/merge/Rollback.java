@@ -34,7 +34,7 @@ public final class Rollback {
     ForkResponse sendRequest(ForkRequest.Builder request) throws IOException;
   }
 
-  /** An index that starts empty. */
+  /** An index that starts with the old copy's compacted prefix. */
   @FunctionalInterface
   public interface Replacement {
     /** Applies the next records and returns the contents after them. */
@@ -51,6 +51,9 @@ public final class Rollback {
             : lineage.findFork(LogLineage.parse(request.getLineage().toByteArray()));
     var response =
         ForkResponse.newBuilder().setMarks(ByteString.copyFrom(lineage.getMarks().toBytes()));
+    if (!sendsRecords && end < Math.max(request.getHistoryStart(), upstream.getHistoryStart())) {
+      return response.setEnd(end).setIsCompacted(true).build();
+    }
     HistorySlice slice = upstream.readHistory(end, sendsRecords ? TailExport.COPY_PAGE_BYTES : 0);
     if (slice != null) {
       response.setEnd(end).setDigest(slice.digestBefore());
@@ -65,7 +68,19 @@ public final class Rollback {
   }
 
   /**
-   * Returns the rollback of {@code old}, or null if it is a prefix of the upstream's log.
+   * Returns whether the requester will import the upstream's stored commit, which must then include
+   * the merge of the requester's tail.
+   */
+  public static boolean needsCurrentCommit(ForkRequest request, ForkResponse response) {
+    LogLineage requester = LogLineage.parse(request.getLineage().toByteArray());
+    return response.getIsCompacted()
+        && response.getEnd() < requester.getEnd()
+        && HighWaterMarks.parse(response.getMarks().toByteArray()).covers(requester.getMarks());
+  }
+
+  /**
+   * Returns the rollback of {@code old}, or null if it is a prefix of the upstream's log or the
+   * history at the fork is compacted.
    *
    * @throws ConvoyException if the upstream has not merged the old copy's tail
    */
@@ -76,7 +91,9 @@ public final class Rollback {
     }
     ForkResponse fork =
         upstream.sendRequest(
-            ForkRequest.newBuilder().setLineage(ByteString.copyFrom(lineage.toBytes())));
+            ForkRequest.newBuilder()
+                .setHistoryStart(old.getHistoryStart())
+                .setLineage(ByteString.copyFrom(lineage.toBytes())));
     long sharedEnd = old.hasPrefix(fork.getEnd(), fork.getDigest()) ? fork.getEnd() : 0;
     if (sharedEnd == lineage.getEnd()) {
       return null;
@@ -86,14 +103,22 @@ public final class Rollback {
         && !HighWaterMarks.parse(fork.getMarks().toByteArray()).covers(lineage.getMarks())) {
       throw createUnmergedError();
     }
-    return new Rollback(old, upstream, sharedEnd);
+    return fork.getIsCompacted() || sharedEnd < old.getHistoryStart()
+        ? null
+        : new Rollback(old, upstream, sharedEnd);
   }
 
   /** Fills {@code replacement} with a prefix of the upstream's log that covers the old copy. */
   public void buildReplacement(Replacement replacement) throws IOException {
     HighWaterMarks required = old.getLineage().getMarks();
     ShardContents built = replacement.applyRecords(RecordBatch.empty(0));
-    for (long end = 0; end < sharedEnd; end = built.getLineage().getEnd()) {
+    if (built.getLineage().getEnd() > sharedEnd) {
+      throw ConvoyException.shardUnavailable(
+          "the copy was compacted beyond its fork at " + sharedEnd);
+    }
+    for (long end = built.getLineage().getEnd();
+        end < sharedEnd;
+        end = built.getLineage().getEnd()) {
       RecordBatch page = old.readPage(end, TailExport.COPY_PAGE_BYTES).batch();
       built = replacement.applyRecords(page.slice(end, Math.min(page.end(), sharedEnd)));
     }

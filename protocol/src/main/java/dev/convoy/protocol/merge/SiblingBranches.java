@@ -18,9 +18,11 @@ import java.util.Map;
  * @param siblings the replacement of each branch that both logs have after {@code fork}
  */
 record SiblingBranches(long fork, Map<Branch, Branch> siblings) {
-  /** {@code firstRecord} is the holder's first record that the requester does not share. */
-  static SiblingBranches find(LogLineage holder, LogLineage requester, HistorySlice firstRecord) {
-    long fork = firstRecord.batch().firstSeqNo();
+  /**
+   * {@code firstRecord} is the holder's first remaining record that the requester does not share.
+   */
+  static SiblingBranches find(
+      LogLineage holder, LogLineage requester, long fork, HistorySlice firstRecord) {
     long digest = firstRecord.batch().extendDigest(firstRecord.digestBefore());
     var siblings = new HashMap<Branch, Branch>();
     for (var entry : holder.getRecordEnds().getEnds().entrySet()) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
-import dev.convoy.model.HistorySlice;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
@@ -12,6 +11,7 @@ import dev.convoy.model.TimeRanges;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ShardPlacement;
@@ -72,7 +72,11 @@ public final class TailExport {
     boolean mayFastForward =
         request.getMode() == TailRequest.Mode.FAST_FORWARD
             || request.getMode() == TailRequest.Mode.FAST_FORWARD_OR_JOIN;
-    if (mayFastForward && fork == requester.getEnd()) {
+    if (request.getProbedIdsCount() > 0) {
+      addAbsentIds();
+    } else if (mayFastForward
+        && fork == requester.getEnd()
+        && !response.getFork().getIsCompacted()) {
       addRecords();
     } else if (isOtherIndex()
         || !requester.getMarks().covers(findSiblings(own).renameMarks(own.getMarks()))) {
@@ -90,15 +94,31 @@ public final class TailExport {
     if (request.hasMaxForkEnd()) {
       fork = Math.clamp(request.getMaxForkEnd(), 0, fork);
     }
+    long historyStart = contents.getHistoryStart();
     // Only two histories of one epoch can put the fork inside a record.
-    while (contents.readHistory(fork, 0) == null) {
+    while (fork >= historyStart && contents.readHistory(fork, 0) == null) {
       fork--;
     }
-    response.getForkBuilder().setEnd(fork).setDigest(contents.readPage(fork, 0).digestBefore());
+    if (contents.getHistoryStart() != historyStart) {
+      throw ConvoyException.shardUnavailable("the log was compacted during the request");
+    }
+    response.getForkBuilder().setEnd(fork).setIsCompacted(fork < historyStart);
+    if (fork >= historyStart) {
+      response.getForkBuilder().setDigest(contents.readPage(fork, 0).digestBefore());
+    }
   }
 
   private SiblingBranches findSiblings(LogLineage own) throws IOException {
-    return SiblingBranches.find(own, requester, contents.readPage(fork, 0));
+    return SiblingBranches.find(
+        own, requester, fork, contents.readPage(Math.max(fork, contents.getHistoryStart()), 0));
+  }
+
+  private void addAbsentIds() throws IOException {
+    try (RecordSnapshot snapshot = contents.acquireRecords()) {
+      request.getProbedIdsList().stream()
+          .filter(id -> snapshot.findRecord(id).origins().equals(DocumentOrigins.NONE))
+          .forEach(response::addAbsentIds);
+    }
   }
 
   private void addRecords() throws IOException {
@@ -122,44 +142,32 @@ public final class TailExport {
         request.hasScannedDigest()
             && !contents.hasPrefix(request.getScannedEnd(), request.getScannedDigest());
     long firstSeqNo = isReplaced ? fork : Math.max(fork, request.getNextSeqNo());
-    HistorySlice slice =
-        findPage(isReplaced ? fork : Math.max(fork, request.getPageStart()), firstSeqNo);
-    RecordBatch page = slice.batch();
     try (RecordSnapshot snapshot = contents.acquireRecords()) {
       LogLineage own = snapshot.getLineage();
       SiblingBranches siblings = findSiblings(own);
-      long nextSeqNo = addUncoveredDocuments(snapshot, siblings, page, firstSeqNo);
+      long nextSeqNo = addUncoveredDocuments(snapshot, siblings, firstSeqNo);
       response
           .setLineage(ByteString.copyFrom(own.toBytes()))
           .setMarks(ByteString.copyFrom(siblings.renameMarks(own.getMarks()).toBytes()))
           .setFirstSeqNo(firstSeqNo)
           .setNextSeqNo(nextSeqNo)
-          .setPageStart(nextSeqNo < page.end() ? page.firstSeqNo() : page.end())
-          .setScannedEnd(page.end())
-          .setScannedDigest(page.extendDigest(slice.digestBefore()))
+          .setScannedEnd(own.getEnd())
+          .setScannedDigest(contents.readPage(own.getEnd(), 0).digestBefore())
           .setHasMore(nextSeqNo < own.getEnd());
     }
   }
 
-  /** Returns the first page from {@code start} on that has {@code seqNo}, or else the last page. */
-  private HistorySlice findPage(long start, long seqNo) throws IOException {
-    HistorySlice slice = contents.readPage(start, DECODED_PAGE_BYTES);
-    while (slice.batch().end() < Math.min(seqNo + 1, contents.getLineage().getEnd())) {
-      slice = contents.readPage(slice.batch().end(), DECODED_PAGE_BYTES);
-    }
-    return slice;
-  }
-
   /** Returns the first operation that the response does not cover, which may be inside a record. */
   private long addUncoveredDocuments(
-      RecordSnapshot snapshot, SiblingBranches siblings, RecordBatch page, long firstSeqNo) {
+      RecordSnapshot snapshot, SiblingBranches siblings, long firstSeqNo) {
+    IdPage page = snapshot.listIds(firstSeqNo, DECODED_PAGE_BYTES);
     HighWaterMarks covered = isOtherIndex() ? HighWaterMarks.EMPTY : requester.getMarks();
     var records = new ArrayList<DocumentRecord>();
     var visitedIds = new HashSet<String>();
     long nextSeqNo = page.end();
     long previousSeqNo = firstSeqNo;
     long sourceBytes = 0;
-    for (var operation : snapshot.listIdsBySeqNo(page).tailMap(firstSeqNo).entrySet()) {
+    for (var operation : page.idsBySeqNo().entrySet()) {
       if (sourceBytes >= PAGE_SOURCE_BYTES) {
         nextSeqNo = operation.getKey();
         break;

@@ -117,7 +117,6 @@ final class TailImport {
       request
           .setScannedEnd(page.getScannedEnd())
           .setScannedDigest(page.getScannedDigest())
-          .setPageStart(page.getPageStart())
           .setNextSeqNo(page.getNextSeqNo());
       importTail(next);
     } else {
@@ -172,14 +171,31 @@ final class TailImport {
     if (progress != null) {
       long storedEnd = progress.findStoredEnd(openPrimary().getLineage().getMarks());
       if (storedEnd > page.getFirstSeqNo()) {
-        request.setNextSeqNo(storedEnd).clearPageStart().clearScannedDigest();
+        request.setNextSeqNo(storedEnd).clearScannedDigest();
         importTail(next);
         return;
       }
-      marksToLog = marksToLog.union(progress.computeMarks(page.getNextSeqNo()));
+      marksToLog = Purges.voidPurges(marksToLog).union(progress.computeMarks(page.getNextSeqNo()));
     }
-    new PageJoin(task.shardId(), records, holderMarks, marksToLog, progress)
-        .joinPage(host, task.term(), () -> finishPage(page, next));
+    MergeHost.Continuation finish = () -> finishPage(page, next);
+    if (progress == null && mayLackTombstones(page, holderMarks)) {
+      var scan = new PurgeScan(host, task, request.build(), holderMarks, marksToLog);
+      finish = () -> scan.startScan(() -> finishPage(page, next));
+      marksToLog = HighWaterMarks.EMPTY;
+    }
+    new PageJoin(task, records, holderMarks, marksToLog, progress).joinPage(host, finish);
+  }
+
+  /**
+   * Returns whether {@code page} is the last of a holder that has purged tombstones of its tail.
+   */
+  private boolean mayLackTombstones(TailResponse page, HighWaterMarks holderMarks)
+      throws IOException {
+    HighWaterMarks ownMarks = openPrimary().getLineage().getMarks();
+    return !page.getHasMore()
+        && page.getFork().getIsCompacted()
+        && !task.isFromOtherIndex()
+        && !Purges.listPurges(holderMarks).stream().allMatch(ownMarks::covers);
   }
 
   /**
@@ -276,8 +292,12 @@ final class TailImport {
         });
   }
 
+  /** Below a compaction point, the lineages alone decide. */
   private boolean hasPrefix(ForkResponse fork) throws IOException {
-    return openPrimary().hasPrefix(fork.getEnd(), fork.getDigest());
+    ShardContents own = openPrimary();
+    return fork.getIsCompacted()
+        || own.hasPrefix(fork.getEnd(), fork.getDigest())
+        || fork.getEnd() < own.getHistoryStart();
   }
 
   private long findHolderIncarnation() {

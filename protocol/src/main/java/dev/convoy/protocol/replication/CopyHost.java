@@ -24,6 +24,9 @@ public interface CopyHost {
   /** Returns the end of what the copy's own files hold durably. */
   long getFlushedEnd();
 
+  /** Returns the compaction point, at least as of the last completed {@link #readHistory}. */
+  long getHistoryStart();
+
   /** Returns whether this copy can be left out of {@link ReplicationNode#listActiveShards}. */
   boolean isIdle();
 

@@ -178,6 +178,14 @@ final class Feed {
     return state == State.STARTED ? sentEnd : Long.MAX_VALUE;
   }
 
+  /** Returns the first position that the subscriber may still ask for, or 0 if that is unknown. */
+  long getNeededSeqNo() {
+    if (state != State.STARTED) {
+      return 0;
+    }
+    return mode == Wire.Mode.SEARCH_REPLICA ? sentEnd : Math.max(0, acknowledgedEnd);
+  }
+
   long getFreshAtNanos() {
     if (state != State.STARTED || getSource().status.isStale()) {
       return CopyStatus.NEVER;
@@ -259,6 +267,11 @@ final class Feed {
   private void onHistoryRead(@Nullable HistorySlice slice) {
     finishHistoryRead();
     if (state == State.CLOSED) {
+      return;
+    }
+    if (slice == null && sentEnd < getSource().host.getHistoryStart()) {
+      // A started subscription would go on counting vouches during its rebuild.
+      refuse(state == State.STARTED ? Wire.Refusal.RESUBSCRIBE : Wire.Refusal.HISTORY_GONE);
       return;
     }
     if (slice == null) {

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.format.FeatureLevel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +108,10 @@ final class Rebuild {
               if (isStored) {
                 download.run();
               } else {
-                host.importCommit(upstreamRequest, continueWith(_ -> download.run()));
+                readRequiredMarks(
+                    marks ->
+                        host.importCommit(
+                            upstreamRequest, marks, continueWith(_ -> download.run())));
               }
             }));
   }
@@ -126,21 +130,29 @@ final class Rebuild {
    * What a copy holds above the replacement's marks may be the last trace of acknowledged writes.
    */
   private void installUnlessTailIsLost(RebuildHost.StagedCommit staged) {
+    readRequiredMarks(
+        marks -> {
+          if (staged.marks().covers(marks)) {
+            install(staged.copy());
+          } else {
+            fail(
+                "the copy holds a tail: its marks "
+                    + marks
+                    + " exceed the replacement's "
+                    + staged.marks());
+          }
+        });
+  }
+
+  /** Below {@code BRANCHES} a leader logs no marks for the tails that it has recovered. */
+  private void readRequiredMarks(Consumer<HighWaterMarks> nextStep) {
     host.readReplacedMarks(
         continueWith(
-            marks -> {
-              // Below this level a leader logs no marks for the tails that it has recovered.
-              if (staged.marks().covers(marks)
-                  || !FeatureLevel.BRANCHES.isActive(node.state.cluster())) {
-                install(staged.copy());
-              } else {
-                fail(
-                    "the copy holds a tail: its marks "
-                        + marks
-                        + " exceed the replacement's "
-                        + staged.marks());
-              }
-            }));
+            marks ->
+                nextStep.accept(
+                    FeatureLevel.BRANCHES.isActive(node.state.cluster())
+                        ? marks
+                        : HighWaterMarks.EMPTY)));
   }
 
   private void salvageCopy(long term) {

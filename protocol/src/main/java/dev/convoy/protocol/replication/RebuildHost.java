@@ -16,7 +16,8 @@ public interface RebuildHost {
   void storeSharedPrefix(RebuildRequest request, Callback<Boolean> callback);
 
   /** Makes the request's commit, which may be empty, this region's stored commit. */
-  void importCommit(RebuildRequest request, Callback<StoredCommit> callback);
+  void importCommit(
+      RebuildRequest request, HighWaterMarks requiredMarks, Callback<StoredCommit> callback);
 
   /** Stages this region's stored commit, verified, in place of anything staged before. */
   void stageStoredCommit(Callback<StagedCommit> callback);

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replication state machine of one boot of a data node.
@@ -139,6 +140,12 @@ public final class ReplicationNode {
     } else {
       node.confirmations.addRequest(copy, primary, callback);
     }
+  }
+
+  /** Returns null if this node has no copy of the shard. */
+  public @Nullable HistoryDemand findHistoryDemand(ShardId shardId) {
+    ShardCopy copy = node.copies.get(shardId);
+    return copy == null ? null : HistoryDemand.compute(copy);
   }
 
   /** Every log frame up to the one with {@code ticket} has been fsynced. */

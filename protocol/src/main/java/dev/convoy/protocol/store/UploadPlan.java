@@ -2,6 +2,7 @@ package dev.convoy.protocol.store;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.RecordCommit;
 import dev.convoy.model.proto.ShardPlacement;
@@ -48,6 +49,26 @@ public final class UploadPlan {
           "term " + term + " of shard [" + shardId + "] is no longer current");
     }
     return new UploadPlan(state, placement, firstAttemptVersion);
+  }
+
+  /**
+   * Fails if a primary with {@code ownMarks} must not record {@code remote}. Copies of its cluster
+   * would be rebuilt from that commit, and lose the tail that it lacks.
+   */
+  public static void checkImport(StoredCommit remote, HighWaterMarks ownMarks) {
+    if (remote.hasMarks() && !parseMarks(remote).covers(ownMarks)) {
+      throw ConvoyException.shardUnavailable(
+          "the upstream's stored commit, with end "
+              + remote.getEnd()
+              + ", lacks the copy's marks "
+              + ownMarks);
+    }
+  }
+
+  public static HighWaterMarks parseMarks(StoredCommit commit) {
+    return commit.hasMarks()
+        ? HighWaterMarks.parse(commit.getMarks().toByteArray())
+        : HighWaterMarks.EMPTY;
   }
 
   public String getDirectory() {

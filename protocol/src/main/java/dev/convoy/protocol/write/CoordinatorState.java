@@ -76,10 +76,13 @@ public final class CoordinatorState {
             ? known.end
             : 0;
     // The stored commit of a former follower can be ahead of its log.
-    ShardPlacement placement = state.shards().get(shardId);
-    return placement != null && index.getOrigin().getEpoch() == cluster.getEpoch()
-        ? Math.max(knownEnd, placement.getCommit().getEnd())
-        : knownEnd;
+    ShardPlacement placement =
+        state.shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance());
+    return Math.max(
+        knownEnd,
+        index.getOrigin().getEpoch() == cluster.getEpoch()
+            ? placement.getCommit().getEnd()
+            : placement.getCollectedStart());
   }
 
   Set<String> getFullNodes(ClusterState state) {

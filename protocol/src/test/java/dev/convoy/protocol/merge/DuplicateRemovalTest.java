@@ -18,6 +18,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
@@ -309,6 +310,17 @@ class DuplicateRemovalTest implements MergeHost {
     @Override
     public SortedMap<Long, String> listIdsBySeqNo(RecordBatch page) {
       return new TreeMap<>(Map.of(page.firstSeqNo(), IDS.get((int) page.firstSeqNo())));
+    }
+
+    @Override
+    public IdPage listIds(long fromSeqNo, int maxBytes) {
+      RecordBatch page = readHistory(fromSeqNo, maxBytes).batch();
+      return new IdPage(listIdsBySeqNo(page), page.end());
+    }
+
+    @Override
+    public long getHistoryStart() {
+      return 0;
     }
 
     @Override

@@ -8,11 +8,11 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Origin;
-import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.Command;
@@ -93,8 +93,8 @@ final class ConflictStream {
     var entries = new ArrayList<Conflict>();
     try (RecordSnapshot snapshot = contents.acquireRecords()) {
       for (long seqNo = 0; seqNo < end; ) {
-        RecordBatch page = contents.readPage(seqNo, PAGE_BYTES).batch();
-        for (String id : snapshot.listIds(page)) {
+        IdPage page = snapshot.listIds(seqNo, PAGE_BYTES);
+        for (String id : page.idsBySeqNo().values()) {
           Matcher parts = ENTRY_ID.matcher(id);
           DocumentRecord record = snapshot.findRecord(id);
           if (parts.matches() && record.isLive()) {

@@ -1,8 +1,10 @@
 package dev.convoy.server.reconcile;
 
+import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.merge.Rollback;
@@ -14,6 +16,7 @@ import dev.convoy.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.lucene.util.IOUtils;
 
@@ -59,7 +62,7 @@ public record PrefixRollback(
     }
     Path directory = Files.createTempDirectory(scratchDirectory, "rollback");
     resources.getScratchEnginePermits().acquireUninterruptibly();
-    try (ShardIndex replacement = ShardEngine.open(directory, shardId, resources)) {
+    try (ShardIndex replacement = openSealedPrefix(index, directory, shardId)) {
       rollback.buildReplacement(records -> applyRecords(replacement, records));
       replacement.flush();
       replacement.merge();
@@ -69,6 +72,19 @@ public record PrefixRollback(
       IOUtils.rm(directory);
     }
     return true;
+  }
+
+  private ShardIndex openSealedPrefix(ShardIndex source, Path directory, ShardId shardId)
+      throws IOException {
+    try (CommitFiles commit = source.acquireCommit()) {
+      for (Path file : commit == null ? List.<Path>of() : commit.listFiles()) {
+        SegmentName name = SegmentName.parse(String.valueOf(file.getFileName()));
+        if (name != null && name.isSealed()) {
+          Files.createLink(name.resolvePath(directory), file);
+        }
+      }
+    }
+    return ShardEngine.open(directory, shardId, resources);
   }
 
   private static ShardIndex applyRecords(ShardIndex target, RecordBatch records)

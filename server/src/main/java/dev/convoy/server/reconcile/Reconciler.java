@@ -6,7 +6,9 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ForkRequest;
+import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.ShardPlacement;
@@ -53,6 +55,8 @@ public final class Reconciler implements Closeable {
   private final String nodeName;
   private final NodeServices node;
   private final RecoveryScheduler scheduler;
+  private final ConflictSweeper sweeper;
+  private final HiddenIndexSweeper hiddenSweeper;
 
   /** The size of a page is unknown until it is decoded. */
   private final Semaphore exportPermits = new Semaphore(MAX_LARGE_PAGES_IN_MEMORY, true);
@@ -63,6 +67,8 @@ public final class Reconciler implements Closeable {
     this.scheduler = new RecoveryScheduler(nodeName, node, executors);
     this.nodeName = nodeName;
     this.node = node;
+    this.hiddenSweeper = new HiddenIndexSweeper(nodeName, node);
+    this.sweeper = new ConflictSweeper(nodeName, node);
   }
 
   public static Reconciler start(
@@ -92,10 +98,25 @@ public final class Reconciler implements Closeable {
         Action.RECORD_LOOKUP,
         (_, bytes) -> reconciler.answerRecordRequest(RecordRequest.parseFrom(bytes)));
     executors.createVirtualThreadExecutor("conflict-erasure").execute(reconciler::eraseConflicts);
-    metadata.addListener(reconciler.scheduler::onStateChanged);
+    metadata.addListener(reconciler::onStateChanged);
     ClusterState state = metadata.getState();
-    reconciler.scheduler.onStateChanged(state, state.toSnapshot());
+    reconciler.onStateChanged(state, state.toSnapshot());
     return reconciler;
+  }
+
+  /** Blocks until the conflict stream has erased the entries that committed deletes cover. */
+  public static void eraseConflictEntries(ClusterState state, Transport transport) {
+    for (ShardPlacement shard : ConflictStream.listShards(state)) {
+      RecordRequest request =
+          RecordRequest.newBuilder()
+              .setKey(shard.getKey())
+              .setTerm(shard.getTerm())
+              .setMinStateVersion(state.version())
+              .setErasesConflicts(true)
+              .build();
+      String address = RecordLookup.findPrimaryAddress(state, ShardId.fromKey(shard.getKey()));
+      var _ = Blocking.sendRequest(transport, address, Action.RECORD_LOOKUP, request);
+    }
   }
 
   @Override
@@ -104,12 +125,17 @@ public final class Reconciler implements Closeable {
     scheduler.close();
   }
 
+  private void onStateChanged(ClusterState state, MetadataDelta delta) {
+    scheduler.onStateChanged(state, delta);
+    hiddenSweeper.trackIndices(delta.getIndicesList());
+  }
+
   private void eraseConflicts() {
-    var sweeper = new ConflictSweeper(nodeName, node);
     while (!isClosed) {
       long startNanos = System.nanoTime();
       try {
         sweeper.eraseEntries();
+        hiddenSweeper.eraseDocuments();
       } catch (IOException | RuntimeException failure) {
         LOGGER.debug("the erasure of conflict entries failed and is retried", failure);
       }
@@ -152,12 +178,22 @@ public final class Reconciler implements Closeable {
     sender.followScope().checkIndex(node.metadata().getState(), shardId.indexUuid());
     ShardContents contents =
         new BlockingMergeHost(node).openPrimary(shardId, getPlacement(shardId).getTerm());
-    return ResponseCompression.compressFork(request, Rollback.answerRequest(contents, request));
+    ForkResponse response = Rollback.answerRequest(contents, request);
+    LocalCopy copy = node.shards().findCopy(shardId);
+    if (copy != null && Rollback.needsCurrentCommit(request, response)) {
+      copy.flush().join();
+    }
+    return ResponseCompression.compressFork(request, response);
   }
 
   private RecordResponse answerRecordRequest(RecordRequest request) throws IOException {
     var host = new BlockingMergeHost(node);
-    return host.computeResult(responder -> RecordLookup.answerRequest(host, request, responder));
+    RecordResponse response =
+        host.computeResult(responder -> RecordLookup.answerRequest(host, request, responder));
+    if (request.getErasesConflicts()) {
+      sweeper.sweepShard(ShardId.fromKey(request.getKey()), request.getTerm());
+    }
+    return response;
   }
 
   private ShardPlacement getPlacement(ShardId shardId) {

@@ -70,6 +70,11 @@ final class CopyHostAdapter implements CopyHost {
   }
 
   @Override
+  public long getHistoryStart() {
+    return copy.getIndex().getHistoryStart();
+  }
+
+  @Override
   public boolean isIdle() {
     return copy.maintenance.isIdle();
   }

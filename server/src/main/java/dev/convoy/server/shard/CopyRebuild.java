@@ -79,12 +79,16 @@ final class CopyRebuild implements RebuildHost {
   }
 
   @Override
-  public void importCommit(RebuildRequest request, Callback<StoredCommit> callback) {
+  public void importCommit(
+      RebuildRequest request, HighWaterMarks requiredMarks, Callback<StoredCommit> callback) {
     StoredCommit commit = request.commit();
     if (commit.getEnd() > 0) {
       String remoteCluster = Objects.requireNonNull(request.remoteCluster());
       deliverResult(
-          callStore(store -> store.importCommit(shardId, request.term(), remoteCluster, commit)),
+          callStore(
+              store ->
+                  store.importCommit(
+                      shardId, request.term(), remoteCluster, commit, requiredMarks)),
           callback);
       return;
     }

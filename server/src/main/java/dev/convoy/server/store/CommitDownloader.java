@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
@@ -37,10 +38,16 @@ record CommitDownloader(
     this(repository, pool, space, path -> IOUtils.fsync(path, false));
   }
 
-  void download(StoredCommit commit, Path directory, Recovery recovery)
+  void download(
+      StoredCommit commit, Predicate<StoredFile> filter, Path directory, Recovery recovery)
       throws IOException, InterruptedException {
     ObjectKey manifestKey = ObjectKey.parse(commit.getManifestKey());
-    CommitManifest manifest = repository.readManifest(manifestKey);
+    CommitManifest whole = repository.readManifest(manifestKey);
+    CommitManifest manifest =
+        whole.toBuilder()
+            .clearFiles()
+            .addAllFiles(whole.getFilesList().stream().filter(filter).toList())
+            .build();
     recovery.startAttempt(manifest);
     List<Chunk> missingChunks = findMissingChunks(manifestKey, manifest, directory, recovery);
     var unwrittenBytes = new AtomicLong(missingChunks.stream().mapToLong(Chunk::length).sum());

@@ -1,13 +1,15 @@
 package dev.convoy.server.store;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.StoredCommit;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Shard commits in this region's object store. No method blocks; the work waits in a queue. */
+/** Shard commits in this region's object store. Transfers wait in a queue. */
 public interface CommitStore {
   /**
    * Uploads the files of the last durable commit of {@code index} that the store lacks, and records
@@ -26,10 +28,23 @@ public interface CommitStore {
   /**
    * Copies a commit from the store of {@code remoteCluster}, except for the files that this region
    * already has, and records it in the placement. The result may be a newer commit of that cluster
-   * than {@code commit}. Fails after a few attempts; another call resumes.
+   * than {@code commit}, and covers {@code requiredMarks}. Fails after a few attempts; another call
+   * resumes.
    */
   CompletableFuture<StoredCommit> importCommit(
-      ShardId shardId, long term, String remoteCluster, StoredCommit commit);
+      ShardId shardId,
+      long term,
+      String remoteCluster,
+      StoredCommit commit,
+      HighWaterMarks requiredMarks);
+
+  /** Like {@link #download}, for the sealed files alone. */
+  CompletableFuture<StoredCommit> downloadSealedFiles(ShardId shardId, Path directory);
+
+  /**
+   * Deletes the shard's unreachable objects. Fails if the current manifest cannot be read. Blocks.
+   */
+  void collectGarbage(ShardId shardId) throws IOException;
 
   /** Returns this node's running and recently completed downloads and imports. */
   List<RecoveryProgress> listRecoveries();

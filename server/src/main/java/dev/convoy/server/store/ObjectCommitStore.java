@@ -7,11 +7,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.model.proto.StoredFile;
 import dev.convoy.protocol.store.ObjectKey;
+import dev.convoy.protocol.store.UploadPlan;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.storage.object.ObjectStore;
@@ -26,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,13 +120,32 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   @Override
   public CompletableFuture<StoredCommit> download(ShardId shardId, Path directory) {
+    return downloadFiles(shardId, directory, _ -> true);
+  }
+
+  @Override
+  public CompletableFuture<StoredCommit> downloadSealedFiles(ShardId shardId, Path directory) {
+    return downloadFiles(
+        shardId, directory, file -> SegmentFiles.getCompactionEnd(file.getName()) > 0);
+  }
+
+  @Override
+  public void collectGarbage(ShardId shardId) throws IOException {
+    StoredCommit commit = StoreControl.getPlacement(control.getState(), shardId).getCommit();
+    // The collector deletes nothing without the manifest.
+    var _ = localRepository.readManifest(ObjectKey.parse(commit.getManifestKey()));
+    collector.collectShard(shardId);
+  }
+
+  private CompletableFuture<StoredCommit> downloadFiles(
+      ShardId shardId, Path directory, Predicate<StoredFile> filter) {
     Recovery recovery = new Recovery(shardId, control.getLocalCluster());
     RecoveryQueue.Attempt attempt =
         pin -> {
           // A cancelled download may still be writing its last chunks.
           try (var _ = directoryLocks.lock(shardId)) {
             StoredCommit commit = pin.acquire();
-            downloader.download(commit, directory, recovery);
+            downloader.download(commit, filter, directory, recovery);
             return commit;
           }
         };
@@ -131,7 +154,11 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   @Override
   public CompletableFuture<StoredCommit> importCommit(
-      ShardId shardId, long term, String remoteCluster, StoredCommit commit) {
+      ShardId shardId,
+      long term,
+      String remoteCluster,
+      StoredCommit commit,
+      HighWaterMarks requiredMarks) {
     Recovery recovery = new Recovery(shardId, remoteCluster);
     var shardTerm = new ShardTerm(shardId, term);
     long firstAttemptVersion =
@@ -139,10 +166,12 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     RecoveryQueue.Attempt attempt =
         pin -> {
           try (var _ = commitLocks.lock(shardId)) {
+            StoredCommit remote = pinRemoteCommit(pin, commit);
+            UploadPlan.checkImport(remote, requiredMarks);
             StoredCommit imported =
                 copyRemoteCommit(
                     getRepository(remoteCluster),
-                    pinRemoteCommit(pin, commit),
+                    remote,
                     new CommitWriter(
                         control,
                         localRepository,

@@ -9,6 +9,12 @@ import java.nio.file.Path;
 final class SegmentFiles {
   private SegmentFiles() {}
 
+  /** Returns 0 unless {@code fileName} is that of a sealed segment. */
+  static long getCompactionEnd(String fileName) {
+    SegmentName name = SegmentName.parse(fileName);
+    return name == null ? 0 : name.compactionEnd();
+  }
+
   /** Throws as {@link CommitVerifier} does. Other files have no checksums of their own. */
   static void verifyIfSegment(Path file) throws IOException {
     if (SegmentName.parse(String.valueOf(file.getFileName())) != null) {

@@ -8,6 +8,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.store.MaintenancePlanner;
 import dev.convoy.protocol.store.ObjectKey;
+import dev.convoy.protocol.store.UploadPlan;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.metadata.MetadataService;
 import java.io.IOException;
@@ -134,7 +135,8 @@ final class StoreMaintenance implements MetadataService.Listener {
                   shardId,
                   placement.getTerm(),
                   placement.getUpstream().getCluster(),
-                  StoredCommit.getDefaultInstance()));
+                  StoredCommit.getDefaultInstance(),
+                  UploadPlan.parseMarks(placement.getCommit())));
       case UPLOAD -> repairFlushes.put(shardId, Objects.requireNonNull(copy).flush());
       case NONE -> {}
     }

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.Sha256;
 import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.MetadataDelta;
@@ -167,10 +168,10 @@ class ObjectCommitStoreTest {
                 }
               });
       var recovery = new Recovery(SHARD, "home");
-      assertThatThrownBy(() -> downloader.download(stored, target, recovery))
+      assertThatThrownBy(() -> downloader.download(stored, _ -> true, target, recovery))
           .hasMessage("fsync failed");
       home.store.readKeys.clear();
-      downloader.download(stored, target, recovery);
+      downloader.download(stored, _ -> true, target, recovery);
     }
 
     assertThat(home.store.readKeys)
@@ -216,7 +217,9 @@ class ObjectCommitStoreTest {
     BlockingHook read = new BlockingHook();
     home.store.beforeGet = read;
     List<CompletableFuture<StoredCommit>> imports =
-        Stream.generate(() -> follower.importCommit(SHARD, 1, "home", remote)).limit(100).toList();
+        Stream.generate(() -> follower.importCommit(SHARD, 1, "home", remote, HighWaterMarks.EMPTY))
+            .limit(100)
+            .toList();
     read.reached.get();
     waitUntil(() -> follower.listRecoveries().size() == imports.size());
 
@@ -316,14 +319,15 @@ class ObjectCommitStoreTest {
             throw new IOException("injected failure");
           }
         };
-    assertThatThrownBy(follower.importCommit(SHARD, 1, "home", first)::get)
+    assertThatThrownBy(follower.importCommit(SHARD, 1, "home", first, HighWaterMarks.EMPTY)::get)
         .hasMessageContaining("injected failure");
     home.store.beforeGet = () -> {};
-    follower.importCommit(SHARD, 1, "home", first).get();
+    follower.importCommit(SHARD, 1, "home", first, HighWaterMarks.EMPTY).get();
     TestCommit second = new TestCommit(2, List.of(large, createFile("new", 10)));
     uploadCommit(primary, second);
 
-    assertThat(follower.importCommit(SHARD, 1, "home", first).get().getEnd()).isEqualTo(2);
+    assertThat(follower.importCommit(SHARD, 1, "home", first, HighWaterMarks.EMPTY).get().getEnd())
+        .isEqualTo(2);
     follower.download(SHARD, target).get();
     second.assertCopiedTo(target);
     assertThat(home.store.readKeys).hasSize(6).doesNotHaveDuplicates();
@@ -334,7 +338,8 @@ class ObjectCommitStoreTest {
   void importsFromAStoreWhoseClusterIsDown() throws Exception {
     StoredCommit commit = uploadCommit(primary, createCommit(1));
     home.close();
-    assertThat(follower.importCommit(SHARD, 1, "home", commit).get().getDigest())
+    assertThat(
+            follower.importCommit(SHARD, 1, "home", commit, HighWaterMarks.EMPTY).get().getDigest())
         .isEqualTo(commit.getDigest());
   }
 
@@ -424,12 +429,12 @@ class ObjectCommitStoreTest {
         repository.writeManifest(
             hash -> new ObjectKey(key.directory(), key.generation(), hash), manifest.build());
     home.updatePlacement(shard -> shard.getCommitBuilder().setManifestKey(corruptKey.toString()));
-    follower.importCommit(SHARD, 1, "home", uploaded).get();
+    follower.importCommit(SHARD, 1, "home", uploaded, HighWaterMarks.EMPTY).get();
 
     assertThatThrownBy(follower.download(SHARD, target)::get)
         .hasMessageContaining("belongs to a corrupt file");
     assertThat(east.getPlacement().getDamagedObjectsList()).hasSize(1);
-    follower.importCommit(SHARD, 1, "home", uploaded).get();
+    follower.importCommit(SHARD, 1, "home", uploaded, HighWaterMarks.EMPTY).get();
     waitUntil(() -> home.getPlacement().getDamagedObjectsCount() == 1);
   }
 
@@ -441,7 +446,7 @@ class ObjectCommitStoreTest {
           throw new AccessDeniedException("key");
         };
 
-    assertThatThrownBy(follower.importCommit(SHARD, 1, "home", commit)::get)
+    assertThatThrownBy(follower.importCommit(SHARD, 1, "home", commit, HighWaterMarks.EMPTY)::get)
         .hasMessageContaining("access to it is denied");
     waitUntil(() -> home.getPlacement().getDamagedObjectsCount() == 1);
 

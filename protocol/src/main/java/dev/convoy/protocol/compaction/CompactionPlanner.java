@@ -1,0 +1,194 @@
+package dev.convoy.protocol.compaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.CompactionStatus;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.Quantities;
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.compaction.CompactionStep.Blocker;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.DeadlineQueue;
+import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.merge.Purges;
+import dev.convoy.protocol.replication.HistoryDemand;
+import java.util.function.Supplier;
+
+/**
+ * Selects the next {@link CompactionStep} of one copy. Not thread-safe.
+ *
+ * <p>Only the leader's primary decides that a compaction is due, by logging a reset. Each region's
+ * primary compacts up to that reset once its store has a commit beyond it and nobody needs the
+ * earlier history. It then stores the result, from which the other copies take the sealed files.
+ */
+public final class CompactionPlanner {
+  private static final String DEFAULT_SEAL_DELAY = "1h";
+  private static final String DEFAULT_ERASURE_DELAY = "12h";
+
+  /** Less garbage is not worth the store requests of a compaction. */
+  private static final long MIN_GARBAGE_COUNT = 1_000;
+
+  /** A sealed generation is sealed again once it has grown by one part in this many. */
+  private static final int RESEAL_GROWTH_DIVISOR = 10;
+
+  public static final CompactionStep IDLE = new CompactionStep.Sleep(DeadlineQueue.NEVER);
+
+  /** Kept until it is reached, or a follower that is slower than its leader would never compact. */
+  private long targetEnd;
+
+  /** A started copy. {@code lineage} is not older than {@code status}. */
+  public record Copy(
+      ShardId shardId,
+      CompactionStatus status,
+      LogLineage lineage,
+      Supplier<HistoryDemand> demand) {}
+
+  /** {@code forcedEnd} is the position up to which a user has asked for a compaction, or 0. */
+  public CompactionStep selectStep(ClusterState state, String nodeName, Copy copy, long forcedEnd) {
+    ShardPlacement placement = state.shards().get(copy.shardId);
+    IndexInfo index = state.indices().get(copy.shardId.indexUuid());
+    if (placement == null || index == null || !FeatureLevel.BRANCHES.isActive(state.cluster())) {
+      return IDLE;
+    }
+    StoredCommit commit = placement.getCommit();
+    if (!placement.getPrimary().equals(nodeName)) {
+      return commit.getHistoryStart() > copy.status.historyStart()
+          ? selectInstall(commit, copy)
+          : IDLE;
+    }
+    CompactionStep step = selectPrimaryStep(state, index, placement, copy, forcedEnd);
+    return step instanceof CompactionStep.Sleep || copy.demand.get().isElected()
+        ? step
+        : new CompactionStep.Wait(Blocker.COPY);
+  }
+
+  /**
+   * Returns false if {@link #selectStep} would find nothing, so that an idle copy need not be
+   * loaded.
+   */
+  public static boolean mayHaveWork(
+      ClusterState state, String nodeName, ShardId shardId, long historyStart, long appliedEnd) {
+    ShardPlacement placement = state.shards().get(shardId);
+    if (placement == null || !FeatureLevel.BRANCHES.isActive(state.cluster())) {
+      return false;
+    }
+    long storedStart = placement.getCommit().getHistoryStart();
+    if (!placement.getPrimary().equals(nodeName)) {
+      return storedStart > historyStart;
+    }
+    return appliedEnd > Math.min(historyStart, Math.min(storedStart, placement.getCollectedStart()))
+        || requireNonNull(state.indices().get(shardId.indexUuid())).getStream().isEmpty();
+  }
+
+  private CompactionStep selectPrimaryStep(
+      ClusterState state, IndexInfo index, ShardPlacement placement, Copy copy, long forcedEnd) {
+    StoredCommit commit = placement.getCommit();
+    long historyStart = copy.status.historyStart();
+    // A primary that is not active yet uploads too, since it has no history for an empty voter.
+    if (historyStart > commit.getHistoryStart()) {
+      return new CompactionStep.Upload();
+    }
+    boolean canPurge =
+        copy.status.tombstoneCount() > 0 && Purges.isAllowed(state, index, placement);
+    if ((copy.status.garbageCount() > 0 || canPurge) && !placement.hasGarbageSinceMillis()) {
+      return new CompactionStep.RecordGarbage();
+    }
+    var reset = new CompactionStep.LogReset(canPurge ? copy.lineage.getEnd() : 0);
+    boolean mayReset = mayLogReset(state, index, copy.lineage);
+    if (mayReset && forcedEnd > copy.status.lastResetEnd()) {
+      return reset;
+    }
+    if (historyStart > placement.getCollectedStart() && historyStart == commit.getHistoryStart()) {
+      return placement.getCommitPinsList().stream()
+              .anyMatch(pin -> pin.getCommit().getHistoryStart() < historyStart)
+          ? new CompactionStep.Wait(Blocker.PINNED_COMMIT)
+          : new CompactionStep.Collect(commit.getManifestKey());
+    }
+    if (targetEnd <= historyStart) {
+      targetEnd = copy.status.lastResetEnd();
+    }
+    if (targetEnd > historyStart) {
+      return selectCompaction(placement, copy);
+    }
+    long dueMillis =
+        mayReset ? computeDueMillis(index, placement, copy, canPurge) : DeadlineQueue.NEVER;
+    return dueMillis <= RunningTime.getMillis(state.cluster())
+        ? reset
+        : new CompactionStep.Sleep(dueMillis);
+  }
+
+  private static CompactionStep selectInstall(StoredCommit commit, Copy copy) {
+    return Math.min(copy.lineage.getEnd(), copy.demand.get().copySeqNo()) < commit.getHistoryStart()
+        ? new CompactionStep.Wait(Blocker.COPY)
+        : new CompactionStep.Install();
+  }
+
+  private CompactionStep selectCompaction(ShardPlacement placement, Copy copy) {
+    // Whoever is refused for lack of history must find a commit from which it can continue.
+    if (placement.getCommit().getEnd() < targetEnd) {
+      return new CompactionStep.Upload();
+    }
+    if (copy.demand.get().copySeqNo() < targetEnd) {
+      return new CompactionStep.Wait(Blocker.COPY);
+    }
+    if (copy.demand.get().leaseSeqNo() < targetEnd) {
+      return new CompactionStep.Wait(Blocker.RETENTION_LEASE);
+    }
+    if (placement.getCommitPinsList().stream()
+        .anyMatch(pin -> pin.getCommit().getEnd() < targetEnd)) {
+      return new CompactionStep.Wait(Blocker.PINNED_COMMIT);
+    }
+    return new CompactionStep.Compact(
+        targetEnd, Math.min(targetEnd, Purges.findPurgeEnd(copy.lineage)));
+  }
+
+  /**
+   * Only digests tell two histories of the initial feature level apart, and compaction drops them.
+   */
+  private static boolean mayLogReset(ClusterState state, IndexInfo index, LogLineage lineage) {
+    return !index.hasFollow()
+        && !index.hasPendingDeletion()
+        && !(lineage.getBranch(0).isInitialLevel()
+            && Completeness.mayLackWrites(state.cluster(), index));
+  }
+
+  private static long computeDueMillis(
+      IndexInfo index, ShardPlacement placement, Copy copy, boolean canPurge) {
+    CompactionStatus status = copy.status;
+    if (status.garbageCount() >= Math.max(MIN_GARBAGE_COUNT, status.liveCount() / 2)) {
+      return Long.MIN_VALUE;
+    }
+    long dueMillis = DeadlineQueue.NEVER;
+    if (status.garbageCount() > 0 || canPurge) {
+      dueMillis =
+          DeadlineQueue.computeDeadline(
+              placement.getGarbageSinceMillis(),
+              getDelayMillis(index, IndexSettings.ERASURE_DELAY, DEFAULT_ERASURE_DELAY));
+    }
+    long unsealedCount = copy.lineage.getEnd() - status.historyStart();
+    // A reset would keep a pending tail from being appended unchanged.
+    if (RunningTime.isRolledOver(index)
+        && !index.getIncomplete()
+        && unsealedCount > status.historyStart() / RESEAL_GROWTH_DIVISOR) {
+      long delayMillis = getDelayMillis(index, IndexSettings.SEAL_DELAY, DEFAULT_SEAL_DELAY);
+      // Hundreds of streams roll over together.
+      long spreadMillis = Math.floorMod(index.getUuid(), delayMillis / 2 + 1);
+      dueMillis =
+          Math.min(
+              dueMillis,
+              DeadlineQueue.computeDeadline(
+                  RunningTime.getRolledOverMillis(index) + spreadMillis, delayMillis));
+    }
+    return dueMillis;
+  }
+
+  private static long getDelayMillis(IndexInfo index, String key, String defaultValue) {
+    return Quantities.parseDuration(key, index.getSettingsOrDefault(key, defaultValue)).toMillis();
+  }
+}

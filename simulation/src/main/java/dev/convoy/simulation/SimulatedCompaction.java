@@ -1,0 +1,125 @@
+package dev.convoy.simulation;
+
+import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.protocol.compaction.CompactionPlanner;
+import dev.convoy.protocol.compaction.CompactionStep;
+import dev.convoy.protocol.merge.Conflict;
+import dev.convoy.protocol.merge.ConflictErasure;
+import dev.convoy.protocol.merge.MergeHost;
+import dev.convoy.protocol.replication.HistoryDemand;
+import java.util.List;
+import java.util.Set;
+
+/** Carries out the steps of one copy's {@link CompactionPlanner}, one at a time. */
+final class SimulatedCompaction {
+  private final SimulatedCopy copy;
+  private final StoreClient store;
+  private final NodeProcess node;
+  private final CompactionPlanner planner = new CompactionPlanner();
+  private final SimulatedMergeHost mergeHost;
+  private boolean isRunning;
+
+  SimulatedCompaction(SimulatedCopy copy, StoreClient store) {
+    this.copy = copy;
+    this.store = store;
+    node = copy.node;
+    mergeHost = new SimulatedMergeHost(node);
+  }
+
+  void startNextStep() {
+    if (isRunning || !mergeHost.isIdle() || copy.getStatus().isStale()) {
+      return;
+    }
+    HistoryDemand demand = node.findHistoryDemand(copy.shardId);
+    if (demand != null) {
+      CopyContents contents = copy.getContents();
+      var view =
+          new CompactionPlanner.Copy(
+              copy.shardId, contents.getCompactionStatus(), contents.getLineage(), () -> demand);
+      runStep(planner.selectStep(node.getState(), node.machine.host.name, view, 0));
+    }
+  }
+
+  private void runStep(CompactionStep step) {
+    switch (step) {
+      case CompactionStep.Sleep _, CompactionStep.Wait _ -> {}
+      case CompactionStep.RecordGarbage _ ->
+          submitCommand(StoreCommand.newBuilder().setRecordGarbage(true));
+      case CompactionStep.LogReset reset -> logReset(reset);
+      case CompactionStep.Upload _ -> uploadCommit();
+      case CompactionStep.Compact(long end, long purgeEnd) -> {
+        isRunning = true;
+        node.loop.schedule(
+            store.sampleTransferNanos(),
+            () -> {
+              isRunning = false;
+              node.world.countEvent("compactions");
+              copy.installSealed(
+                  new SealedPrefix(end, Math.max(purgeEnd, copy.getSealed().purgeEnd())));
+            });
+      }
+      case CompactionStep.Collect(String manifestKey) ->
+          submitCommand(StoreCommand.newBuilder().setRecordCollection(manifestKey));
+      case CompactionStep.Install _ -> installSealedFiles();
+    }
+  }
+
+  /** No reset is logged once the writes have ended, so that the copies can become equal. */
+  private void logReset(CompactionStep.LogReset reset) {
+    SimulatedWriter writer = copy.getWriter();
+    if (writer == null || node.world.writesEnded) {
+      return;
+    }
+    Set<Conflict> entries = node.world.documents.conflicts;
+    List<Conflict> ownEntries =
+        entries.stream()
+            .filter(entry -> reset.purgeEnd() > 0 && entry.shardId().equals(copy.shardId))
+            .toList();
+    MergeHost.Callback<List<Conflict>> eraseAndLog =
+        erased -> {
+          erased.forEach(entries::remove);
+          mergeHost.runOnWriter(
+              copy.shardId,
+              writer.term,
+              plan -> {
+                reset.planRecord(plan);
+                return reset;
+              },
+              _ -> node.world.countEvent(reset.purgeEnd() > 0 ? "purges" : "resets"));
+        };
+    mergeHost.runStep(
+        () -> new ConflictErasure(mergeHost, ownEntries).findErasedEntries(eraseAndLog));
+  }
+
+  private void uploadCommit() {
+    if (node.machine.region.store.available) {
+      isRunning = true;
+      copy.flush();
+      store.writeCommit(copy.getPlacement().getTerm(), copy.getContents(), _ -> isRunning = false);
+    }
+  }
+
+  private void installSealedFiles() {
+    isRunning = true;
+    store.readCommit(
+        node.machine,
+        copy.getPlacement().getCommit(),
+        result -> {
+          isRunning = false;
+          result
+              .filter(this::sharesSealedPrefix)
+              .ifPresent(stored -> copy.installSealed(stored.sealed()));
+        });
+  }
+
+  private boolean sharesSealedPrefix(CopyContents stored) {
+    long end = stored.sealed().end();
+    return end > copy.getHistoryStart()
+        && stored.history().getPrefix(end).equals(copy.getApplied().getPrefix(end));
+  }
+
+  private void submitCommand(StoreCommand.Builder command) {
+    isRunning = true;
+    store.submitCommand(node.machine, command, _ -> isRunning = false);
+  }
+}
