@@ -152,6 +152,18 @@ public final class TermDirectory implements Closeable {
     }
   }
 
+  /** Returns false only if the applied log of {@code copy} has no live document with {@code id}. */
+  public boolean mayHoldId(CopyCoverage.Copy copy, String id) {
+    ShardSummary summary = copy.findSummary();
+    if (summary == null) {
+      return true;
+    }
+    TermMatches matches = findMatches(ColumnSet.ID_FIELD, Set.of(id), () -> {});
+    return matches == null
+        || !summary.equals(matches.findSummary(copy.shardId))
+        || matches.getCount(summary) != 0;
+  }
+
   /** Indexes the copies that are due and merges runs. Blocks. Call it about once a second. */
   public synchronized void runMaintenance(long nowNanos) throws IOException {
     files.checkNotCancelled();

@@ -18,6 +18,7 @@ import dev.convoy.server.copy.WriterTask;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +30,18 @@ final class PrimaryView implements WriteAdmission.Documents, RetryDetector.Log {
   private static final int HISTORY_READ_BYTES = 1 << 20;
 
   private final ShardIndex shardIndex;
+  private final Predicate<String> mayHoldId;
   private long preparedEnd;
   private @Nullable ShardWriter writer;
 
   private boolean wasWriterUsed;
 
-  PrimaryView(ShardIndex shardIndex, long inheritedEnd) {
+  /** The ids of a replay are all present, so {@link #mayHoldId} would only add a lookup to each. */
+  private boolean wasLastIdFound;
+
+  /** {@code mayHoldId} excludes ids from the applied log without loading the shard. */
+  PrimaryView(ShardIndex shardIndex, long inheritedEnd, Predicate<String> mayHoldId) {
+    this.mayHoldId = mayHoldId;
     this.shardIndex = shardIndex;
     this.preparedEnd = inheritedEnd;
   }
@@ -112,8 +119,7 @@ final class PrimaryView implements WriteAdmission.Documents, RetryDetector.Log {
     EventTimestamps timestamps = EventTimestamps.forIndex(index);
     List<WriteAdmission.@Nullable Document> documents = new ArrayList<>(ids.size());
     for (String id : ids) {
-      StoredDocument stored =
-          writer != null ? writer.findDocument(id) : shardIndex.findDocument(id);
+      StoredDocument stored = writer != null ? writer.findDocument(id) : findAppliedDocument(id);
       documents.add(
           stored == null
               ? null
@@ -130,5 +136,12 @@ final class PrimaryView implements WriteAdmission.Documents, RetryDetector.Log {
     var ranges = new TimeRanges.Builder();
     items.forEach(item -> timestamps.findMillis(item).ifPresent(ranges::add));
     return ranges.build();
+  }
+
+  private @Nullable StoredDocument findAppliedDocument(String id) throws IOException {
+    StoredDocument stored =
+        wasLastIdFound || mayHoldId.test(id) ? shardIndex.findDocument(id) : null;
+    wasLastIdFound = stored != null;
+    return stored;
   }
 }

@@ -84,7 +84,9 @@ final class PrimaryWrites {
     this.copy = copy;
     this.epoch = context.protocol.getState().cluster().getEpoch();
     this.term = term;
-    this.view = new PrimaryView(copy.getIndex(), inheritedEnd);
+    this.view =
+        new PrimaryView(
+            copy.getIndex(), inheritedEnd, id -> context.terms.mayHoldId(copy.termCoverage, id));
     this.admission = new WriteAdmission(context.metadata.getState(), copy.getShardId(), term, view);
     this.retryDetector = new RetryDetector(view, epoch, copy.retriedRequests);
     // Runs after the copy has published this object.

@@ -188,6 +188,20 @@ class TermDirectoryTest {
   }
 
   @Test
+  void idCheckExcludesOnlyAbsentIds() throws IOException {
+    assertThat(directory.mayHoldId(copies.get(10L), "id-404")).isTrue();
+    assertThat(directory.mayHoldId(copies.get(11L), "id-404")).isFalse();
+    assertThat(
+            directory.mayHoldId(
+                copies.get(11L), new GeneratedId(new ShardId(11, 0), 1, 1, 2).toString()))
+        .isTrue();
+
+    writeItems(11, List.of(createEvent(404)));
+
+    assertThat(directory.mayHoldId(copies.get(11L), "id-404")).isTrue();
+  }
+
+  @Test
   void replacedCopyOfTheSameLengthIsNotCovered() throws IOException {
     directory.close();
     directory = new TermDirectory(root.resolve("terms"), BUFFER_BYTES, _ -> null);

@@ -40,7 +40,7 @@ class PrimaryViewTest {
   @BeforeEach
   void openShard(@TempDir Path directory) throws IOException {
     index = ShardEngine.open(directory, SHARD);
-    view = new PrimaryView(index, 0);
+    view = new PrimaryView(index, 0, _ -> true);
   }
 
   @Test
