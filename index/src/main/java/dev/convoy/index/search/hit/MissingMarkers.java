@@ -1,8 +1,9 @@
 package dev.convoy.index.search.hit;
 
 import dev.convoy.index.mapping.FieldType;
+import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.search.common.Values;
-import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -19,18 +20,18 @@ final class MissingMarkers {
   private final boolean acceptsIntegerMarker;
 
   /**
-   * @param commonType holds the values of all of {@code targetTypes}
+   * @param commonType holds the values of all of {@code definitions}
    */
-  MissingMarkers(SortKey key, FieldType commonType, Collection<FieldType> targetTypes) {
+  MissingMarkers(SortKey key, FieldType commonType, List<MappedField> definitions) {
     boolean isSum = key.mode() == SortKey.Mode.SUM;
     // A sum of 32-bit integers can exceed their range.
     this.type = commonType.isIntegral() && isSum ? FieldType.LONG : commonType;
     this.isLargest = key.missing().equals(SortKey.LAST) != key.descending();
-    this.acceptsIntegerMarker =
-        !isSum
-            && !hasIntegerMarker(type)
-            && (hasIntegerMarker(key.unmappedType())
-                || targetTypes.stream().anyMatch(MissingMarkers::hasIntegerMarker));
+    boolean hadIntegerMarker = hasIntegerMarker(key.unmappedType());
+    for (MappedField definition : definitions) {
+      hadIntegerMarker |= hasIntegerMarker(definition.type());
+    }
+    this.acceptsIntegerMarker = hadIntegerMarker && !isSum && !hasIntegerMarker(type);
   }
 
   /** Returns the value by which a document without the field sorts, and which its hit shows. */

@@ -79,8 +79,7 @@ final class SortSource {
     }
     this.markers =
         key.missing().equals(SortKey.FIRST) || key.missing().equals(SortKey.LAST)
-            ? new MissingMarkers(
-                key, commonType, definitions.stream().map(MappedField::type).toList())
+            ? new MissingMarkers(key, commonType, definitions)
             : null;
     this.missingValue = markers == null ? parseText(key.missing()) : markers.getMarker();
   }
