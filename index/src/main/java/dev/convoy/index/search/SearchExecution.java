@@ -51,12 +51,7 @@ public final class SearchExecution {
     ShardLayout layout =
         ShardReadException.attributeFailure(
             snapshot.getShardId(), () -> ShardLayout.getOrCreate(index, snapshot));
-    checkResultWindow(layout);
-    SearchPlan plan = plans.computeIfAbsent(layout.mapping(), this::compilePlan);
-    if (request.targetFields() == null && !request.aggregations().isEmpty()) {
-      // The coordinator has no other source of the types by which it renders empty results.
-      fields.addAll(plan.lookup().getAggregatedFields());
-    }
+    SearchPlan plan = preparePlan(layout.mapping(), layout.maxResultWindow());
     TimeBoundedQuery query = plan.query();
     if (query.isBounded()
         && !plan.request().aggregations().readsUnmatchedDocuments()
@@ -96,6 +91,14 @@ public final class SearchExecution {
       aggregationBytes += aggregations.length;
       fields.addAll(plan.lookup().getAggregatedFields());
     }
+  }
+
+  /**
+   * Validates the request for {@code index}, whose shards may stay unopened, and returns the query
+   * with the time range that it has under the index's mapping.
+   */
+  public TimeBoundedQuery prepareIndex(IndexInfo index) {
+    return preparePlan(index).query();
   }
 
   /**
@@ -157,12 +160,23 @@ public final class SearchExecution {
     return Objects.requireNonNull(shards.get(new ShardName(hit.indexName(), hit.shard())));
   }
 
-  private void checkResultWindow(ShardLayout layout) {
+  private SearchPlan preparePlan(IndexInfo index) {
+    return preparePlan(
+        Mapping.parse(index.getMappingJson()), SearchLimits.getMaxResultWindow(index));
+  }
+
+  private SearchPlan preparePlan(Mapping mapping, long maxResultWindow) {
     long window = (long) request.hits().from() + request.hits().size();
     SearchLimits.checkLimit(
-        "from + size, which [index.max_result_window] limits,", window, layout.maxResultWindow());
+        "from + size, which [index.max_result_window] limits,", window, maxResultWindow);
     if (plans.isEmpty()) {
       budget.reserveBytes(window * HitQueue.HIT_BYTES);
     }
+    SearchPlan plan = plans.computeIfAbsent(mapping, this::compilePlan);
+    if (request.targetFields() == null && !request.aggregations().isEmpty()) {
+      // The coordinator has no other source of the types by which it renders empty results.
+      fields.addAll(plan.lookup().getAggregatedFields());
+    }
+    return plan;
   }
 }

@@ -33,12 +33,12 @@ record ShardLayout(
       minTimestamp = Math.min(minTimestamp, segments[i].min);
       maxTimestamp = Math.max(maxTimestamp, segments[i].max);
     }
-    String window = index.getSettingsOrDefault("index.max_result_window", "");
+
     var layout =
         new ShardLayout(
             index,
             selectMapping(index, snapshot),
-            window.isEmpty() ? SearchLimits.DEFAULT_RESULT_WINDOW : Long.parseLong(window),
+            SearchLimits.getMaxResultWindow(index),
             List.of(segments),
             minTimestamp,
             maxTimestamp);

@@ -2,6 +2,7 @@ package dev.convoy.protocol.read;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.failover.NodeLeaseTracker;
@@ -42,6 +43,32 @@ public record ReadAdmission(
             && after != null
             && (before.getIncomplete() != after.getIncomplete()
                 || before.getFollow().getListedEpoch() != after.getFollow().getListedEpoch()));
+  }
+
+  /**
+   * Returns whether a stream has lost a generation since {@code before}, the state in which a read
+   * began. The generation then counts as empty, so that retention fails no long read. Any other
+   * removal restarts the read: around a failover the documents may have moved to another index, and
+   * the deletion of a whole stream is atomic.
+   */
+  public boolean isDeletedGeneration(long indexUuid, ClusterState before) {
+    if (before.version() == state.version() || state.indices().containsKey(indexUuid)) {
+      return false;
+    }
+    IndexInfo index = before.indices().get(indexUuid);
+    if (index == null || Completeness.mayLackWrites(before.cluster(), index)) {
+      return false;
+    }
+    StreamInfo oldStream = before.streams().get(index.getStream());
+    StreamInfo newStream = state.streams().get(index.getStream());
+    return oldStream != null
+        && newStream != null
+        && newStream.getIndexUuidsList().contains(oldStream.getIndexUuidsList().getLast())
+        && before.cluster().getEpoch() == state.cluster().getEpoch()
+        && before.cluster().getLeader().equals(state.cluster().getLeader())
+        && before.cluster().getCatalog().getPendingIndexCount() == 0
+        && Completeness.getCompletionId(before.cluster())
+            == Completeness.getCompletionId(state.cluster());
   }
 
   /**

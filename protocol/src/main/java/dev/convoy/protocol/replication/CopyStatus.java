@@ -1,6 +1,8 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.ClusterInfo;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What readers may know about one copy. The protocol thread writes; any thread reads. */
@@ -26,6 +28,7 @@ public final class CopyStatus {
   private long pendingEnd;
   private long minFreshAtNanos = NEVER;
   private @Nullable IdleGroup idleGroup;
+  private @Nullable AtomicLong watcher;
 
   private record UpstreamMatch(long term, long baseIncarnation) {}
 
@@ -97,17 +100,42 @@ public final class CopyStatus {
     return atNanos >= minFreshAtNanos ? atNanos : NEVER;
   }
 
+  /** Implements {@code IdleWatch.Member} for the conditions that replication knows. */
+  public synchronized @Nullable LongSupplier watchIdleState(AtomicLong changeCount) {
+    if (idleGroup == null
+        || stale
+        || readableEnd == Long.MAX_VALUE
+        || idleGroup.getFreshAtNanos() < minFreshAtNanos) {
+      return null;
+    }
+    if (!changeCount.equals(watcher)) {
+      notifyWatcher();
+      watcher = changeCount;
+    }
+    return idleGroup.freshness;
+  }
+
+  /** Voids the results of {@link #watchIdleState}. Any thread may call it. */
+  public synchronized void notifyWatcher() {
+    if (watcher != null) {
+      watcher.incrementAndGet();
+      watcher = null;
+    }
+  }
+
   /** Shares the freshness of {@code group}, and keeps what the previous group had reached. */
   synchronized void setIdleGroup(@Nullable IdleGroup group) {
     if (idleGroup != null) {
       freshAtNanos = Math.max(freshAtNanos, idleGroup.getFreshAtNanos());
     }
     idleGroup = group;
+    notifyWatcher();
   }
 
   /** Voids every mark dated before {@code nanos}, including those that have yet to arrive. */
   synchronized void discardFreshnessBefore(long nanos) {
     minFreshAtNanos = nanos;
+    notifyWatcher();
   }
 
   synchronized void recordFreshness(long atNanos, long end, long appliedEnd) {
@@ -140,6 +168,7 @@ public final class CopyStatus {
 
   synchronized void refuseReads() {
     readableEnd = Long.MAX_VALUE;
+    notifyWatcher();
   }
 
   void setKnownCommittedEnd(long end) {
@@ -148,6 +177,9 @@ public final class CopyStatus {
 
   void setStale(boolean stale) {
     this.stale = stale;
+    if (stale) {
+      notifyWatcher();
+    }
   }
 
   void setActivePrimary(boolean activePrimary) {

@@ -3,6 +3,7 @@ package dev.convoy.protocol.replication;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** Idle copies that depend on the same sessions for their freshness, and so share one value. */
 final class IdleGroup {
@@ -18,6 +19,9 @@ final class IdleGroup {
   final Key key;
 
   final SequencedSet<ShardCopy> copies = new LinkedHashSet<>();
+
+  /** One instance per group, so that readers can tell which copies share it. */
+  final LongSupplier freshness = this::getFreshAtNanos;
 
   private volatile long freshAtNanos;
 

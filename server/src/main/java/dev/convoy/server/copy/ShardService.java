@@ -3,6 +3,7 @@ package dev.convoy.server.copy;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.model.ShardId;
+import dev.convoy.protocol.read.IdleWatch;
 import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
@@ -33,7 +34,7 @@ public interface ShardService {
   }
 
   /** One copy on this node. */
-  interface LocalCopy {
+  interface LocalCopy extends IdleWatch.Member {
     ShardId getShardId();
 
     /** Returns the index. It may be searched unless the state is {@link State#RECOVERING}. */

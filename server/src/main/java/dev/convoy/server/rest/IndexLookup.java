@@ -5,6 +5,8 @@ import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.controller.Completeness;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ public final class IndexLookup {
   private final Map<Long, IndexInfo> indices;
   private final AtomicReferenceArray<@Nullable IndexInfo> slots;
   private volatile @Nullable Boolean hasIncompleteIndex;
+  private volatile @Nullable SortedMap<String, IndexInfo> plainIndices;
 
   private IndexLookup(Map<Long, IndexInfo> indices) {
     this.indices = indices;
@@ -34,6 +37,22 @@ public final class IndexLookup {
       lookup.slots.setRelease(slot, index);
     }
     return index;
+  }
+
+  /** Returns the entries of {@code state.indicesByName()} that back no stream. */
+  static SortedMap<String, IndexInfo> getPlainIndices(ClusterState state) {
+    IndexLookup lookup = getLookup(state);
+    SortedMap<String, IndexInfo> result = lookup.plainIndices;
+    if (result == null) {
+      result = new TreeMap<>();
+      for (IndexInfo index : state.indicesByName().values()) {
+        if (index.getStream().isEmpty()) {
+          result.put(index.getName(), index);
+        }
+      }
+      lookup.plainIndices = result;
+    }
+    return result;
   }
 
   /** Returns whether some index has its own {@code incomplete} flag. */

@@ -22,8 +22,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves a {@link NameExpression} to the indices or streams of a cluster state.
@@ -55,22 +57,30 @@ public final class TargetResolver {
   /** Returns distinct indices in expression order, with a stream's oldest index first. */
   public static List<IndexInfo> resolveIndices(
       ClusterState state, RestRequest request, String expression) {
+    return resolveIndices(state, request, expression, stream -> listBackingIndices(state, stream));
+  }
+
+  private static List<IndexInfo> resolveIndices(
+      ClusterState state,
+      RestRequest request,
+      String expression,
+      Function<StreamInfo, List<IndexInfo>> streamExpander) {
     StreamInfo stream = state.streams().get(expression);
     if (stream != null) {
       request.checkAccess(expression);
-      return listBackingIndices(state, stream);
+      return streamExpander.apply(stream);
     }
     Map<Long, IndexInfo> indices = new LinkedHashMap<>();
     Set<String> missingTargets = new TreeSet<>();
     WildcardScope scope = WildcardScope.parse(request);
     for (NameExpression.Part part : NameExpression.parse(expression).parts()) {
       if (part.isExclusion()) {
-        expandPattern(state, request, part, scope)
+        expandPattern(state, request, part, scope, streamExpander)
             .forEach(index -> indices.remove(index.getUuid()));
         missingTargets.removeIf(part::matches);
         listAliasTargets(state, part).forEach(missingTargets::remove);
       } else if (scope != WildcardScope.NONE || !part.isWildcard()) {
-        resolvePart(state, request, part, scope)
+        resolvePart(state, request, part, scope, streamExpander)
             .forEach(index -> indices.put(index.getUuid(), index));
         listAliasTargets(state, part).stream()
             .filter(target -> !exists(state, target) && !part.matches(target))
@@ -82,6 +92,19 @@ public final class TargetResolver {
     missingTargets.forEach(target -> checkIgnorable(request, target));
     checkMatched(request, indices.values(), expression);
     return List.copyOf(indices.values());
+  }
+
+  /**
+   * Like {@link #resolveIndices(ClusterState, RestRequest)}, but a write index stands for its whole
+   * stream. Returns null if the target selects or excludes backing indices by their own names.
+   */
+  public static @Nullable List<IndexInfo> resolveWholeTargets(
+      ClusterState state, RestRequest request) {
+    String expression = request.getParameter("target", "*");
+    return !state.streams().containsKey(expression) && namesBackingIndex(state, request, expression)
+        ? null
+        : resolveIndices(
+            state, request, expression, stream -> List.of(getWriteIndex(state, stream)));
   }
 
   /** Resolves the target of a change, which by default must match some index. */
@@ -157,7 +180,7 @@ public final class TargetResolver {
 
   public static IndexInfo getWriteIndex(ClusterState state, StreamInfo stream) {
     long uuid = stream.getIndexUuids(stream.getIndexUuidsCount() - 1);
-    return Objects.requireNonNull(state.indices().get(uuid));
+    return Objects.requireNonNull(IndexLookup.findIndex(state, uuid));
   }
 
   /** Returns the values whose key matches, reading only the range of the pattern's prefix. */
@@ -177,9 +200,13 @@ public final class TargetResolver {
   }
 
   private static List<IndexInfo> resolvePart(
-      ClusterState state, RestRequest request, NameExpression.Part part, WildcardScope scope) {
+      ClusterState state,
+      RestRequest request,
+      NameExpression.Part part,
+      WildcardScope scope,
+      Function<StreamInfo, List<IndexInfo>> streamExpander) {
     String name = part.pattern();
-    List<IndexInfo> indices = expandPattern(state, request, part, scope);
+    List<IndexInfo> indices = expandPattern(state, request, part, scope, streamExpander);
     if (part.isWildcard()) {
       checkMatched(request, indices, name);
     } else if (isAlias(state, name)) {
@@ -211,27 +238,50 @@ public final class TargetResolver {
   }
 
   private static List<IndexInfo> expandPattern(
-      ClusterState state, RestRequest request, NameExpression.Part part, WildcardScope scope) {
+      ClusterState state,
+      RestRequest request,
+      NameExpression.Part part,
+      WildcardScope scope,
+      Function<StreamInfo, List<IndexInfo>> streamExpander) {
     List<IndexInfo> indices = new ArrayList<>();
     findMatches(state.streams(), part.pattern())
-        .forEach(stream -> indices.addAll(listBackingIndices(state, stream)));
+        .forEach(stream -> indices.addAll(streamExpander.apply(stream)));
     indices.addAll(findIndices(state, part, scope));
     for (String target : listAliasTargets(state, part)) {
       findMatches(state.streams(), target)
-          .forEach(stream -> indices.addAll(listBackingIndices(state, stream)));
+          .forEach(stream -> indices.addAll(streamExpander.apply(stream)));
       indices.addAll(findMatches(state.indicesByName(), target));
     }
     indices.removeIf(index -> !request.permittedNames().test(ClusterState.getAccessName(index)));
     return indices;
   }
 
+  private static boolean namesBackingIndex(
+      ClusterState state, RestRequest request, String expression) {
+    List<IndexInfo> indices = new ArrayList<>();
+    for (NameExpression.Part part : NameExpression.parse(expression).parts()) {
+      indices.addAll(findIndices(state, part, WildcardScope.parse(request)));
+      listAliasTargets(state, part)
+          .forEach(target -> indices.addAll(findMatches(state.indicesByName(), target)));
+    }
+    return indices.stream().anyMatch(index -> !index.getStream().isEmpty());
+  }
+
   /** Backing indices are hidden: by default a wildcard finds them only if it starts with a dot. */
   private static List<IndexInfo> findIndices(
       ClusterState state, NameExpression.Part part, WildcardScope scope) {
-    List<IndexInfo> indices = findMatches(state.indicesByName(), part.pattern());
-    return scope == WildcardScope.WITH_HIDDEN || part.pattern().startsWith(".")
-        ? indices
-        : indices.stream().filter(index -> index.getStream().isEmpty()).toList();
+    if (scope == WildcardScope.WITH_HIDDEN || part.pattern().startsWith(".")) {
+      return findMatches(state.indicesByName(), part.pattern());
+    }
+    // A pattern without a prefix would visit every backing index.
+    return findMatches(
+            part.pattern().startsWith("*")
+                ? IndexLookup.getPlainIndices(state)
+                : state.indicesByName(),
+            part.pattern())
+        .stream()
+        .filter(index -> index.getStream().isEmpty())
+        .toList();
   }
 
   private static List<String> listAliasTargets(ClusterState state, NameExpression.Part part) {

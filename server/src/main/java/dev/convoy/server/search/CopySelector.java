@@ -78,6 +78,32 @@ final class CopySelector {
     return bestNode;
   }
 
+  /**
+   * Returns the node for all shards of {@code set}, or null if they need different nodes.
+   *
+   * @param nodesByHolders caches the results of calls whose other arguments are equal
+   */
+  @Nullable String selectNode(
+      ClusterState state,
+      ShardSet set,
+      Preference preference,
+      Set<String> excludedNodes,
+      Map<Set<String>, String> nodesByHolders) {
+    // Any other preference promises particular copies.
+    if (!preference.prefersLocalCopy() && (!set.isUniform || preference.selectsPrimary())) {
+      return null;
+    }
+    String node = nodesByHolders.get(set.holders);
+    if (node == null || isUnavailable(set.targets.getFirst().shardId(), node)) {
+      node = selectNode(state, set.targets.getFirst(), preference, excludedNodes);
+      if (node == null || !set.holders.contains(node)) {
+        return null;
+      }
+      nodesByHolders.putIfAbsent(set.holders, node);
+    }
+    return node;
+  }
+
   /** Avoids {@code node} until {@code request} completes. */
   void recordOverdueRequest(String node, CompletableFuture<?> request) {
     overdueCounts.merge(node, 1, Integer::sum);

@@ -4,75 +4,201 @@ import dev.convoy.index.directory.ShardSummary;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.directory.TermMatches;
 import dev.convoy.index.search.SearchExecution;
+import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.TermLookup;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.query.TimeBoundedQuery;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.server.rest.IndexLookup;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a search from opening the shards that the term directory excludes, and defers those that it
- * lists until their hits are known to be needed. Not thread-safe.
+ * Keeps a search from opening the shards that time bounds or the term directory exclude, and defers
+ * the others that have a summary until their hits are known to be needed. Not thread-safe.
  */
 final class DeferredShards {
   /** Opening fewer shards costs less than a lookup. */
-  private static final int MIN_TARGET_COUNT = 4;
+  private static final int MIN_LOOKUP_SHARD_COUNT = 4;
 
-  private final TermLookup lookup;
-  private final Queue<DeferredShard> deferredShards =
-      new PriorityQueue<>(Comparator.comparingLong(DeferredShard::maxTimestamp).reversed());
+  private final SearchRequest request;
+  private final TermDirectory directory;
+  private final ClusterState state;
+  private final SearchBudget budget;
+  private final List<IdleShards> idleSets = new ArrayList<>();
+  private final Queue<DeferredShard> deferredShards;
+  private @Nullable TermLookup lookup;
+  private boolean isLookedUp;
+  private int idleCandidateCount;
 
   /** {@code count} is the number of documents with the terms, or {@link TermMatches#UNKNOWN}. */
-  private record DeferredShard(ShardTarget target, IndexInfo index, long maxTimestamp, int count) {}
+  private record DeferredShard(IdleShards.Shard shard, int count) {}
 
-  private DeferredShards(TermLookup lookup) {
-    this.lookup = lookup;
+  /** The part of {@code set} that is not older than the timestamps of the query. */
+  private record Candidates(IdleShards set, List<IdleShards.Shard> shards, long min, long max) {}
+
+  /** {@code state} is the one in which the arguments of {@link #addIdleShards} are current. */
+  DeferredShards(
+      SearchRequest request, TermDirectory directory, ClusterState state, SearchBudget budget) {
+    this.request = request;
+    this.directory = directory;
+    this.state = state;
+    this.budget = budget;
+    this.deferredShards =
+        new PriorityQueue<>(
+            request.hits().favorsOldDocuments()
+                ? (left, right) ->
+                    Long.compare(
+                        left.shard.summary().minTimestamp(), right.shard.summary().minTimestamp())
+                : (left, right) ->
+                    Long.compare(
+                        right.shard.summary().maxTimestamp(), left.shard.summary().maxTimestamp()));
   }
 
-  /** Returns null if every shard must be opened. */
-  static @Nullable DeferredShards create(
-      NodeRequest<?> request, @Nullable TermDirectory directory, SearchBudget budget) {
-    TermLookup lookup =
-        directory != null
-                && request.read() instanceof SearchRead search
-                && request.requirements().pin() == null
-                && request.targets().size() >= MIN_TARGET_COUNT
-            ? TermLookup.lookUpQuery(search.request(), directory, budget)
-            : null;
-    return lookup == null ? null : new DeferredShards(lookup);
+  /** Call it once the shards are known to be fresh, and before any other method. */
+  void addIdleShards(IdleShards shards) {
+    if (!shards.distinctIndices.isEmpty()) {
+      idleSets.add(shards);
+    }
   }
 
-  /** Returns false if the shard must be opened now. Call it once the copy is known to be fresh. */
-  boolean tryDeferShard(ShardTarget target, IndexInfo index) {
-    ShardSummary summary = lookup.matches().findSummary(target.shardId());
-    if (summary == null || target.minEnd() > 0 || !target.minMarks().isEmpty()) {
-      return false;
-    }
-    int count = lookup.matches().getCount(summary);
-    if (count != 0) {
-      deferredShards.add(new DeferredShard(target, index, summary.maxTimestamp(), count));
-    }
-    return true;
+  /** Returns the number of idle shards that {@link #pollTargets} could not exclude. */
+  int getIdleCandidateCount() {
+    return idleCandidateCount;
+  }
+
+  boolean hasIdleShards() {
+    return !idleSets.isEmpty();
   }
 
   /**
-   * Returns the newest deferred shards that can fill a page of {@code windowSize} hits, or none
-   * once {@code execution} has counted all the others.
+   * Returns false if the shard must be opened now. Call it once the copy is known to be fresh.
+   *
+   * @param targetCount the number of shards that are checked one by one
    */
-  List<ShardTarget> pollTargets(SearchExecution execution, int windowSize) {
+  boolean tryDeferShard(ShardTarget target, IndexInfo index, int targetCount) {
+    if (targetCount < MIN_LOOKUP_SHARD_COUNT
+        || target.minEnd() > 0
+        || !target.minMarks().isEmpty()) {
+      return false;
+    }
+    TermMatches matches = lookUpTerms();
+    if (matches != null && !matches.mayMatch(target.shardId())) {
+      return true;
+    }
+    ShardSummary summary = matches == null ? null : matches.findSummary(target.shardId());
+    if (summary != null) {
+      enqueueShard(new IdleShards.Shard(target, index, summary));
+    }
+    return summary != null;
+  }
+
+  /**
+   * Returns the best deferred shards that can fill a page of hits, or none once {@code execution}
+   * has counted all the others.
+   */
+  List<ShardTarget> pollTargets(SearchExecution execution) {
+    if (hasIdleShards()) {
+      int countBefore = deferredShards.size();
+      enqueueIdleShards(execution);
+      idleCandidateCount = deferredShards.size() - countBefore;
+      idleSets.clear();
+    }
     var targets = new ArrayList<ShardTarget>();
-    for (long hitCount = 0; hitCount < Math.max(1, windowSize) && !deferredShards.isEmpty(); ) {
-      DeferredShard shard = deferredShards.remove();
-      int matchCount = lookup.isWholeQuery() ? shard.count : TermMatches.UNKNOWN;
-      if (!execution.trySkipShard(shard.index, shard.maxTimestamp, matchCount)) {
-        targets.add(shard.target);
-        hitCount += Math.max(1, shard.count);
+    long windowSize = Math.max(1, request.hits().getWindowSize());
+    for (long hitCount = 0; hitCount < windowSize && !deferredShards.isEmpty(); ) {
+      DeferredShard next = deferredShards.remove();
+      int matchCount = lookup != null && lookup.isWholeQuery() ? next.count : TermMatches.UNKNOWN;
+      if (!execution.trySkipShard(
+          next.shard.index(), next.shard.summary().maxTimestamp(), matchCount)) {
+        targets.add(next.shard.target());
+        hitCount += Math.max(1, next.count);
       }
     }
     return targets;
+  }
+
+  private void enqueueIdleShards(SearchExecution execution) {
+    List<Candidates> candidates = new ArrayList<>(idleSets.size());
+    int shardCount = 0;
+    for (IdleShards set : idleSets) {
+      long min = Long.MAX_VALUE;
+      long max = Long.MIN_VALUE;
+      for (IndexInfo index : set.distinctIndices) {
+        TimeBoundedQuery query = execution.prepareIndex(index);
+        min = Math.min(min, query.min());
+        max = Math.max(max, query.max());
+      }
+      if (request.aggregations().readsUnmatchedDocuments()) {
+        min = Long.MIN_VALUE;
+        max = Long.MAX_VALUE;
+      }
+      candidates.add(new Candidates(set, set.listShardsSince(min), min, max));
+      shardCount += candidates.getLast().shards.size();
+    }
+    TermMatches matches = shardCount >= MIN_LOOKUP_SHARD_COUNT ? lookUpTerms() : null;
+    Set<ShardId> matchingShards = matches == null ? null : matches.listShards(shardCount / 2);
+    Map<String, List<ShardId>> shardsByStream =
+        matchingShards == null ? null : groupByStream(matchingShards);
+    for (Candidates part : candidates) {
+      // The directory lists no copy that was removed before the lookup.
+      if (shardsByStream == null || !part.set.isUnchanged()) {
+        part.shards.forEach(shard -> enqueueIfInRange(shard, part));
+      } else {
+        for (ShardId shardId : shardsByStream.getOrDefault(part.set.stream, List.of())) {
+          enqueueIfInRange(part.set.findShard(shardId), part);
+        }
+      }
+    }
+  }
+
+  private Map<String, List<ShardId>> groupByStream(Set<ShardId> shardIds) {
+    Map<String, List<ShardId>> shardsByStream = new HashMap<>();
+    for (ShardId shardId : shardIds) {
+      IndexInfo index = IndexLookup.findIndex(state, shardId.indexUuid());
+      if (index != null) {
+        shardsByStream.computeIfAbsent(index.getStream(), _ -> new ArrayList<>()).add(shardId);
+      }
+    }
+    return shardsByStream;
+  }
+
+  private void enqueueIfInRange(IdleShards.@Nullable Shard shard, Candidates range) {
+    if (shard != null
+        && shard.summary().maxTimestamp() >= range.min
+        && shard.summary().minTimestamp() <= range.max) {
+      enqueueShard(shard);
+    }
+  }
+
+  private void enqueueShard(IdleShards.Shard shard) {
+    int count = TermMatches.UNKNOWN;
+    if (lookup != null) {
+      ShardSummary summary = lookup.matches().findSummary(shard.target().shardId());
+      if (summary != null
+          && summary.copyId() == shard.summary().copyId()
+          && summary.end() == shard.summary().end()) {
+        count = lookup.matches().getCount(summary);
+      }
+    }
+    if (count != 0) {
+      deferredShards.add(new DeferredShard(shard, count));
+    }
+  }
+
+  private @Nullable TermMatches lookUpTerms() {
+    if (!isLookedUp) {
+      lookup = TermLookup.lookUpQuery(request, directory, budget);
+      isLookedUp = true;
+    }
+    return lookup == null ? null : lookup.matches();
   }
 }

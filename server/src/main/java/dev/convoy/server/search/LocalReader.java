@@ -1,11 +1,11 @@
 package dev.convoy.server.search;
 
+import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
-import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
@@ -34,6 +34,7 @@ record LocalReader(
     String nodeName,
     MetadataService metadata,
     ShardService shards,
+    StreamChanges changes,
     PinnedSnapshots pins,
     ReadExecutor executor,
     SlowStart slowStart) {
@@ -50,10 +51,11 @@ record LocalReader(
         && !slowStart.isFinished()
         && request.read() instanceof SearchRead
         && slowStart.tryDecline(countInitialOperations(request), () -> replaySearch(request))) {
+      var error = new ConvoyException(ErrorCode.STALE_COPY, describeCopy("is warming up"));
       return CompletableFuture.completedFuture(
           ReadOutcome.ofFailures(
-              request.targets().stream()
-                  .map(target -> createStaleFailure(target, "is warming up", true))
+              request.listAllTargets().stream()
+                  .map(target -> new ShardFailure(target, error, true))
                   .toList()));
     }
     Map<ShardTarget, CompletableFuture<?>> waits = new HashMap<>();
@@ -92,12 +94,19 @@ record LocalReader(
   private long countInitialOperations(NodeRequest<?> request) {
     long operationCount = 0;
     for (ShardTarget target : request.targets()) {
-      LocalCopy copy = shards.findCopy(target.shardId());
-      if (copy != null && copy.getState() == ShardService.State.STARTED) {
-        operationCount += copy.getInitialEnd() + 1;
-      }
+      operationCount += countInitialOperations(target);
+    }
+    for (ShardSet set : request.sets()) {
+      operationCount += set.targets.size() * countInitialOperations(set.targets.getFirst());
     }
     return operationCount;
+  }
+
+  private long countInitialOperations(ShardTarget target) {
+    LocalCopy copy = shards.findCopy(target.shardId());
+    return copy != null && copy.getState() == ShardService.State.STARTED
+        ? copy.getInitialEnd() + 1
+        : 0;
   }
 
   /** Goes through the wire format, which a search from another node also needs. */
@@ -109,7 +118,9 @@ record LocalReader(
         executor.createBudget(System.nanoTime() + SlowStart.MAX_DURATION.toNanos(), () -> false)) {
       var outcome =
           readSnapshots(
-              new NodeRequest<>(read, request.targets(), request.requirements(), false), budget);
+              new NodeRequest<>(
+                  read, request.targets(), request.sets(), request.requirements(), false),
+              budget);
       outcome.writeTo(output, read);
       return !outcome.results().isEmpty();
     }
@@ -145,53 +156,54 @@ record LocalReader(
                 createUnavailableFailure(target, "is not confirmed as the current primary"));
           }
         });
-    return readSnapshots(request.withTargets(targets), budget)
+    return readSnapshots(request.withShards(targets, request.sets()), budget)
         .combine(ReadOutcome.ofFailures(failures));
   }
 
   private <R> ReadOutcome<R> readSnapshots(NodeRequest<R> request, SearchBudget budget) {
-    ClusterState initialState = metadata.getState();
+    ReadAdmission initial = metadata.createReadAdmission();
+    TermDirectory directory = shards.getTermDirectory();
+    DeferredShards deferred =
+        directory != null
+                && request.read() instanceof SearchRead search
+                && request.requirements().pin() == null
+            ? new DeferredShards(search.request(), directory, initial.state(), budget)
+            : null;
+    List<ShardTarget> targets = new ArrayList<>(request.targets());
+    Freshness idleFreshness = Freshness.CURRENT;
+    for (ShardSet set : request.sets()) {
+      IdleShards idle = IdleShards.getOrCreate(set, initial.state(), shards, changes, budget);
+      Freshness freshness = idle.assessFreshness(initial, request.requirements().promise());
+      if (deferred == null || freshness == null) {
+        targets.addAll(set.targets);
+      } else {
+        targets.addAll(idle.otherTargets);
+        deferred.addIdleShards(idle);
+        idleFreshness = idleFreshness.combine(freshness);
+      }
+    }
     Supplier<ShardBatches.Opener> openers =
         () -> {
           ReadAdmission admission = metadata.createReadAdmission();
           return (target, batch) ->
               request.requirements().pin() == null
-                      && isDeletedGeneration(target.shardId(), initialState, admission.state())
+                      && admission.isDeletedGeneration(
+                          target.shardId().indexUuid(), initial.state())
                   ? null
                   : openShard(admission, target, request, budget, batch);
         };
     ShardRead<R> read = request.read();
     try (var batches =
         new ShardBatches(
-            read.orderTargets(request.targets()),
-            openers,
-            executor.getMaxBatchBytes(),
-            DeferredShards.create(request, shards.getTermDirectory(), budget))) {
+            read.orderTargets(targets), openers, executor.getMaxBatchBytes(), deferred)) {
+      boolean hasShards = batches.openNextBatch() || (deferred != null && deferred.hasIdleShards());
       return batches.createOutcome(
-          batches.openNextBatch() ? List.of(read.execute(batches, budget)) : List.of());
+          hasShards ? List.of(read.execute(batches, budget)) : List.of(), idleFreshness);
     } catch (ShardReadException failure) {
       // A trial that is aborted later would report the failure twice.
       budget.abortTrial();
       return readRemainingShards(request, budget, failure);
     }
-  }
-
-  /**
-   * Returns whether a stream lost this generation between two states, so that retention fails no
-   * long read. Around a failover, the documents of a removed index may have moved to another.
-   */
-  private static boolean isDeletedGeneration(
-      ShardId shardId, ClusterState before, ClusterState after) {
-    if (before.version() == after.version() || after.indices().containsKey(shardId.indexUuid())) {
-      return false;
-    }
-    IndexInfo index = before.indices().get(shardId.indexUuid());
-    return index != null
-        && after.streams().containsKey(index.getStream())
-        && before.cluster().getEpoch() == after.cluster().getEpoch()
-        && before.cluster().getLeader().equals(after.cluster().getLeader())
-        && before.cluster().getCatalog().getPendingIndexCount() == 0
-        && !index.getIncomplete();
   }
 
   /** Reports the unreadable copy and starts over without it, because shards share one result. */
@@ -201,14 +213,14 @@ record LocalReader(
     if (copy != null && request.requirements().pin() == null) {
       copy.reportFailure(failure.getFailure());
     }
-    List<ShardTarget> remaining = new ArrayList<>(request.targets());
+    List<ShardTarget> remaining = request.listAllTargets();
     ShardTarget failed =
         remaining.stream()
             .filter(target -> target.shardId().equals(failure.getShardId()))
             .findFirst()
             .orElseThrow();
     remaining.remove(failed);
-    return readSnapshots(request.withTargets(remaining), budget)
+    return readSnapshots(request.withShards(remaining, List.of()), budget)
         .combine(
             ReadOutcome.ofFailures(
                 List.of(

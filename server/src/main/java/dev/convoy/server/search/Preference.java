@@ -25,6 +25,7 @@ record Preference(
   private static final String ONLY_NODES = "_only_nodes:";
 
   private static final Function<ShardPlacement, List<String>> ALL_COPIES = Preference::listCopies;
+  private static final Function<ShardPlacement, List<String>> PRIMARY = Preference::listPrimary;
 
   static Preference parse(String text) {
     int randomSeed = ThreadLocalRandom.current().nextInt();
@@ -32,7 +33,7 @@ record Preference(
       return new Preference(ALL_COPIES, true, randomSeed, text.isEmpty());
     }
     if (text.equals("_primary")) {
-      return new Preference(placement -> List.of(placement.getPrimary()), true, randomSeed, false);
+      return new Preference(PRIMARY, true, randomSeed, false);
     }
     if (text.startsWith(ONLY_NODES)) {
       List<String> patterns = List.of(text.substring(ONLY_NODES.length()).split(",", -1));
@@ -65,7 +66,15 @@ record Preference(
     return candidates.equals(ALL_COPIES);
   }
 
-  private static List<String> listCopies(ShardPlacement placement) {
+  boolean selectsPrimary() {
+    return candidates.equals(PRIMARY);
+  }
+
+  private static List<String> listPrimary(ShardPlacement placement) {
+    return List.of(placement.getPrimary());
+  }
+
+  static List<String> listCopies(ShardPlacement placement) {
     List<String> nodes = new ArrayList<>(placement.getVotersList());
     nodes.addAll(placement.getSearchReplicasList());
     nodes.addAll(placement.getOutgoingVotersList());

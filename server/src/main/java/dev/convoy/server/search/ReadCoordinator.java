@@ -4,9 +4,9 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
-import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.MinCheckpoint;
@@ -17,7 +17,9 @@ import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.IndexLookup;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -33,16 +35,32 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** An operation and the shards that it reads, in the order in which a node should read them. */
-  record Plan<R>(ShardRead<R> read, Collection<ShardId> shardIds) {
+  record Plan<R>(ShardRead<R> read, Collection<ShardId> shardIds, List<ShardSet> sets) {
+    Plan(ShardRead<R> read, Collection<ShardId> shardIds) {
+      this(read, shardIds, List.of());
+    }
+
     /** Reads every shard of {@code indices}, the last index first. */
     static <R> Plan<R> ofIndices(ShardRead<R> read, List<IndexInfo> indices) {
+      return new Plan<>(read, listShardIds(indices.reversed()));
+    }
+
+    static List<ShardId> listShardIds(List<IndexInfo> indices) {
       List<ShardId> shardIds = new ArrayList<>(indices.size());
-      for (IndexInfo index : indices.reversed()) {
+      for (IndexInfo index : indices) {
         for (int shard = 0; shard < index.getShardCount(); shard++) {
           shardIds.add(new ShardId(index.getUuid(), shard));
         }
       }
-      return new Plan<>(read, shardIds);
+      return shardIds;
+    }
+
+    int countShards() {
+      int shardCount = shardIds.size();
+      for (ShardSet set : sets) {
+        shardCount += set.targets.size();
+      }
+      return shardCount;
     }
   }
 
@@ -95,7 +113,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       }
       throw new ConvoyException(ErrorCode.STALE_COPY, "the catalog " + violation.describe(catalog));
     }
-    Plan<R> plan = planner.apply(state);
+    Plan<R> plan = expandCheckpointSets(planner.apply(state), state, options.minCheckpoint());
     var requirements = new ReadRequirements(promise, options.requirements().pin());
     // If every copy declines, the next attempt takes any of them.
     boolean mayBeDeclined =
@@ -105,7 +123,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
             && mayRetry(options, budget);
     var request =
         new NodeRequest<>(
-            plan.read, listTargets(state, plan, options), requirements, mayBeDeclined);
+            plan.read, listTargets(state, plan, options), plan.sets, requirements, mayBeDeclined);
     return dispatcher
         .dispatch(state, request, options.preference(), budget)
         .thenCompose(
@@ -117,12 +135,37 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
               return CompletableFuture.completedFuture(
                   new CompletedRead<>(
                       state,
-                      plan.shardIds.size(),
+                      plan.countShards(),
                       outcome.results(),
                       freshness,
                       outcome.failures(),
                       budget));
             });
+  }
+
+  /** A set carries no checkpoint, so a token's rolled-over generations are sent one by one. */
+  private static <R> Plan<R> expandCheckpointSets(
+      Plan<R> plan, ClusterState state, MinCheckpoint checkpoint) {
+    if (!checkpoint.isPresent() || plan.sets.isEmpty()) {
+      return plan;
+    }
+    Set<String> streams = new HashSet<>();
+    for (ShardId shardId : checkpoint.token().committedEnds().keySet()) {
+      IndexInfo index = IndexLookup.findIndex(state, shardId.indexUuid());
+      StreamInfo stream = index == null ? null : state.streams().get(index.getStream());
+      if (stream != null && stream.getIndexUuidsList().getLast() != shardId.indexUuid()) {
+        streams.add(stream.getName());
+      }
+    }
+    var expanded = new Plan<>(plan.read, new ArrayList<>(plan.shardIds), new ArrayList<>());
+    for (ShardSet set : plan.sets) {
+      if (streams.contains(set.findStream(state))) {
+        set.targets.forEach(target -> expanded.shardIds.add(target.shardId()));
+      } else {
+        expanded.sets.add(set);
+      }
+    }
+    return expanded;
   }
 
   private static List<ShardTarget> listTargets(
@@ -136,7 +179,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
               : null;
       targets.add(
           index == null
-              ? new ShardTarget(shardId, 0, HighWaterMarks.EMPTY, false)
+              ? ShardTarget.ofAnyCopy(shardId)
               : new ShardTarget(
                   shardId,
                   checkpoint.getMinEnd(state.cluster(), shardId),

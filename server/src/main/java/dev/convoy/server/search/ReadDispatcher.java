@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Reads each shard from one copy, with one request per node. Shards that a node cannot serve fail
@@ -40,7 +41,9 @@ record ReadDispatcher(
   }
 
   private <R> CompletableFuture<ReadOutcome<R>> dispatch(Attempt attempt, NodeRequest<R> request) {
-    Map<String, List<ShardTarget>> targetsByNode = new HashMap<>();
+    Map<String, NodeRequest<R>> requestsByNode = new HashMap<>();
+    Function<String, NodeRequest<R>> emptyRequest =
+        _ -> request.withShards(new ArrayList<>(), new ArrayList<>());
     List<ShardFailure> unassigned = new ArrayList<>();
     String localNode = localReader.nodeName();
     NodeInfo self = attempt.state.nodes().get(localNode);
@@ -50,7 +53,21 @@ record ReadDispatcher(
             && attempt.triedNodes.isEmpty()
             && self != null
             && self.getAlive();
-    for (ShardTarget target : request.targets()) {
+    List<ShardTarget> targets = new ArrayList<>(request.targets());
+    Map<Set<String>, String> nodesByHolders = new HashMap<>();
+    for (ShardSet set : request.sets()) {
+      String node =
+          prefersLocal && set.holders.contains(localNode)
+              ? localNode
+              : selector.selectNode(
+                  attempt.state, set, attempt.preference, attempt.triedNodes, nodesByHolders);
+      if (node == null) {
+        targets.addAll(set.targets);
+      } else {
+        requestsByNode.computeIfAbsent(node, emptyRequest).sets().add(set);
+      }
+    }
+    for (ShardTarget target : targets) {
       String node =
           prefersLocal && !target.requiresPrimary() && localReader.hasStartedCopy(target.shardId())
               ? localNode
@@ -59,16 +76,15 @@ record ReadDispatcher(
         var error = ConvoyException.shardUnavailable("no eligible node holds a copy");
         unassigned.add(new ShardFailure(target, error, false));
       } else {
-        targetsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(target);
+        requestsByNode.computeIfAbsent(node, emptyRequest).targets().add(target);
       }
     }
     List<CompletableFuture<ReadOutcome<R>>> parts = new ArrayList<>();
-    List<ShardTarget> localTargets = targetsByNode.remove(localNode);
-    targetsByNode.forEach(
-        (node, targets) -> parts.add(readRemotely(attempt, node, request.withTargets(targets))));
+    NodeRequest<R> localRequest = requestsByNode.remove(localNode);
+    requestsByNode.forEach((node, part) -> parts.add(readRemotely(attempt, node, part)));
     // The local read occupies this thread, so it starts after the remote requests were sent.
-    if (localTargets != null) {
-      parts.add(readLocally(attempt, request.withTargets(localTargets)));
+    if (localRequest != null) {
+      parts.add(readLocally(attempt, localRequest));
     }
     if (parts.isEmpty() || !unassigned.isEmpty()) {
       parts.add(CompletableFuture.completedFuture(ReadOutcome.ofFailures(unassigned)));
@@ -139,7 +155,7 @@ record ReadDispatcher(
                       failure -> selector.recordUnavailableCopy(failure.target().shardId(), node));
               List<ShardTarget> failed =
                   outcome.failures().stream().map(ShardFailure::target).toList();
-              return dispatch(attempt.exclude(node, false), request.withTargets(failed))
+              return dispatch(attempt.exclude(node, false), request.withShards(failed, List.of()))
                   .thenApply(outcome::applyFailover);
             });
   }
@@ -158,7 +174,7 @@ record ReadDispatcher(
         error.hasCode(ErrorCode.SHARD_UNAVAILABLE)
             || (error.hasCode(ErrorCode.SEARCH_CANCELLED) && !attempt.budget.isCancelled());
     return ReadOutcome.ofFailures(
-        request.targets().stream()
+        request.listAllTargets().stream()
             .map(
                 target ->
                     new ShardFailure(

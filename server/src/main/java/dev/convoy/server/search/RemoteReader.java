@@ -12,6 +12,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -20,16 +21,18 @@ import java.util.function.Supplier;
 
 /**
  * Both ends of a read on another node. A request is: version, read id, the read, timeout, targets,
- * requirements and whether it may be declined. A response is a {@link ReadOutcome}.
+ * requirements, whether it may be declined, and sets. A response is a {@link ReadOutcome}, or empty
+ * if the node needs the shards of the sets.
  */
 record RemoteReader(
     Transport transport,
     LocalReader localReader,
     ReadExecutor executor,
-    RemoteCancellation cancellation) {
+    RemoteCancellation cancellation,
+    ShardSetCodec setCodec) {
   private static final int VERSION = 2;
 
-  /** Adds the read id. */
+  /** Adds the read id and the sets. */
   private static final int CANCELLABLE_VERSION = 3;
 
   private static final int INITIAL_BUFFER_BYTES = 1_024;
@@ -48,7 +51,9 @@ record RemoteReader(
               isCancelled ->
                   admitRead(
                       payload,
-                      () -> serveRead(parser.apply(input), input, receivedNanos, isCancelled)));
+                      () ->
+                          serveRead(
+                              parser.apply(input), payload[0], input, receivedNanos, isCancelled)));
         });
   }
 
@@ -73,32 +78,14 @@ record RemoteReader(
   /** A small response to a read that an I/O thread sent completes on the transport's I/O thread. */
   <R> CompletableFuture<ReadOutcome<R>> read(
       NodeInfo node, NodeRequest<R> request, SearchBudget budget) {
-    long timeoutNanos = Math.max(1, budget.getRemainingNanos());
-    var output = new ByteWriter(INITIAL_BUFFER_BYTES);
-    long readId = RemoteCancellation.NO_ID;
-    if (FeatureLevel.BRANCHES.isActive(localReader.metadata().getState().cluster())) {
-      readId = cancellation.allocateReadId();
-      output.writeByte(CANCELLABLE_VERSION);
-      output.writeVarLong(readId);
-    } else {
-      output.writeByte(VERSION);
-    }
-    request.read().writeTo(output);
-    output.writeVarLong(timeoutNanos);
-    WireLists.writeList(output, request.targets(), ShardTarget::writeTo);
-    request.requirements().writeTo(output);
-    output.writeBoolean(request.mayBeDeclined());
-    CompletableFuture<byte[]> response =
-        transport.request(
-            node.getTransportAddress(),
-            request.read().getAction(),
-            output.toByteArray(),
-            Duration.ofNanos(timeoutNanos));
-    if (readId != RemoteCancellation.NO_ID) {
-      cancellation.watchRead(node, readId, budget, response);
-    }
     boolean isInline = request.read().isShort() && !executor.isSearchThread();
-    return response
+    return sendRead(node, request, budget, false)
+        .thenCompose(
+            payload ->
+                payload.length > 0
+                    ? CompletableFuture.completedFuture(payload)
+                    : CompletableFuture.completedFuture(payload)
+                        .thenComposeAsync(_ -> sendRead(node, request, budget, true), executor))
         .thenApply(
             payload -> {
               // The decoded result and the rendered response take as much again.
@@ -112,6 +99,40 @@ record RemoteReader(
                     isInline && payload.length <= MAX_INLINE_RESPONSE_BYTES
                         ? Runnable::run
                         : executor));
+  }
+
+  private CompletableFuture<byte[]> sendRead(
+      NodeInfo node, NodeRequest<?> request, SearchBudget budget, boolean includesShards) {
+    long timeoutNanos = Math.max(1, budget.getRemainingNanos());
+    var output = new ByteWriter(INITIAL_BUFFER_BYTES);
+    boolean usesNewVersion =
+        FeatureLevel.BRANCHES.isActive(localReader.metadata().getState().cluster());
+    long readId = usesNewVersion ? cancellation.allocateReadId() : RemoteCancellation.NO_ID;
+    output.writeByte(usesNewVersion ? CANCELLABLE_VERSION : VERSION);
+    if (usesNewVersion) {
+      output.writeVarLong(readId);
+    }
+    request.read().writeTo(output);
+    output.writeVarLong(timeoutNanos);
+    WireLists.writeList(
+        output,
+        usesNewVersion ? request.targets() : request.listAllTargets(),
+        ShardTarget::writeTo);
+    request.requirements().writeTo(output);
+    output.writeBoolean(request.mayBeDeclined());
+    if (usesNewVersion) {
+      ShardSetCodec.writeSets(output, request.sets(), includesShards);
+    }
+    CompletableFuture<byte[]> response =
+        transport.request(
+            node.getTransportAddress(),
+            request.read().getAction(),
+            output.toByteArray(),
+            Duration.ofNanos(timeoutNanos));
+    if (usesNewVersion) {
+      cancellation.watchRead(node, readId, budget, response);
+    }
+    return response;
   }
 
   private static ByteReader openRequest(Action action, byte[] payload) {
@@ -139,14 +160,21 @@ record RemoteReader(
   }
 
   private <R> CompletableFuture<byte[]> serveRead(
-      ShardRead<R> read, ByteReader input, long receivedNanos, BooleanSupplier isCancelled) {
-    SearchBudget budget = executor.createBudget(receivedNanos + input.readVarLong(), isCancelled);
-    var request =
-        new NodeRequest<>(
-            read,
-            WireLists.readList(input, ShardTarget::readFrom),
-            ReadRequirements.readFrom(input),
-            input.readBoolean());
+      ShardRead<R> read,
+      int version,
+      ByteReader input,
+      long receivedNanos,
+      BooleanSupplier isCancelled) {
+    long deadlineNanos = receivedNanos + input.readVarLong();
+    List<ShardTarget> targets = WireLists.readList(input, ShardTarget::readFrom);
+    ReadRequirements requirements = ReadRequirements.readFrom(input);
+    boolean mayBeDeclined = input.readBoolean();
+    List<ShardSet> sets = version == VERSION ? List.of() : setCodec.readSets(input);
+    if (sets == null) {
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
+    var request = new NodeRequest<>(read, targets, sets, requirements, mayBeDeclined);
+    SearchBudget budget = executor.createBudget(deadlineNanos, isCancelled);
     return localReader
         .read(request, budget)
         .thenApply(

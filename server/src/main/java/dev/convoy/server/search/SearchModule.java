@@ -34,14 +34,21 @@ public final class SearchModule implements Closeable {
     executor = new ReadExecutor(budgets, executors);
     slowStart = new SlowStart(executors);
     pins = new PinnedSnapshots(budgets.searchContexts);
-    var localReader = new LocalReader(nodeName, metadata, shards, pins, executor, slowStart);
+    var changes = new StreamChanges();
+    metadata.addListener(changes);
+    var localReader =
+        new LocalReader(nodeName, metadata, shards, changes, pins, executor, slowStart);
     var remoteReader =
         new RemoteReader(
-            transport, localReader, executor, new RemoteCancellation(transport, executor));
+            transport,
+            localReader,
+            executor,
+            new RemoteCancellation(transport, executor),
+            new ShardSetCodec());
     var dispatcher =
         new ReadDispatcher(new CopySelector(nodeName, zone), localReader, remoteReader, executor);
     coordinator = new ReadCoordinator(metadata, dispatcher, executor);
-    searches = new SearchService(coordinator);
+    searches = new SearchService(coordinator, new SearchPlanner(zone, changes));
     pointsInTime = new PointInTimeService(coordinator, remoteReader);
     scrolls = new ScrollService(searches, pointsInTime);
     remoteReader.registerRead(

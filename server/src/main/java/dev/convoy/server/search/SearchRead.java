@@ -1,17 +1,25 @@
 package dev.convoy.server.search;
 
+import dev.convoy.index.search.FieldResolver;
 import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchExecution;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.transport.Action;
 import java.util.List;
 
 /** A search as one node runs it. */
 record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
   private static final int MAX_SHORT_WINDOW_SIZE = 100;
+
+  /** {@code indices} must include the newest index of each mapping of the target, oldest first. */
+  static SearchRead create(SearchRequest search, ClusterState state, List<IndexInfo> indices) {
+    return new SearchRead(FieldResolver.resolveFields(search, state.cluster(), indices));
+  }
 
   @Override
   public Action getAction() {
@@ -47,7 +55,7 @@ record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
           budget.checkProjection(
               execution.getAggregationBytes(), ++searchedCount, shards.getTargetCount());
         }
-        shards.resumeDeferredShards(execution, request.hits().getWindowSize());
+        shards.resumeDeferredShards(execution);
         if (shards.isLastBatch()) {
           break;
         }

@@ -7,12 +7,9 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
-import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
-import dev.convoy.server.rest.TargetResolver;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +19,7 @@ import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 
 /** Runs searches over the current or pinned snapshots of a target, and renders their responses. */
-record SearchService(ReadCoordinator coordinator) {
+record SearchService(ReadCoordinator coordinator, SearchPlanner planner) {
   /** Searches the request's target. {@code finisher} receives the merged result. */
   <T> CompletableFuture<T> searchTarget(
       RestRequest request,
@@ -32,10 +29,7 @@ record SearchService(ReadCoordinator coordinator) {
     return runSearch(
         ReadOptions.parse(request, false),
         search,
-        state -> {
-          List<IndexInfo> indices = TargetResolver.resolveIndices(state, request);
-          return ReadCoordinator.Plan.ofIndices(createRead(search, state, indices), indices);
-        },
+        state -> planner.planSearch(state, request, search),
         finisher);
   }
 
@@ -61,7 +55,7 @@ record SearchService(ReadCoordinator coordinator) {
                 "an index of this scroll or point in time has been deleted");
           }
           return new ReadCoordinator.Plan<>(
-              createRead(
+              SearchRead.create(
                   search,
                   state,
                   FieldResolver.listIndices(state, pointInTime.nodesByShard().keySet())),
@@ -79,7 +73,7 @@ record SearchService(ReadCoordinator coordinator) {
         state -> {
           pointInTime.checkAccess(state, request);
           return new ReadCoordinator.Plan<>(
-              createRead(
+              SearchRead.create(
                   search,
                   state,
                   FieldResolver.listIndices(state, pointInTime.nodesByShard().keySet())),
@@ -110,20 +104,15 @@ record SearchService(ReadCoordinator coordinator) {
         });
   }
 
-  private static SearchRead createRead(
-      SearchRequest search, ClusterState state, List<IndexInfo> indices) {
-    return new SearchRead(FieldResolver.resolveFields(search, state.cluster(), indices));
-  }
-
   private <T> CompletableFuture<T> runSearch(
       ReadOptions options,
       SearchRequest search,
-      Function<ClusterState, ReadCoordinator.Plan<PartialResult>> planner,
+      Function<ClusterState, ReadCoordinator.Plan<PartialResult>> planFunction,
       Function<CompletedRead<PartialResult>, T> finisher) {
     var resolved = new AtomicReference<>(search);
     return coordinator.read(
         options,
-        planner.andThen(
+        planFunction.andThen(
             plan -> {
               resolved.set(((SearchRead) plan.read()).request());
               return plan;

@@ -61,8 +61,9 @@ final class ShardBatches implements AutoCloseable {
     return batch;
   }
 
+  /** Returns the number of shards that may have to be searched in total. */
   int getTargetCount() {
-    return targetCount;
+    return targetCount + (deferredShards == null ? 0 : deferredShards.getIdleCandidateCount());
   }
 
   boolean isLastBatch() {
@@ -76,7 +77,9 @@ final class ShardBatches implements AutoCloseable {
 
   /** Returns false if a shard whose copy may answer must be opened now. */
   boolean tryDeferShard(ShardTarget target, IndexInfo index, Freshness shardFreshness) {
-    if (!mayDefer || deferredShards == null || !deferredShards.tryDeferShard(target, index)) {
+    if (!mayDefer
+        || deferredShards == null
+        || !deferredShards.tryDeferShard(target, index, targetCount)) {
       return false;
     }
     freshness = freshness.combine(shardFreshness);
@@ -84,11 +87,11 @@ final class ShardBatches implements AutoCloseable {
   }
 
   /** Continues after the last batch with the deferred shards that {@code execution} needs next. */
-  void resumeDeferredShards(SearchExecution execution, int windowSize) {
+  void resumeDeferredShards(SearchExecution execution) {
     if (isLastBatch() && deferredShards != null) {
       opensDeferredShards = true;
       mayDefer = false;
-      targets = deferredShards.pollTargets(execution, windowSize).iterator();
+      targets = deferredShards.pollTargets(execution).iterator();
     }
   }
 
@@ -122,11 +125,11 @@ final class ShardBatches implements AutoCloseable {
   }
 
   /** Must follow the last batch. {@code results} cover all shards that were opened. */
-  <R> ReadOutcome<R> createOutcome(List<R> results) {
+  <R> ReadOutcome<R> createOutcome(List<R> results, Freshness idleFreshness) {
     if (!isLastBatch()) {
       throw new IllegalStateException("the read ended before its last batch of shards");
     }
-    return new ReadOutcome<>(results, freshness, failures);
+    return new ReadOutcome<>(results, freshness.combine(idleFreshness), failures);
   }
 
   @Override

@@ -18,6 +18,10 @@ record ShardTarget(ShardId shardId, long minEnd, HighWaterMarks minMarks, boolea
   /** Only a token of version 2 has marks, so nodes of the first release never get this flag. */
   private static final int HAS_MARKS = 2;
 
+  static ShardTarget ofAnyCopy(ShardId shardId) {
+    return new ShardTarget(shardId, 0, HighWaterMarks.EMPTY, false);
+  }
+
   static ShardTarget readFrom(ByteReader input) {
     ShardId shardId = input.readShardId();
     long minEnd = input.readVarLong();

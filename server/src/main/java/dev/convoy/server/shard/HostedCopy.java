@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +153,17 @@ final class HostedCopy implements ShardService.LocalCopy {
   }
 
   @Override
+  public @Nullable LongSupplier watchIdleState(AtomicLong changeCount) {
+    LongSupplier group = status.watchIdleState(changeCount);
+    return group != null
+            && getState() == ShardService.State.STARTED
+            && getStalenessNanos() != Long.MAX_VALUE
+            && !isSettling()
+        ? group
+        : null;
+  }
+
+  @Override
   public boolean isSettling() {
     if (isSettled) {
       return context.diskSpace.isExhausted() && getStalenessNanos() > SETTLED_STALENESS_NANOS;
@@ -217,6 +229,7 @@ final class HostedCopy implements ShardService.LocalCopy {
   @Override
   public void deferReadsUntil(long end) {
     refreshedEnd.accumulateAndGet(end, Math::max);
+    status.notifyWatcher();
   }
 
   @Override
@@ -239,6 +252,7 @@ final class HostedCopy implements ShardService.LocalCopy {
     context.copies.remove(this);
     failures.stop();
     applier.stop();
+    status.notifyWatcher();
   }
 
   /** Waits for a running apply, flush or merge. */
@@ -246,6 +260,7 @@ final class HostedCopy implements ShardService.LocalCopy {
     context.loop.checkOtherThread();
     failures.stop();
     applier.stop();
+    status.notifyWatcher();
     applier.lock.lock();
     try {
       index.close();

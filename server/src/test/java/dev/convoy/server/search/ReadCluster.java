@@ -42,7 +42,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -85,6 +87,14 @@ final class ReadCluster implements AutoCloseable {
     volatile long initialEnd;
     volatile boolean isPrimary;
     volatile boolean isSettling;
+    private volatile LongSupplier idleGroup;
+    private volatile AtomicLong watcher = new AtomicLong();
+
+    /** Makes the copy idle with the freshness time of {@code group}, or active if that is null. */
+    void setIdleGroup(LongSupplier group) {
+      idleGroup = group;
+      watcher.incrementAndGet();
+    }
 
     private Object answerCall(String method, Object[] arguments) {
       accessCount.incrementAndGet();
@@ -93,6 +103,10 @@ final class ReadCluster implements AutoCloseable {
         case "getState" -> state;
         case "getStalenessNanos" -> stalenessNanos;
         case "isSettling" -> isSettling;
+        case "watchIdleState" -> {
+          watcher = (AtomicLong) arguments[0];
+          yield idleGroup;
+        }
         case "getInitialEnd" -> initialEnd;
         case "confirmCommittedEnd" ->
             isPrimary && stalenessNanos == 0

@@ -294,6 +294,8 @@ class TermDirectoryTest {
               .getCoverage()
               .createCopy(new ShardId(uuid, 0), 1, cluster.getCopy("a", uuid).index));
       copies.get(uuid).register();
+      // Searches reach idle copies through their set, and the others one by one.
+      cluster.getCopy("a", uuid).setIdleGroup(uuid % 5 == 3 ? null : System::nanoTime);
     }
     cluster.termDirectories.put("a", directory);
   }
@@ -315,6 +317,7 @@ class TermDirectoryTest {
         ((ShardWriter.Prepared) primary.openWriter(1, 1).prepare(new RequestId(1, 1), items, index))
             .record();
     copies.get(uuid).announceEnd(record.end());
+    cluster.getCopy("a", uuid).setIdleGroup(uuid % 5 == 3 ? null : System::nanoTime);
     primary.apply(record);
     primary.flush();
     cluster.getCopy("b", uuid).index.apply(record);

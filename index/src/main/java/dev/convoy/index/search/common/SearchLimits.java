@@ -1,6 +1,7 @@
 package dev.convoy.index.search.common;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.IndexInfo;
 
 /** The limits on one search request. */
 public final class SearchLimits {
@@ -18,6 +19,11 @@ public final class SearchLimits {
   public static final int MAX_BUCKET_COUNT = 65_535;
 
   private SearchLimits() {}
+
+  public static long getMaxResultWindow(IndexInfo index) {
+    String window = index.getSettingsOrDefault("index.max_result_window", "");
+    return window.isEmpty() ? DEFAULT_RESULT_WINDOW : Long.parseLong(window);
+  }
 
   /** Throws a 400 that names {@code quantity} if {@code value} exceeds {@code limit}. */
   public static void checkLimit(String quantity, long value, long limit) {

@@ -1,0 +1,80 @@
+package dev.convoy.protocol.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.protocol.read.IdleWatch;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class IdleWatchTest {
+  private static final long NOW_NANOS = 1_000;
+
+  private final AtomicLong changeCount = new AtomicLong();
+  private final IdleGroup group = createGroup(10);
+
+  @Test
+  void freshnessFollowsTheOldestGroup() {
+    IdleGroup otherGroup = createGroup(20);
+    IdleWatch watch = watchCopies(createIdleCopy(group), createIdleCopy(otherGroup));
+    assertThat(watch.getFreshAtNanos(NOW_NANOS)).isEqualTo(10);
+    group.recordFreshness(30);
+    assertThat(watch.getFreshAtNanos(NOW_NANOS)).isEqualTo(20);
+  }
+
+  @Test
+  void copyThatLosesItsFreshnessEndsTheWatchAndJoinsNoOther() {
+    List<Consumer<CopyStatus>> changes =
+        List.of(
+            status -> status.setIdleGroup(null),
+            status -> status.setStale(true),
+            status -> status.discardFreshnessBefore(11),
+            CopyStatus::refuseReads);
+    for (Consumer<CopyStatus> change : changes) {
+      CopyStatus status = createIdleCopy(group);
+      IdleWatch watch = watchCopies(createIdleCopy(group), status);
+      change.accept(status);
+      assertThat(watch.getFreshAtNanos(NOW_NANOS)).isEqualTo(CopyStatus.NEVER);
+      assertThat(new IdleWatch(changeCount).tryAddMember(status::watchIdleState)).isFalse();
+    }
+  }
+
+  @Test
+  void returnToTheGroupDoesNotRestoreAnyWatch() {
+    CopyStatus status = createIdleCopy(group);
+    IdleWatch first = watchCopies(status);
+    IdleWatch second = watchCopies(status);
+    assertThat(List.of(first, second)).allMatch(IdleWatch::isValid);
+    status.setIdleGroup(null);
+    status.setIdleGroup(group);
+    assertThat(watchCopies(status).isValid()).isTrue();
+    assertThat(List.of(first, second)).noneMatch(IdleWatch::isValid);
+  }
+
+  @Test
+  void watchWithAnotherCounterEndsTheEarlierOne() {
+    CopyStatus status = createIdleCopy(group);
+    IdleWatch watch = watchCopies(status);
+    assertThat(new IdleWatch(new AtomicLong()).tryAddMember(status::watchIdleState)).isTrue();
+    assertThat(watch.isValid()).isFalse();
+  }
+
+  private IdleWatch watchCopies(CopyStatus... copies) {
+    var watch = new IdleWatch(changeCount);
+    assertThat(copies).allMatch(status -> watch.tryAddMember(status::watchIdleState));
+    return watch;
+  }
+
+  private static IdleGroup createGroup(long freshAtNanos) {
+    return new IdleGroup(new IdleGroup.VoterSessions(Set.of()), freshAtNanos);
+  }
+
+  private static CopyStatus createIdleCopy(IdleGroup idleGroup) {
+    var status = new CopyStatus();
+    status.allowReadsFrom(0);
+    status.setIdleGroup(idleGroup);
+    return status;
+  }
+}
