@@ -1,5 +1,6 @@
 package dev.convoy.index;
 
+import dev.convoy.model.HighWaterMarks;
 import java.io.Closeable;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +14,9 @@ public interface CommitFiles extends Closeable {
   long getEnd();
 
   long getDigest();
+
+  /** Returns the marks at exactly {@link #getEnd}. */
+  HighWaterMarks getMarks();
 
   /** Returns the files, all directly in the shard's directory. A name is never reused there. */
   List<Path> listFiles();

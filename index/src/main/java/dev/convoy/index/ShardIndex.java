@@ -1,11 +1,14 @@
 package dev.convoy.index;
 
 import dev.convoy.model.Branch;
+import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.TimeRangeSet;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +22,6 @@ import org.jspecify.annotations.Nullable;
 public interface ShardIndex extends ShardContents, Closeable {
   /** Returns the sequence number after the last applied operation. */
   long getAppliedEnd();
-
-  @Override
-  default long getHistoryStart() {
-    return 0;
-  }
 
   /**
    * Applies committed records that start at {@link #getAppliedEnd}. Deterministic, rejects no
@@ -87,6 +85,31 @@ public interface ShardIndex extends ShardContents, Closeable {
 
   /** Flushes, then merges down to {@code maxSegmentCount} segments. Blocks. */
   void forceMerge(int maxSegmentCount) throws IOException;
+
+  /**
+   * Replaces the history below {@code spec.end()} by each id's record at that point, unless it is
+   * already compacted. Blocks; everything but merges continues meanwhile.
+   */
+  void compact(CompactionSpec spec) throws IOException;
+
+  /**
+   * Like {@link #compact}, but links another copy's sealed files. They are verified, synced and in
+   * one directory of this file system. Throws a 503 if they belong to another history.
+   */
+  void installCompacted(List<Path> paths) throws IOException;
+
+  /**
+   * Returns the end of the compacted prefix, below which {@link #readHistory} returns null. Never
+   * blocks.
+   */
+  @Override
+  long getHistoryStart();
+
+  /** Returns whether a pinned commit still keeps a file that a compaction has replaced. */
+  boolean hasCompactedSources();
+
+  /** Loads no shard that has been loaded before. */
+  CompactionStatus getCompactionStatus() throws IOException;
 
   /**
    * Verifies again the mapped pages that searches rely on, and throws if one is damaged. Blocks,

@@ -1,10 +1,9 @@
 package dev.convoy.index;
 
 import dev.convoy.index.mapping.Mapping;
-import dev.convoy.model.RecordBatch;
-import dev.convoy.model.RecordCursor;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.TimeRangeSet;
 import java.io.IOException;
@@ -17,7 +16,7 @@ import org.apache.lucene.util.LongBitSet;
 
 /** Implements {@link ShardIndex#scanTimeRanges} on the timestamp column. */
 final class TimeRangeScan {
-  private static final int PAGE_BYTES = 1 << 20;
+  private static final int PAGE_BYTES = 4 << 10;
 
   private final TimeRanges.Builder ranges = new TimeRanges.Builder();
   private final TimeRangeSet excluded;
@@ -64,19 +63,13 @@ final class TimeRangeScan {
 
   private void readHistory(ShardIndex index, long end) throws IOException {
     try (RecordSnapshot records = index.acquireRecords()) {
-      for (long position = 0; position < end && unreadSeqNos.nextSetBit(position) < end; ) {
-        RecordBatch page = index.readPage(position, PAGE_BYTES).batch();
-        long unreadSeqNo = unreadSeqNos.nextSetBit(position);
-        for (RecordCursor cursor = page.openCursor(); unreadSeqNo < end && cursor.next(); ) {
-          if (unreadSeqNo < cursor.end()) {
-            records.listIds(cursor.copyRecord()).stream()
-                .map(id -> records.findRecord(id).origins().event())
-                .filter(EventVersion::isPresent)
-                .forEach(event -> addTimestamp(event.timestampMillis()));
-            unreadSeqNo = unreadSeqNos.nextSetBit(cursor.end());
-          }
-        }
-        position = page.end();
+      for (long seqNo = unreadSeqNos.nextSetBit(0); seqNo < end; ) {
+        IdPage page = records.listIds(seqNo, PAGE_BYTES);
+        page.idsBySeqNo().headMap(end).values().stream()
+            .map(id -> records.findRecord(id).origins().event())
+            .filter(EventVersion::isPresent)
+            .forEach(event -> addTimestamp(event.timestampMillis()));
+        seqNo = unreadSeqNos.nextSetBit(Math.min(end, page.end()));
       }
     }
   }

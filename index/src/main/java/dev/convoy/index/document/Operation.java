@@ -202,6 +202,11 @@ public final class Operation {
     return input == null ? null : MergeSection.readFrom(new ByteReader(input.readByteArray()));
   }
 
+  /** Returns whether this is a put whose origin is its position. */
+  public boolean isPlainPut() {
+    return !hasFlag(IS_DELETE | IS_NOOP | HAS_ORIGIN | HAS_MERGE_SECTION);
+  }
+
   public boolean isReset() {
     return hasFlag(IS_NOOP) && !hasFlag(HAS_ID) && readMergeSection() instanceof MergeSection.Reset;
   }

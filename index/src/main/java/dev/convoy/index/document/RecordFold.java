@@ -11,6 +11,7 @@ import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Derives the record of one id from its operations. The write path therefore looks up neither
@@ -44,6 +45,13 @@ public final class RecordFold {
       source = ByteString.copyFrom(documents.readSource(lastDocument));
     }
     return new DocumentRecord(initial.id(), origins, version, source);
+  }
+
+  /** Returns the origins of an id whose only operation is a put at {@code origin}. */
+  public static DocumentOrigins createPut(Origin origin, Consumer<FieldVisitor> visitValues) {
+    var visitor = new TimestampVisitor(origin);
+    visitValues.accept(visitor);
+    return DocumentOrigins.NONE.applyPut(origin, visitor.event);
   }
 
   private static DocumentOrigins applyOperation(

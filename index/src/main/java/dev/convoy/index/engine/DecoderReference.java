@@ -26,12 +26,12 @@ final class DecoderReference {
   }
 
   /** Unless the decoder is pinned, {@code segments} must hold every record that it has scanned. */
-  RecordDecoder getDecoder(List<Segment> segments) {
+  RecordDecoder getDecoder(CompactedPrefix prefix, List<Segment> segments) {
     RecordDecoder decoder = pinnedDecoder != null ? pinnedDecoder : reference.get();
     if (decoder == null) {
       decoder =
           segments.isEmpty()
-              ? new RecordDecoder()
+              ? prefix.loadNextDecoder()
               : segments.getLast().readDecoderState().loadNextDecoder();
       reference = new SoftReference<>(decoder);
     }
@@ -39,9 +39,9 @@ final class DecoderReference {
   }
 
   /** Returns the decoder for scanning records that no segment holds. */
-  RecordDecoder pinDecoder(List<Segment> segments) {
+  RecordDecoder pinDecoder(CompactedPrefix prefix, List<Segment> segments) {
     if (pinnedDecoder == null) {
-      pinnedDecoder = getDecoder(segments);
+      pinnedDecoder = getDecoder(prefix, segments);
     }
     return pinnedDecoder;
   }

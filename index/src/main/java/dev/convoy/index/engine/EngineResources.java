@@ -12,6 +12,7 @@ public final class EngineResources {
 
   final LoadedShardLimiter loadedShards;
   final SegmentWriter segmentWriter;
+  final MergeSelector mergeSelector;
   final MemoryBudget dictionaries;
 
   /** The estimated heap at which one tail is frozen, so that its flush fits the writer's budget. */
@@ -26,9 +27,23 @@ public final class EngineResources {
 
   public EngineResources(
       long loadedSegmentBytes, long segmentWriterBytes, MemoryBudget dictionaries) {
+    this(loadedSegmentBytes, segmentWriterBytes, dictionaries, Integer.MAX_VALUE);
+  }
+
+  /**
+   * {@code maxMergedValueCount} lowers the limit that the writer's budget sets for merges and
+   * compactions.
+   */
+  EngineResources(
+      long loadedSegmentBytes,
+      long segmentWriterBytes,
+      MemoryBudget dictionaries,
+      int maxMergedValueCount) {
     this.dictionaries = dictionaries;
     loadedShards = new LoadedShardLimiter(loadedSegmentBytes);
     segmentWriter = new SegmentWriter(segmentWriterBytes);
+    mergeSelector =
+        new MergeSelector(Math.min(maxMergedValueCount, segmentWriter.getMaxValueCount()));
     // A value takes two or more bytes of a large source, and so four of a tail's estimate.
     maxTailBytes = Math.min(MAX_TAIL_BYTES, 4L * segmentWriter.getMaxValueCount());
   }

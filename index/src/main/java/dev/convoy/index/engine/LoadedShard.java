@@ -7,6 +7,7 @@ import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.DecoderState;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentName;
+import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
@@ -20,14 +21,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The in-memory state of a shard that is in use: mapped segments, then frozen tails, then the tail
- * that takes records. Guarded by the engine's state lock.
+ * The in-memory state of a shard that is in use: the compacted prefix, then mapped segments, then
+ * frozen tails, then the tail that takes records. Guarded by the engine's state lock.
  */
 final class LoadedShard {
   private final DecoderReference decoder;
   private final DictionaryAccount dictionaries;
   private final EngineResources resources;
   private final List<FrozenTail> frozenTails = new ArrayList<>();
+  private CompactedPrefix prefix;
   private List<Segment> segments;
   private SeqNoSet flushedDeletions;
   private Tail tail;
@@ -36,24 +38,17 @@ final class LoadedShard {
   private @Nullable LogLineage lineage;
 
   /** A tail that takes no more records, with the shard's state at its end. */
-  record FrozenTail(
-      Tail tail,
-      History history,
-      SeqNoSet deletions,
-      RecordDecoder decoder,
-      DecoderState decoderState) {}
+  record FrozenTail(Tail tail, History history, RecordDecoder decoder, DecoderState decoderState) {}
 
   private LoadedShard(
+      CompactedPrefix prefix,
       List<Segment> segments,
       DecoderReference decoder,
       DictionaryAccount dictionaries,
       EngineResources resources) {
     this.segments = List.copyOf(segments);
-    flushedDeletions = SeqNoSet.EMPTY;
-    for (Segment segment : segments) {
-      long[] replaced = segment.readReplacedSeqNos();
-      flushedDeletions = flushedDeletions.withAll(replaced, 0, replaced.length);
-    }
+    this.prefix = prefix;
+    flushedDeletions = readDeletions(segments);
     this.decoder = decoder;
     this.dictionaries = dictionaries;
     this.resources = resources;
@@ -67,9 +62,13 @@ final class LoadedShard {
       DictionaryAccount dictionaries,
       EngineResources resources)
       throws IOException {
+    List<SegmentName> names = directory.listSegments();
+    CompactedPrefix prefix =
+        CompactedPrefix.open(
+            directory.getPath(), names.stream().filter(SegmentName::isSealed).toList(), shardId);
     var segments = new ArrayList<Segment>();
     try {
-      for (SegmentName name : directory.listSegments()) {
+      for (SegmentName name : names.subList(prefix.segments.size(), names.size())) {
         segments.add(Segment.open(directory.getPath(), name, shardId));
         if (segments.getLast().getRequiredEnd() > directory.getEnd()) {
           throw new CorruptDataException(
@@ -79,11 +78,21 @@ final class LoadedShard {
                   + directory.getPath());
         }
       }
-      return new LoadedShard(segments, decoder, dictionaries, resources);
+      return new LoadedShard(prefix, segments, decoder, dictionaries, resources);
     } catch (IOException | RuntimeException failure) {
+      prefix.release();
       segments.forEach(Segment::release);
       throw failure;
     }
+  }
+
+  private static SeqNoSet readDeletions(List<Segment> segments) {
+    SeqNoSet deletions = SeqNoSet.EMPTY;
+    for (Segment segment : segments) {
+      long[] replaced = segment.readReplacedSeqNos();
+      deletions = deletions.withAll(replaced, 0, replaced.length);
+    }
+    return deletions;
   }
 
   void applyBatch(RecordBatch batch, RecordDecoder pinnedDecoder) {
@@ -113,12 +122,12 @@ final class LoadedShard {
           new FrozenTail(
               tail,
               tail.getHistory().createView(),
-              tail.getDeletions(),
               getDecoder(),
               new DecoderState(getTailMapping(), getDecoder().saveState(), tail.endsWithReset()));
       frozenTails.add(frozen);
       tail =
-          new Tail(resources, frozen.history.end(), frozen.history.endDigest(), frozen.deletions);
+          new Tail(
+              resources, frozen.history.end(), frozen.history.endDigest(), tail.getDeletions());
     }
   }
 
@@ -129,7 +138,7 @@ final class LoadedShard {
   /** Replaces the oldest frozen tail by its segment. */
   void addFlushedSegment(Segment segment) {
     frozenTails.getFirst().tail.retire(segment);
-    flushedDeletions = frozenTails.removeFirst().deletions;
+    flushedDeletions = frozenTails.removeFirst().tail.getDeletions();
     segments = Stream.concat(segments.stream(), Stream.of(segment)).toList();
     if (isFlushed()) {
       decoder.unpinDecoder();
@@ -139,6 +148,7 @@ final class LoadedShard {
 
   /** Releases the segments and discards the tails. */
   void close() {
+    prefix.release();
     segments.forEach(Segment::release);
     frozenTails.forEach(frozen -> frozen.tail.retire(null));
     tail.retire(null);
@@ -160,16 +170,72 @@ final class LoadedShard {
     segments = List.copyOf(result);
   }
 
+  /** Returns the state at {@code end}, which must be that of a flushed reset. */
+  ShardCapture captureReset(long end) {
+    List<Segment> covered =
+        segments.stream().filter(segment -> segment.getName().end() <= end).toList();
+    if (covered.isEmpty()
+        || covered.getLast().getName().end() != end
+        || !covered.getLast().endsWithReset()) {
+      throw new IllegalArgumentException("no applied reset record has end " + end);
+    }
+    return new ShardCapture(
+        prefix,
+        covered,
+        List.of(),
+        readDeletions(covered),
+        new DecoderReference(),
+        null,
+        covered.getLast().getMapping());
+  }
+
+  /** Replaces the prefix and the segments that {@code newPrefix} covers. */
+  void replacePrefix(CompactedPrefix newPrefix) {
+    List<Segment> remaining =
+        segments.stream().filter(segment -> segment.getName().end() > newPrefix.getEnd()).toList();
+    flushedDeletions = readDeletions(remaining);
+    SeqNoSet deletions = flushedDeletions;
+    for (Tail each : listTails()) {
+      each.replaceEarlierDeletions(deletions);
+      deletions = each.getDeletions();
+    }
+    newPrefix.retain();
+    prefix.release();
+    segments.subList(0, segments.size() - remaining.size()).forEach(Segment::release);
+    prefix = newPrefix;
+    segments = remaining;
+  }
+
+  List<SegmentName> listFileNames() {
+    return Stream.concat(
+            prefix.segments.stream().map(CompactedSegment::getName),
+            segments.stream().map(Segment::getName))
+        .toList();
+  }
+
+  long estimateFileHeapBytes() {
+    return prefix.estimateHeapBytes()
+        + segments.stream().mapToLong(Segment::estimateHeapBytes).sum();
+  }
+
+  RecordDecoder pinDecoder() {
+    return decoder.pinDecoder(prefix, segments);
+  }
+
   List<Segment> getSegments() {
     return segments;
   }
 
   LogLineage getLineage() {
-    return ShardCapture.resolveLineage(lineage, segments);
+    return ShardCapture.resolveLineage(lineage, prefix, segments);
+  }
+
+  LogLineage getFlushedLineage() {
+    return ShardCapture.resolveLineage(null, prefix, segments);
   }
 
   RecordDecoder getDecoder() {
-    return decoder.getDecoder(segments);
+    return decoder.getDecoder(prefix, segments);
   }
 
   SeqNoSet getFlushedDeletions() {
@@ -177,11 +243,11 @@ final class LoadedShard {
   }
 
   long getFlushedEnd() {
-    return segments.isEmpty() ? 0 : segments.getLast().getName().end();
+    return segments.isEmpty() ? prefix.getEnd() : segments.getLast().getName().end();
   }
 
   long getFlushedDigest() {
-    return segments.isEmpty() ? 0 : segments.getLast().getEndDigest();
+    return segments.isEmpty() ? prefix.summary.digest() : segments.getLast().getEndDigest();
   }
 
   long getLastResetEnd() {
@@ -191,7 +257,7 @@ final class LoadedShard {
       }
     }
     int closedCount = segments.size() - listMergeableSegments().size();
-    return closedCount == 0 ? 0 : segments.get(closedCount - 1).getName().end();
+    return closedCount == 0 ? prefix.getEnd() : segments.get(closedCount - 1).getName().end();
   }
 
   /**
@@ -254,9 +320,11 @@ final class LoadedShard {
       mapping = getTailMapping();
     } else if (!segments.isEmpty()) {
       mapping = segments.getLast().getMapping();
+    } else if (prefix.getEnd() > 0) {
+      mapping = prefix.summary.mapping();
     }
     return new ShardCapture(
-        segments, tails, tail.getDeletions(), decoder.copyReference(), lineage, mapping);
+        prefix, segments, tails, tail.getDeletions(), decoder.copyReference(), lineage, mapping);
   }
 
   private ShardSnapshot.LoggedMapping getTailMapping() {
@@ -278,7 +346,40 @@ final class LoadedShard {
       deletedCount -= segment.getPurgedCount();
       sizeBytes += segment.getSizeBytes();
     }
+    for (CompactedSegment segment : prefix.segments) {
+      storedCount += segment.file.getDocumentCount();
+      sizeBytes += segment.file.getSizeBytes();
+    }
     return new ShardStatistics(
-        storedCount - deletedCount, deletedCount, sizeBytes, segments.size());
+        storedCount - deletedCount,
+        deletedCount,
+        sizeBytes,
+        prefix.segments.size() + segments.size());
+  }
+
+  CompactionStatus computeCompactionStatus() {
+    long lastGarbageEnd = prefix.summary.lastGarbageEnd();
+    long putCount = 0;
+    for (Segment segment : segments) {
+      putCount += segment.getDocumentCount() + segment.getPurgedCount();
+      lastGarbageEnd = segment.hasReplacedDocuments() ? segment.getName().end() : lastGarbageEnd;
+    }
+    long end = getFlushedEnd();
+    for (Tail each : listTails()) {
+      putCount += each.getDocumentCount();
+      end += each.getHistory().getOperationCount();
+      lastGarbageEnd = each.hasReplacedDocuments() ? end : lastGarbageEnd;
+    }
+    return new CompactionStatus(
+        prefix.getEnd(),
+        getLastResetEnd(),
+        computeStatistics().documentCount(),
+        tail.getDeletions().countRange(0, Long.MAX_VALUE),
+        lastGarbageEnd,
+        prefix.summary.tombstoneCount() + end - prefix.getEnd() - putCount);
+  }
+
+  private List<Tail> listTails() {
+    return Stream.concat(frozenTails.stream().map(FrozenTail::tail), Stream.of(tail)).toList();
   }
 }

@@ -1,8 +1,6 @@
 package dev.convoy.index.engine;
 
-import dev.convoy.index.engine.segment.Segment;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -28,10 +26,9 @@ final class LoadedShardLimiter {
   }
 
   /** Never unloads {@code engine}. The caller may hold its locks: other engines' are only tried. */
-  synchronized void registerEngine(ShardEngine engine, List<Segment> segments) {
+  synchronized void registerEngine(ShardEngine engine, LoadedShard shard) {
     removeEngine(engine);
-    var usage =
-        new Usage(segments.size(), segments.stream().mapToLong(Segment::estimateHeapBytes).sum());
+    var usage = new Usage(shard.listFileNames().size(), shard.estimateFileHeapBytes());
     totalSegmentCount += usage.segmentCount;
     totalHeapBytes += usage.heapBytes;
     int failedProbeCount = 0;

@@ -77,7 +77,8 @@ final class MergeSelector {
     return null;
   }
 
-  private int findLargestEnd(List<Candidate> segments, int from, int maxCount) {
+  /** Returns the end of the longest range from {@code from} that fits one file. */
+  int findLargestEnd(List<Candidate> segments, int from, int maxCount) {
     long sizeBytes = 0;
     long valueCount = 0;
     int to = from;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * outside it, so indexing never delays {@code apply}.
  */
 record ShardCapture(
+    CompactedPrefix prefix,
     List<Segment> segments,
     List<TailView> tails,
     SeqNoSet deletions,
@@ -48,7 +49,10 @@ record ShardCapture(
               0));
     }
     return new ShardView(
-        shardId, leaves, this, leaves.isEmpty() ? 0 : leaves.getLast().history().end());
+        shardId,
+        leaves,
+        this,
+        leaves.isEmpty() ? prefix.getEnd() : leaves.getLast().history().end());
   }
 
   /**
@@ -66,6 +70,7 @@ record ShardCapture(
       newDecoder.unpinDecoder();
     }
     return new ShardCapture(
+        prefix,
         Stream.concat(segments.stream(), Stream.of(segment)).toList(),
         List.copyOf(tails.subList(1, tails.size())),
         deletions.withAll(laterSeqNos, 0, laterSeqNos.length),
@@ -74,15 +79,26 @@ record ShardCapture(
         mapping);
   }
 
-  static LogLineage resolveLineage(@Nullable LogLineage appliedLineage, List<Segment> segments) {
+  void retainFiles() {
+    prefix.retain();
+    segments.forEach(Segment::retain);
+  }
+
+  void releaseFiles() {
+    prefix.release();
+    segments.forEach(Segment::release);
+  }
+
+  static LogLineage resolveLineage(
+      @Nullable LogLineage appliedLineage, CompactedPrefix prefix, List<Segment> segments) {
     if (appliedLineage != null) {
       return appliedLineage;
     }
-    return segments.isEmpty() ? LogLineage.EMPTY : segments.getLast().getLineage();
+    return segments.isEmpty() ? prefix.getLineage() : segments.getLast().getLineage();
   }
 
   LogLineage getLineage() {
-    return resolveLineage(appliedLineage, segments);
+    return resolveLineage(appliedLineage, prefix, segments);
   }
 
   /** Returns the decoder that has the dictionary of operation {@code seqNo}. */
@@ -97,7 +113,7 @@ record ShardCapture(
         return view.decoder;
       }
     }
-    return decoder.getDecoder(segments);
+    return decoder.getDecoder(prefix, segments);
   }
 
   @Override

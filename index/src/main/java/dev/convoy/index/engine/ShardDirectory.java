@@ -3,6 +3,7 @@ package dev.convoy.index.engine;
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +20,8 @@ import org.apache.lucene.util.IOUtils;
  *
  * <p>There is no commit file. A segment gets its name only after its fsync, and the commit is the
  * set of widest segments that tile the sequence numbers from 0. A segment that a wider one covers
- * is the leftover of a merge.
+ * is the leftover of a merge. The sealed files of the latest finished compaction take precedence.
+ * It is finished once the file at its end exists.
  */
 final class ShardDirectory {
   private final Path path;
@@ -42,8 +44,16 @@ final class ShardDirectory {
     var segments = new ArrayList<SegmentName>();
     var leftovers = new ArrayList<Path>();
     long end = 0;
-    for (SegmentName name : scanFiles(path, leftovers)) {
-      if (name.end() <= end) {
+    List<SegmentName> names = scanFiles(path, leftovers);
+    long historyStart =
+        names.stream()
+            .filter(name -> name.end() == name.compactionEnd())
+            .mapToLong(SegmentName::end)
+            .max()
+            .orElse(0);
+    for (SegmentName name : names) {
+      if (name.end() <= end
+          || name.compactionEnd() != (name.end() <= historyStart ? historyStart : 0)) {
         leftovers.add(name.resolvePath(path));
       } else if (name.firstSeqNo() == end) {
         segments.add(name);
@@ -52,6 +62,9 @@ final class ShardDirectory {
         throw new CorruptDataException(
             "no segment in " + path + " starts at sequence number " + end);
       }
+    }
+    if (names.stream().mapToLong(SegmentName::compactionEnd).max().orElse(0) > end) {
+      throw new CorruptDataException("the last sealed segment in " + path + " is missing");
     }
     if (!leftovers.isEmpty()) {
       // The previous process may have died between linking a segment and the directory's fsync.
@@ -74,6 +87,16 @@ final class ShardDirectory {
     return current.isEmpty() ? 0 : current.getLast().end();
   }
 
+  long getHistoryStart() {
+    List<SegmentName> current = segments;
+    return current.isEmpty() ? 0 : current.getFirst().compactionEnd();
+  }
+
+  /** Returns whether a pinned commit keeps a file that the last compaction has replaced. */
+  synchronized boolean hasCompactedSources() {
+    return obsoleteSegments.stream().anyMatch(name -> name.end() <= getHistoryStart());
+  }
+
   /** Durably creates the directory before the first segment is written. */
   void prepareFirstSegment() throws IOException {
     if (segments.isEmpty()) {
@@ -87,9 +110,9 @@ final class ShardDirectory {
     segments = newSegments;
   }
 
-  synchronized CommitFiles pinCommit(long digest) {
+  synchronized CommitFiles pinCommit(long digest, HighWaterMarks marks) {
     pinnedCommits.add(segments);
-    return new PinnedCommit(segments, digest);
+    return new PinnedCommit(segments, digest, marks);
   }
 
   /** A file that cannot be deleted is harmless, and the next {@link #open} tries again. */
@@ -135,9 +158,11 @@ final class ShardDirectory {
   private final class PinnedCommit implements CommitFiles {
     private final List<SegmentName> names;
     private final long digest;
+    private final HighWaterMarks marks;
     private final AtomicBoolean isReleased = new AtomicBoolean();
 
-    PinnedCommit(List<SegmentName> names, long digest) {
+    PinnedCommit(List<SegmentName> names, long digest, HighWaterMarks marks) {
+      this.marks = marks;
       this.names = names;
       this.digest = digest;
     }
@@ -150,6 +175,11 @@ final class ShardDirectory {
     @Override
     public long getDigest() {
       return digest;
+    }
+
+    @Override
+    public HighWaterMarks getMarks() {
+      return marks;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.convoy.index.engine;
 
 import dev.convoy.index.CommitFiles;
+import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
@@ -16,6 +17,7 @@ import dev.convoy.index.engine.segment.SegmentWriter;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.index.write.DocumentLookup;
 import dev.convoy.index.write.PrimaryWriter;
+import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.HistorySlice;
@@ -27,7 +29,9 @@ import dev.convoy.model.merge.RecordSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -77,7 +81,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private volatile boolean isRecentlyUsed;
   private volatile boolean isSearched;
 
-  private boolean isClosed;
+  private volatile boolean isClosed;
 
   /** Set if a record left the decoder and the tail half updated. */
   private @Nullable RuntimeException applyFailure;
@@ -90,18 +94,27 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private volatile long appliedCost;
 
   private record IdleSummary(
-      long end, long digest, ShardStatistics statistics, LogLineage lineage) {}
+      long end,
+      long digest,
+      ShardStatistics statistics,
+      CompactionStatus compaction,
+      LogLineage lineage) {}
 
   private record Merge(List<Segment> sources, SegmentWriter.@Nullable Purge purge) {}
 
   private record RetainedHistory(History history, @Nullable Segment segment) {}
+
+  @FunctionalInterface
+  private interface PrefixWriter {
+    void writeFiles(ShardCapture capture, PrefixFiles files) throws IOException;
+  }
 
   private ShardEngine(ShardId shardId, ShardDirectory directory, EngineResources resources) {
     this.shardId = shardId;
     this.directory = directory;
     this.resources = resources;
     this.dictionaries = new DictionaryAccount(resources.dictionaries);
-    this.mergeSelector = new MergeSelector(resources.segmentWriter.getMaxValueCount());
+    this.mergeSelector = resources.mergeSelector;
     this.searchViews = new ViewCache(shardId, TailIndexer.Scope.ALL_FIELDS);
     this.lookupViews = new ViewCache(shardId, TailIndexer.Scope.IDS);
     this.appliedEnd = directory.getEnd();
@@ -203,14 +216,19 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   @Override
   public @Nullable HistorySlice readHistory(long fromSeqNo, int maxBytes) throws IOException {
     long end = appliedEnd;
-    if (fromSeqNo < 0 || fromSeqNo > end) {
+    if (fromSeqNo < getHistoryStart() || fromSeqNo > end) {
       return null;
     }
     IdleSummary summary = idleSummary;
     if (summary != null && summary.end == fromSeqNo) {
       return new HistorySlice(summary.digest, RecordBatch.empty(fromSeqNo));
     }
-    RetainedHistory retained = readShard(shard -> retainHistory(shard, fromSeqNo));
+    RetainedHistory retained =
+        this.<@Nullable RetainedHistory>readShard(
+            shard -> fromSeqNo < getHistoryStart() ? null : retainHistory(shard, fromSeqNo));
+    if (retained == null) {
+      return null;
+    }
     try {
       HistorySlice slice = retained.history.readSlice(fromSeqNo, maxBytes);
       // The tail holds a batch before the applied end advances.
@@ -275,6 +293,61 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   @Override
+  public void compact(CompactionSpec spec) throws IOException {
+    replacePrefix(
+        spec.end(),
+        (capture, files) -> {
+          Runnable verifySources =
+              () -> capture.segments().forEach(source -> reverifySegment(source, _ -> {}));
+          verifySources.run();
+          new Compactor(shardId, capture, spec, resources, this::checkOpen)
+              .writeFiles(files, verifySources);
+        });
+  }
+
+  @Override
+  public void installCompacted(List<Path> paths) throws IOException {
+    Path source = Objects.requireNonNull(paths.getFirst().getParent());
+    List<SegmentName> names =
+        paths.stream()
+            .map(
+                path ->
+                    Objects.requireNonNull(SegmentName.parse(String.valueOf(path.getFileName()))))
+            .sorted(Comparator.comparingLong(SegmentName::end))
+            .toList();
+    replacePrefix(
+        names.getLast().compactionEnd(),
+        (capture, files) -> {
+          CompactedPrefix offered = CompactedPrefix.open(source, names, shardId);
+          offered.release();
+          if (offered.summary.digest() != capture.segments().getLast().getEndDigest()) {
+            throw ConvoyException.shardUnavailable(
+                "the sealed files " + names + " belong to another history of shard " + shardId);
+          }
+          for (SegmentName name : names) {
+            files.linkFile(
+                name.resolvePath(source), name.firstSeqNo(), name.end(), name.checksum());
+          }
+        });
+  }
+
+  @Override
+  public long getHistoryStart() {
+    return directory.getHistoryStart();
+  }
+
+  @Override
+  public boolean hasCompactedSources() {
+    return directory.hasCompactedSources();
+  }
+
+  @Override
+  public CompactionStatus getCompactionStatus() throws IOException {
+    IdleSummary summary = idleSummary;
+    return summary != null ? summary.compaction : readShard(LoadedShard::computeCompactionStatus);
+  }
+
+  @Override
   public void reverifyUsedPages(IntConsumer pageListener) {
     List<Segment> segments;
     stateLock.lock();
@@ -298,7 +371,10 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   public @Nullable CommitFiles acquireCommit() throws IOException {
     return getFlushedEnd() == 0
         ? null
-        : readShard(shard -> directory.pinCommit(shard.getFlushedDigest()));
+        : readShard(
+            shard ->
+                directory.pinCommit(
+                    shard.getFlushedDigest(), shard.getFlushedLineage().getMarks()));
   }
 
   @Override
@@ -345,6 +421,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
                 appliedEnd,
                 loadedShard.getFlushedDigest(),
                 loadedShard.computeStatistics(),
+                loadedShard.computeCompactionStatus(),
                 loadedShard.getLineage());
         unloadShard();
       }
@@ -399,7 +476,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     updateShard(
         shard -> {
           // Restoring the decoder reads a file, whose failure is not the record's.
-          RecordDecoder pinnedDecoder = decoder.pinDecoder(shard.getSegments());
+          RecordDecoder pinnedDecoder = shard.pinDecoder();
           try {
             shard.applyBatch(batch, pinnedDecoder);
           } catch (RuntimeException failure) {
@@ -445,16 +522,20 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
   }
 
-  private LoadedShard loadShard() throws IOException {
+  private void checkOpen() {
     if (isClosed) {
       throw ConvoyException.shardUnavailable("this copy of shard " + shardId + " is closed");
     }
+  }
+
+  private LoadedShard loadShard() throws IOException {
+    checkOpen();
     checkNoApplyFailure();
     isRecentlyUsed = true;
     if (loadedShard == null) {
       loadedShard = LoadedShard.load(directory, shardId, decoder, dictionaries, resources);
       idleSummary = null;
-      resources.loadedShards.registerEngine(this, loadedShard.getSegments());
+      resources.loadedShards.registerEngine(this, loadedShard);
     }
     return loadedShard;
   }
@@ -614,23 +695,55 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       if (searchViews.getIndexedCost() > 0) {
         segment.preloadColumns();
       }
-      installSegment(segment, install);
+      replaceFiles(
+          shard -> {
+            segment.retain();
+            install.accept(shard, segment);
+          });
     } finally {
       segment.release();
     }
   }
 
-  private void installSegment(Segment segment, BiConsumer<LoadedShard, Segment> install)
-      throws IOException {
+  private void replacePrefix(long end, PrefixWriter writer) throws IOException {
+    if (getFlushedEnd() < end) {
+      flush();
+    }
+    synchronized (mergeLock) {
+      if (end <= getHistoryStart()) {
+        return;
+      }
+      ShardCapture capture =
+          readShard(
+              shard -> {
+                ShardCapture state = shard.captureReset(end);
+                state.retainFiles();
+                return state;
+              });
+      try (var files = new PrefixFiles(directory.getPath(), end)) {
+        writer.writeFiles(capture, files);
+        CompactedPrefix prefix = files.openPrefix(shardId);
+        try {
+          replaceFiles(shard -> shard.replacePrefix(prefix));
+        } finally {
+          prefix.release();
+        }
+      } finally {
+        capture.releaseFiles();
+      }
+      directory.deleteObsoleteFiles();
+    }
+  }
+
+  private void replaceFiles(Consumer<LoadedShard> change) throws IOException {
     updateLock.lock();
     try {
       updateShard(
           shard -> {
             invalidateViews();
-            segment.retain();
-            install.accept(shard, segment);
-            directory.replaceSegments(shard.getSegments().stream().map(Segment::getName).toList());
-            resources.loadedShards.registerEngine(this, shard.getSegments());
+            change.accept(shard);
+            directory.replaceSegments(shard.listFileNames());
+            resources.loadedShards.registerEngine(this, shard);
           });
     } finally {
       updateLock.unlock();

@@ -4,19 +4,14 @@ import dev.convoy.index.PinnedSnapshot;
 import dev.convoy.index.RetainedMemory;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardSnapshot.StoredDocument;
-import dev.convoy.index.document.MergeSection;
 import dev.convoy.index.document.Operation;
-import dev.convoy.index.document.RecordFold;
-import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
-import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.TombstoneIndex;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.model.Branch;
-import dev.convoy.model.GeneratedId;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
@@ -26,19 +21,15 @@ import dev.convoy.model.merge.IdPage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.LongStream;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,11 +37,11 @@ import org.jspecify.annotations.Nullable;
  * and holds one to each segment until none is left.
  */
 final class ShardView {
-  private static final int PREFETCH_BYTES = 40;
 
   /** The readers and attachments of a searched view, per leaf. */
   private static final int LEAF_READER_BYTES = 1024;
 
+  final RecordReader records;
   private final ShardId shardId;
   private final List<Leaf> leaves;
   private final ShardCapture capture;
@@ -60,12 +51,12 @@ final class ShardView {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile @Nullable IndexReader reader;
   private volatile @Nullable Object attachment;
-  private volatile @Nullable List<TombstoneIndex> tombstones;
 
   /** A segment or tail. Its columns lack {@code purgedCount} deleted documents. */
   record Leaf(History history, ColumnSet columns, int purgedCount) {
     boolean hasTombstones() {
-      return history.operationCount() > columns.getDocumentCount() + purgedCount;
+      int resetCount = columns instanceof Segment segment && segment.endsWithReset() ? 1 : 0;
+      return history.operationCount() > columns.getDocumentCount() + purgedCount + resetCount;
     }
 
     TombstoneIndex loadTombstones() {
@@ -75,14 +66,16 @@ final class ShardView {
     }
   }
 
-  /** {@code leaves} are in sequence number order. */
+  /** {@code leaves} follow the compacted prefix, in sequence number order. */
   ShardView(ShardId shardId, List<Leaf> leaves, ShardCapture capture, long end) {
     this.shardId = shardId;
     this.leaves = leaves;
     this.capture = capture;
     this.deletions = capture.deletions();
     this.end = end;
-    long heapBytes = LEAF_READER_BYTES * (leaves.size() + 1L);
+    this.records = new RecordReader(shardId, capture, leaves, end);
+    long heapBytes =
+        LEAF_READER_BYTES * (leaves.size() + 1L) + capture.prefix().estimateHeapBytes();
     for (Segment segment : capture.segments()) {
       heapBytes += segment.estimateHeapBytes();
     }
@@ -103,7 +96,7 @@ final class ShardView {
 
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      capture.segments().forEach(Segment::release);
+      capture.releaseFiles();
     }
   }
 
@@ -124,7 +117,7 @@ final class ShardView {
       List<Leaf> newLeaves = new ArrayList<>(leaves);
       newLeaves.set(capture.segments().size(), new Leaf(segment.getSearchHistory(), segment, 0));
       ShardCapture newCapture = capture.replaceOldestTail(segment);
-      newCapture.segments().forEach(Segment::retain);
+      newCapture.retainFiles();
       return new ShardView(shardId, newLeaves, newCapture, end);
     } finally {
       segment.release();
@@ -138,6 +131,7 @@ final class ShardView {
     for (Segment segment : capture.segments()) {
       parts.add(new RetainedMemory.Part(segment, segment.estimateHeapBytes()));
     }
+    parts.add(new RetainedMemory.Part(capture.prefix(), capture.prefix().estimateHeapBytes()));
     listTails().forEach(tail -> parts.add(tail.toRetainedPart()));
     deletions.listParts(parts);
     return parts;
@@ -145,19 +139,17 @@ final class ShardView {
 
   private IndexReader createReader() {
     var readers = new ArrayList<IndexReader>(leaves.size());
-    for (int index = leaves.size() - 1; index >= 0; index--) {
-      Leaf leaf = leaves.get(index);
-      int maxDoc = leaf.columns.getDocumentCount();
-      int deletedCount =
-          (int) deletions.countRange(leaf.history.firstSeqNo(), leaf.history.end())
-              - leaf.purgedCount;
-      if (deletedCount < maxDoc) {
-        Bits liveDocs =
-            deletedCount == 0
-                ? null
-                : new LiveDocuments(leaf.columns.getSeqNos(), deletions, maxDoc);
-        readers.add(new ColumnLeafReader(leaf.columns, liveDocs, deletedCount));
-      }
+    for (Leaf leaf : leaves.reversed()) {
+      addReader(
+          readers,
+          leaf.columns,
+          deletions.countRange(leaf.history.firstSeqNo(), leaf.history.end()) - leaf.purgedCount);
+    }
+    for (CompactedSegment segment : capture.prefix().segments.reversed()) {
+      addReader(
+          readers,
+          segment.file,
+          deletions.countRange(segment.getName().firstSeqNo(), segment.getName().end()));
     }
     try {
       var result = new MultiReader(readers.toArray(IndexReader[]::new));
@@ -173,94 +165,13 @@ final class ShardView {
     return end;
   }
 
-  private History getHistory(long seqNo) {
-    Objects.checkIndex(seqNo, getEnd());
-    int index = leaves.size() - 1;
-    while (leaves.get(index).history.firstSeqNo() > seqNo) {
-      index--;
+  private void addReader(List<IndexReader> readers, ColumnSet columns, long deletedCount) {
+    int maxDoc = columns.getDocumentCount();
+    if (deletedCount < maxDoc) {
+      Bits liveDocs =
+          deletedCount == 0 ? null : new LiveDocuments(columns.getSeqNos(), deletions, maxDoc);
+      readers.add(new ColumnLeafReader(columns, liveDocs, (int) deletedCount));
     }
-    return leaves.get(index).history;
-  }
-
-  private static Operation readOperation(History history, long seqNo) {
-    var operation = new Operation();
-    operation.readAt(history.copyOperation(seqNo), 0, seqNo);
-    return operation;
-  }
-
-  private Operation readOperation(long seqNo) {
-    return readOperation(getHistory(seqNo), seqNo);
-  }
-
-  private GeneratedId createGeneratedId(History history, long seqNo) {
-    History.Origin header = history.getOrigin(seqNo);
-    Branch branch =
-        header.epoch() == 0
-            ? capture.getLineage().getBranch(seqNo)
-            : new Branch(header.epoch(), header.term());
-    return new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo);
-  }
-
-  private List<TombstoneIndex> getTombstones() {
-    List<TombstoneIndex> result = tombstones;
-    if (result == null) {
-      result = leaves.stream().filter(Leaf::hasTombstones).map(Leaf::loadTombstones).toList();
-      tombstones = result;
-    }
-    return result;
-  }
-
-  /** Returns, lazily, what {@link RecordFold} needs. {@code liveSeqNo} may be -1. */
-  private Iterator<Operation> iterateOperations(String id, long liveSeqNo) {
-    LongStream.Builder seqNos = LongStream.builder();
-    for (long seqNo = liveSeqNo; seqNo >= 0; ) {
-      seqNos.add(seqNo);
-      Operation operation = readOperation(seqNo);
-      boolean isUpdate = operation.readMergeSection() instanceof MergeSection.Update;
-      seqNo = isUpdate ? operation.replacedSeqNo() : Operation.NO_SEQ_NO;
-    }
-    long key = getTombstones().isEmpty() ? 0 : TombstoneIndex.computeKey(id);
-    // The replaced document gives a tombstone its timestamp.
-    getTombstones().stream()
-        .flatMapToLong(index -> index.listCandidates(key))
-        .mapToObj(this::readOperation)
-        .filter(operation -> id.equals(operation.id()))
-        .forEach(operation -> seqNos.add(operation.seqNo()).add(operation.replacedSeqNo()));
-    return Arrays.stream(seqNos.build().filter(seqNo -> seqNo >= 0).sorted().toArray())
-        .mapToObj(this::readOperation)
-        .iterator();
-  }
-
-  private boolean isLive(GeneratedId id) {
-    if (id.seqNo() < 0 || id.seqNo() >= getEnd() || deletions.contains(id.seqNo())) {
-      return false;
-    }
-    History history = getHistory(id.seqNo());
-    Operation operation = readOperation(history, id.seqNo());
-    return operation.kind() == Operation.Kind.INDEX
-        && operation.id() == null
-        && createGeneratedId(history, id.seqNo()).equals(id);
-  }
-
-  private long findExplicitId(String id) {
-    BytesRef term = ColumnSet.computeIdTerm(id);
-    for (int index = leaves.size() - 1; index >= 0; index--) {
-      ColumnSet columns = leaves.get(index).columns;
-      Column column = columns.findColumn(ColumnSet.ID_FIELD);
-      InvertedIndex ids = column == null ? null : column.terms();
-      int termId = ids == null ? -1 : ids.findTerm(term);
-      if (ids != null && termId >= 0) {
-        InvertedIndex.Postings postings = ids.getPostings(termId);
-        for (int posting = postings.to() - 1; posting >= postings.from(); posting--) {
-          long seqNo = columns.getSeqNos().get((int) postings.documents().get(posting));
-          if (!deletions.contains(seqNo)
-              && id.equals(readOperation(leaves.get(index).history, seqNo).id())) {
-            return seqNo;
-          }
-        }
-      }
-    }
-    return -1;
   }
 
   private record LiveDocuments(LongArray seqNos, SeqNoSet deletions, int length) implements Bits {
@@ -290,11 +201,7 @@ final class ShardView {
 
     @Override
     public DocumentRecord findRecord(String id) {
-      return RecordFold.applyOperations(
-          DocumentRecord.createAbsent(id),
-          iterateOperations(id, findSeqNo(id)),
-          capture.getLineage(),
-          capture);
+      return records.findRecord(id);
     }
 
     @Override
@@ -313,30 +220,9 @@ final class ShardView {
       return ids;
     }
 
-    @SuppressWarnings({"EffectivelyPrivate", "UnusedMethod"})
     @Override
     public IdPage listIds(long fromSeqNo, int maxBytes) {
-      if (fromSeqNo >= end) {
-        return new IdPage(new TreeMap<>(), fromSeqNo);
-      }
-      History history = getHistory(fromSeqNo);
-      int start = history.getOffset(fromSeqNo);
-      long pageEnd = fromSeqNo + 1;
-      while (pageEnd < Math.min(end, history.end())
-          && history.getOffset(pageEnd + 1) - start <= maxBytes) {
-        pageEnd++;
-      }
-      byte[] bytes = history.bytes().copyRange(start, history.getOffset(pageEnd));
-      var ids = new TreeMap<Long, String>();
-      var operation = new Operation();
-      for (long seqNo = fromSeqNo; seqNo < pageEnd; seqNo++) {
-        operation.readAt(bytes, history.getOffset(seqNo) - start, seqNo);
-        if (operation.hasDocumentId() && !deletions.contains(seqNo)) {
-          String id = operation.id();
-          ids.put(seqNo, id != null ? id : createGeneratedId(history, seqNo).toString());
-        }
-      }
-      return new IdPage(ids, pageEnd);
+      return records.listIds(fromSeqNo, maxBytes);
     }
 
     @Override
@@ -384,41 +270,17 @@ final class ShardView {
 
     @Override
     public StoredDocument readDocument(long seqNo) {
-      History history = getHistory(seqNo);
-      Operation operation = readOperation(history, seqNo);
-      if (operation.kind() != Operation.Kind.INDEX) {
-        throw new IllegalArgumentException(
-            "operation " + seqNo + " of shard " + shardId + " is a " + operation.kind());
-      }
-      GeneratedId generatedId = createGeneratedId(history, seqNo);
-      String id = operation.id();
-      return new StoredDocument(
-          id != null ? id : generatedId.toString(),
-          seqNo,
-          generatedId.term(),
-          operation.version(),
-          capture.readSource(operation));
+      return records.readDocument(seqNo);
     }
 
     @Override
     public void prefetchDocuments(long[] seqNos) {
-      var histories = new History[seqNos.length];
-      Arrays.setAll(histories, i -> getHistory(seqNos[i]));
-      int[] offsets = new int[seqNos.length];
-      for (int i = 0; i < seqNos.length; i++) {
-        offsets[i] = histories[i].getOffset(seqNos[i]);
-      }
-      for (int i = 0; i < seqNos.length; i++) {
-        int to = Math.min(offsets[i] + PREFETCH_BYTES, histories[i].byteCount());
-        var _ = histories[i].bytes().copyRange(offsets[i], to);
-      }
+      records.prefetchDocuments(seqNos);
     }
 
     @Override
     public long findSeqNo(String id) {
-      GeneratedId generatedId = GeneratedId.parse(id, shardId.indexUuid());
-      // An update of a document with a generated id indexes that id explicitly.
-      return generatedId != null && isLive(generatedId) ? generatedId.seqNo() : findExplicitId(id);
+      return records.findSeqNo(id);
     }
 
     @Override

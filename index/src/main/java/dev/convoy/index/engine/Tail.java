@@ -83,6 +83,16 @@ final class Tail {
     return deletions;
   }
 
+  /** Replaces the deletions by operations before this tail, as a compaction does. */
+  void replaceEarlierDeletions(SeqNoSet earlier) {
+    deletions = earlier;
+    publishedReplacedCount = 0;
+  }
+
+  boolean hasReplacedDocuments() {
+    return replacedCount > 0;
+  }
+
   long[] copyReplacedSeqNos() {
     return Arrays.copyOf(replacedSeqNos, replacedCount);
   }

@@ -1,7 +1,6 @@
 package dev.convoy.index.engine;
 
 import dev.convoy.index.ShardSnapshot;
-import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.model.ShardId;
 import java.util.Objects;
@@ -59,7 +58,7 @@ final class ViewCache {
   /** Called under the engine's state lock. */
   Capture captureState(LoadedShard shard, long appliedCost) {
     ShardCapture state = shard.captureState();
-    state.segments().forEach(Segment::retain);
+    state.retainFiles();
     return new Capture(state, appliedCost, version);
   }
 
@@ -69,7 +68,7 @@ final class ViewCache {
     try {
       created = capture.state.createView(shardId, scope);
     } catch (RuntimeException failure) {
-      capture.state.segments().forEach(Segment::release);
+      capture.state.releaseFiles();
       throw failure;
     }
     ShardSnapshot snapshot = Objects.requireNonNull(created.tryOpenSnapshot());

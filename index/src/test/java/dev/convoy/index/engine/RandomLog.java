@@ -9,6 +9,7 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.Closeable;
 import java.io.IOException;
@@ -124,6 +125,14 @@ final class RandomLog implements Closeable {
         new WriteItem(
             WriteItem.Type.CREATE, id, WriteItem.UNCONDITIONAL, 0, source, 0, source.length);
     appendItems(List.of(item), List.of(Map.of()));
+  }
+
+  /** Returns the end of the reset record. */
+  long appendReset() throws IOException {
+    var prepared = (ShardWriter.Prepared) writer.prepareMerge(MergeWriter::putReset, INDEX);
+    records.add(prepared.record());
+    primary.apply(prepared.record());
+    return primary.getAppliedEnd();
   }
 
   @Override

@@ -124,13 +124,14 @@ final class DamageDirectory {
     deleteUnneededLogs();
   }
 
+  /** Returns whether a copy of the shard, or a corrupt log, has been set aside. */
+  boolean mayHoldRecords(ShardId shardId) throws IOException {
+    return Files.exists(resolveShard(shardId)) || !listCorruptLogs().isEmpty();
+  }
+
   void deleteUnneededLogs() throws IOException {
     if (DataDirectory.listShards(root).isEmpty()) {
-      try (var logs = Files.newDirectoryStream(root, DataDirectory.LOG_NAME + ".[0-9]*")) {
-        for (Path log : logs) {
-          IOUtils.rm(log);
-        }
-      }
+      IOUtils.rm(listCorruptLogs().toArray(Path[]::new));
     }
   }
 
@@ -146,6 +147,14 @@ final class DamageDirectory {
       copies.add(new SetAsideCopy(location.path(), log));
     }
     return copies;
+  }
+
+  private List<Path> listCorruptLogs() throws IOException {
+    var paths = new ArrayList<Path>();
+    try (var logs = Files.newDirectoryStream(root, DataDirectory.LOG_NAME + ".[0-9]*")) {
+      logs.forEach(paths::add);
+    }
+    return paths;
   }
 
   private Path resolveShard(ShardId shardId) {

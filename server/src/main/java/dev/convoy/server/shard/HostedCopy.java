@@ -43,6 +43,7 @@ final class HostedCopy implements ShardService.LocalCopy {
   final RecordApplier applier;
   final CopyCoverage.Copy termCoverage;
   final CopyMaintenance maintenance;
+  final CopyErasure erasure;
 
   /** Serializes validation. Not the applier's lock, which may be held to index a whole tail. */
   final ReentrantLock writerLock = new ReentrantLock();
@@ -69,6 +70,7 @@ final class HostedCopy implements ShardService.LocalCopy {
     this.index = index;
     this.initialEnd = index.getAppliedEnd();
     this.failures = new CopyFailureReporter(context, shardId, copyId);
+    this.erasure = new CopyErasure(context, shardId, index);
     this.maintenance = new CopyMaintenance(context, this);
     this.termCoverage = context.terms.getCoverage().createCopy(shardId, copyId, index);
     this.applier =

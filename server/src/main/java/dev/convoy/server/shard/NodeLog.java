@@ -1,7 +1,5 @@
 package dev.convoy.server.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.replication.LogReplay;
 import dev.convoy.protocol.replication.LogRetention;
@@ -9,7 +7,6 @@ import dev.convoy.storage.wal.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Connects the protocol to the node's {@link WriteAheadLog}. Confined to the protocol loop. */
 final class NodeLog implements LogRetention.Host {
@@ -19,7 +16,7 @@ final class NodeLog implements LogRetention.Host {
   private final ShardContext context;
   private final WriteAheadLog log;
   private final Deque<PendingFrame> pendingFrames = new ArrayDeque<>();
-  private @Nullable LogRetention retention;
+
   private long tickCount;
 
   private record PendingFrame(long ticket, int byteCount) {}
@@ -34,8 +31,8 @@ final class NodeLog implements LogRetention.Host {
     // A restart replays the unflushed part of the log into memory.
     long maxLogBytes =
         Math.clamp(4 * context.budgets.tailFlushBytes, 2 * SEGMENT_BYTES, 32 * SEGMENT_BYTES);
-    retention =
-        new LogRetention(context.protocol.getReplication(), this, SEGMENT_BYTES, maxLogBytes);
+    context.protocol.startRetention(
+        new LogRetention(context.protocol.getReplication(), this, SEGMENT_BYTES, maxLogBytes));
   }
 
   void writeFrame(byte[] frame, long ticket) {
@@ -52,15 +49,15 @@ final class NodeLog implements LogRetention.Host {
   }
 
   void tick() {
-    requireNonNull(retention).startSegmentIfDue();
+    context.protocol.getRetention().startSegmentIfDue();
     if (++tickCount % TICKS_PER_TRIM == 0) {
-      requireNonNull(retention).deleteObsoleteSegments();
+      context.protocol.getRetention().deleteObsoleteSegments();
     }
   }
 
   /** Replays every entry so far in the background. */
   CompletableFuture<?> replayInto(LogReplay replay) {
-    requireNonNull(retention).startSegment();
+    context.protocol.getRetention().startSegment();
     return log.replaySealedSegments((_, frame) -> replay.replay(frame));
   }
 

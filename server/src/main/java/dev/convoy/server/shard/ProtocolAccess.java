@@ -2,6 +2,7 @@ package dev.convoy.server.shard;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.replication.LogRetention;
 import dev.convoy.protocol.replication.ReplicationNode;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class ProtocolAccess {
   // Confined to the protocol loop.
   private ClusterState state = ClusterState.EMPTY;
   private @Nullable ReplicationNode replication;
+  private @Nullable LogRetention retention;
   private long lastCopyId;
 
   ProtocolAccess(ProtocolLoop loop) {
@@ -31,6 +33,16 @@ final class ProtocolAccess {
   ReplicationNode getReplication() {
     loop.checkCurrentThread();
     return Objects.requireNonNull(replication);
+  }
+
+  void startRetention(LogRetention newRetention) {
+    loop.checkCurrentThread();
+    retention = newRetention;
+  }
+
+  LogRetention getRetention() {
+    loop.checkCurrentThread();
+    return Objects.requireNonNull(retention);
   }
 
   /** Returns the state that the protocol has processed or is processing. */

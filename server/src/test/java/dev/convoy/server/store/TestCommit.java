@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardIndex;
+import dev.convoy.model.HighWaterMarks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,11 @@ record TestCommit(long end, List<Path> files) implements CommitFiles {
   @Override
   public long getEnd() {
     return end;
+  }
+
+  @Override
+  public HighWaterMarks getMarks() {
+    return HighWaterMarks.EMPTY;
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.convoy.model.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Finds by id the operations of one history that have no document, and so no entry in a column:
@@ -47,14 +48,27 @@ public final class TombstoneIndex {
     return new TombstoneIndex(history.firstSeqNo(), entries.build().sorted().toArray());
   }
 
+  /** Indexes {@code ids} by their position, which takes the place of a sequence number. */
+  public static TombstoneIndex build(Stream<String> ids) {
+    long[] entries = ids.mapToLong(TombstoneIndex::computeKey).toArray();
+    Arrays.setAll(entries, position -> entries[position] + position);
+    Arrays.sort(entries);
+    return new TombstoneIndex(0, entries);
+  }
+
   /** Returns the argument of {@link #listCandidates} for {@code id}. */
   public static long computeKey(String id) {
     return (long) ByteBuffer.wrap(ColumnSet.computeIdTerm(id).bytes).getInt() << Integer.SIZE;
   }
 
-  /** Returns the sequence numbers of the operations whose id has this key. Ids may share a key. */
-  public LongStream listCandidates(long key) {
-    int position = Arrays.binarySearch(entries, key);
+  /**
+   * Returns the sequence numbers from {@code fromSeqNo} on whose id has this key. Ids may share a
+   * key.
+   */
+  public LongStream listCandidates(long key, long fromSeqNo) {
+    int position =
+        Arrays.binarySearch(
+            entries, key + Math.clamp(fromSeqNo - firstSeqNo, 0, Integer.MAX_VALUE));
     return Arrays.stream(entries, position < 0 ? -position - 1 : position, entries.length)
         .takeWhile(entry -> entry >> Integer.SIZE == key >> Integer.SIZE)
         .map(entry -> firstSeqNo + (entry - key));

@@ -255,6 +255,10 @@ public final class Segment implements ColumnSet {
     return result;
   }
 
+  public boolean hasReplacedDocuments() {
+    return replacedCount > 0;
+  }
+
   public long[] readReplacedSeqNos() {
     long[] seqNos = new long[replacedCount];
     replacedSeqNos.copyTo(seqNos, 0, replacedCount);

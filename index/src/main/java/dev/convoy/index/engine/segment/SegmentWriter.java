@@ -89,6 +89,20 @@ public final class SegmentWriter {
     }
   }
 
+  /**
+   * Writes a sealed file within the same budget, and returns its checksum. {@code valueCount} sums
+   * the sources' longest arrays.
+   */
+  public int writeSealedFile(Path path, SealedContent content, long valueCount) throws IOException {
+    int permitCount = (int) Math.min(maxValueCount, valueCount);
+    valuePermits.acquireUninterruptibly(permitCount);
+    try {
+      return SealedSegmentWriter.writeFile(path, content);
+    } finally {
+      valuePermits.release(permitCount);
+    }
+  }
+
   private static int findMaxValueCount(SegmentContent source) {
     int maxCount = source.history().operationCount();
     for (String field : source.columns().listFields()) {

@@ -1,0 +1,222 @@
+package dev.convoy.index.engine;
+
+import dev.convoy.index.CompactionSpec;
+import dev.convoy.index.document.Operation;
+import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.segment.SealedContent;
+import dev.convoy.index.engine.segment.SealedSegment;
+import dev.convoy.index.engine.segment.Segment;
+import dev.convoy.index.engine.segment.SegmentName;
+import dev.convoy.index.engine.tail.TailIndexer;
+import dev.convoy.index.rows.Row;
+import dev.convoy.model.Branch;
+import dev.convoy.model.Origin;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.DocumentRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Writes the sealed files that replace everything before one reset. */
+final class Compactor {
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private final ShardId shardId;
+  private final ShardCapture capture;
+  private final CompactionSpec spec;
+  private final EngineResources resources;
+  private final Runnable checkOpen;
+  private final RecordReader records;
+  private final Segment lastSegment;
+  private long tombstoneCount;
+
+  private record Source(SegmentName name, ColumnSet columns, MergeSelector.Candidate size) {}
+
+  /**
+   * Creates a compactor of {@code capture}, the state at {@code spec.end()}, whose files the caller
+   * retains.
+   *
+   * @param checkOpen throws once the result is no longer needed
+   */
+  Compactor(
+      ShardId shardId,
+      ShardCapture capture,
+      CompactionSpec spec,
+      EngineResources resources,
+      Runnable checkOpen) {
+    this.shardId = shardId;
+    this.capture = capture;
+    this.spec = spec;
+    this.resources = resources;
+    this.checkOpen = checkOpen;
+    this.records = capture.createView(shardId, TailIndexer.Scope.ALL_FIELDS).records;
+    this.lastSegment = capture.segments().getLast();
+  }
+
+  /**
+   * {@code verifySources} runs before the last file is linked, because new checksums would hide any
+   * damage.
+   */
+  void writeFiles(PrefixFiles files, Runnable verifySources) throws IOException {
+    List<Source> sources = listSources();
+    List<MergeSelector.Candidate> sizes = sources.stream().map(Source::size).toList();
+
+    for (int from = 0; from < sources.size(); ) {
+      int to =
+          Math.max(
+              from + 1, resources.mergeSelector.findLargestEnd(sizes, from, Integer.MAX_VALUE));
+      SegmentName first = sources.get(from).name;
+      long end = sources.get(to - 1).name.end();
+      if (to == from + 1 && isUnchanged(first)) {
+        tombstoneCount += streamOrigins(first).filter(entry -> !entry.origins().isLive()).count();
+        files.linkFile(
+            first.resolvePath(files.getDirectory()), first.firstSeqNo(), end, first.checksum());
+      } else {
+        int checksum = writeFile(files.getTemporaryPath(), sources.subList(from, to));
+        if (end == spec.end()) {
+          verifySources.run();
+        }
+        files.linkFile(files.getTemporaryPath(), first.firstSeqNo(), end, checksum);
+        Files.delete(files.getTemporaryPath());
+      }
+      from = to;
+    }
+  }
+
+  private List<Source> listSources() {
+    var sources = new ArrayList<Source>();
+    for (CompactedSegment segment : capture.prefix().segments) {
+      SealedSegment file = segment.file;
+      sources.add(
+          new Source(
+              file.getName(),
+              file,
+              new MergeSelector.Candidate(file.getSizeBytes(), file.getMaxValueCount(), false)));
+    }
+    for (Segment segment : capture.segments()) {
+      sources.add(
+          new Source(
+              segment.getName(),
+              segment,
+              MergeSelector.Candidate.of(segment, capture.deletions())));
+    }
+    return sources;
+  }
+
+  private boolean isUnchanged(SegmentName name) {
+    return name.isSealed()
+        && capture.deletions().countRange(name.firstSeqNo(), name.end()) == 0
+        && capture
+            .prefix()
+            .findSegment(name.firstSeqNo())
+            .streamOrigins()
+            .allMatch(this::isCurrent);
+  }
+
+  private int writeFile(Path path, List<Source> sources) throws IOException {
+    long end = sources.getLast().name.end();
+    List<ColumnSet> columns =
+        sources.stream()
+            .map(Source::columns)
+            .filter(source -> source.getDocumentCount() > 0)
+            .toList();
+    // The blocks take about 15 bytes of heap per entry.
+    List<byte[]> blocks =
+        sources.stream()
+            .flatMap(source -> streamOrigins(source.name))
+            .gather(Gatherers.windowFixed(StoredOrigins.BLOCK_SIZE))
+            .map(this::encodeOrigins)
+            .collect(Collectors.toCollection(ArrayList::new));
+    blocks.add(end == spec.end() ? encodeSummary() : new byte[0]);
+    var content =
+        new SealedContent(
+            shardId,
+            sources.getFirst().name.firstSeqNo(),
+            end,
+            lastSegment.getDecoder().getMapping(),
+            columns,
+            capture.deletions()::contains,
+            (source, document) -> readRow(columns.get(source), document),
+            spec.sortField(),
+            blocks.iterator(),
+            () -> new byte[0]);
+    return resources.segmentWriter.writeSealedFile(
+        path, content, sources.stream().mapToLong(source -> source.size.maxValueCount()).sum());
+  }
+
+  private Row readRow(ColumnSet source, int document) {
+    checkOpen.run();
+    return source instanceof SealedSegment file
+        ? file.readRow(document)
+        : records.readRow(source.getSeqNos().get(document));
+  }
+
+  private byte[] encodeOrigins(List<StoredOrigins> entries) {
+    checkOpen.run();
+    tombstoneCount += entries.stream().filter(entry -> !entry.origins().isLive()).count();
+    return StoredOrigins.encodeBlock(entries);
+  }
+
+  private byte[] encodeSummary() {
+    long lastGarbageEnd =
+        capture.segments().stream()
+            .filter(Segment::hasReplacedDocuments)
+            .mapToLong(segment -> segment.getName().end())
+            .max()
+            .orElse(capture.prefix().summary.lastGarbageEnd());
+    return new CompactedPrefix.Summary(
+            lastSegment.getEndDigest(), lastGarbageEnd, tombstoneCount, lastSegment.getMapping())
+        .encodeBlock(lastSegment.getDecoder().createSuccessor());
+  }
+
+  /** Returns the entries of the ids whose last operation lies in {@code source}. */
+  private Stream<StoredOrigins> streamOrigins(SegmentName source) {
+    if (source.isSealed()) {
+      return capture
+          .prefix()
+          .findSegment(source.firstSeqNo())
+          .streamOrigins()
+          .filter(this::isCurrent);
+    }
+    return Stream.of(source)
+        .mapMulti(
+            (_, consumer) -> {
+              for (long seqNo = source.firstSeqNo(); seqNo < source.end(); ) {
+                seqNo =
+                    records.visitUnreplacedOperations(
+                        seqNo,
+                        PAGE_BYTES,
+                        (operation, branch) -> findOrigins(operation, branch).ifPresent(consumer));
+              }
+            });
+  }
+
+  private Optional<StoredOrigins> findOrigins(Operation operation, Branch branch) {
+    String explicitId = operation.id();
+    if (operation.isPlainPut() && (explicitId == null || !records.mayHaveBeenDeleted(explicitId))) {
+      return Optional.empty();
+    }
+    String id = operation.resolveId(shardId, branch);
+    if (!records.isLastOperation(id, operation.seqNo())) {
+      return Optional.empty();
+    }
+    DocumentRecord record = records.findRecord(id);
+    var entry = new StoredOrigins(operation.seqNo(), id, record.version(), record.origins());
+    boolean isImplied = operation.isPlainPut() && record.origins().lastDelete().equals(Origin.NONE);
+    return isImplied || isPurged(entry) ? Optional.empty() : Optional.of(entry);
+  }
+
+  private boolean isCurrent(StoredOrigins entry) {
+    return !isPurged(entry) && records.isLastOperation(entry.id(), entry.seqNo());
+  }
+
+  private boolean isPurged(StoredOrigins entry) {
+    return !entry.origins().isLive() && entry.seqNo() < spec.purgeEnd();
+  }
+}

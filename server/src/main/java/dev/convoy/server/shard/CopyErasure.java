@@ -1,0 +1,45 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ShardId;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Removes what a compaction of one copy has dropped from the node's other files. Thread-safe. */
+final class CopyErasure {
+  private final ShardContext context;
+  private final ShardId shardId;
+  private final ShardIndex index;
+  private final AtomicLong requestedEnd = new AtomicLong();
+  private final AtomicLong trimmedEnd = new AtomicLong();
+  private final AtomicLong erasedEnd = new AtomicLong();
+
+  CopyErasure(ShardContext context, ShardId shardId, ShardIndex index) {
+    this.context = context;
+    this.shardId = shardId;
+    this.index = index;
+  }
+
+  /**
+   * Returns an end such that no file of this node holds a document that an earlier operation
+   * replaced or deleted, and starts to raise it to the history's start. That flushes every copy, so
+   * call it only for a shard with such documents. Reads the disk.
+   */
+  long advanceErasedEnd() throws IOException {
+    long historyStart = index.getHistoryStart();
+    if (requestedEnd.getAndAccumulate(historyStart, Math::max) < historyStart) {
+      context.loop.execute(
+          () ->
+              context
+                  .protocol
+                  .getRetention()
+                  .requestErasure(() -> trimmedEnd.accumulateAndGet(historyStart, Math::max)));
+    }
+    long end = trimmedEnd.get();
+    boolean advances =
+        end > erasedEnd.get()
+            && !index.hasCompactedSources()
+            && !context.directory.getDamageDirectory().mayHoldRecords(shardId);
+    return erasedEnd.accumulateAndGet(advances ? end : 0, Math::max);
+  }
+}
