@@ -114,7 +114,7 @@ hidden indices escaped the rules for deletions:
 | Counterexample | Rule |
 |---|---|
 | A leader adopted a deleted index under a `-recovered-` name, and its successor found a later write in it. The first leader was promoted again, finished its own check and deleted the index. The new name had no tombstone, so the successor's copy counted as expired, and its writes were lost. | The tombstone passes to the new name, and the index keeps its order relative to tombstones. |
-| One leader renamed an index, and the next, which had not mirrored that, deleted it. It returned under the new name. | A deletion also leaves a tombstone for the `-recovered-` name. One by UUID would grow without bound when a name is reused. |
+| One leader renamed an index, and the next, which had not mirrored that, deleted it. It returned under the new name. | A deleted index also leaves a tombstone for its UUID; a name keeps the last 64. The first fix used the `-recovered-` name, and failed in five seeds of the next large run: two leaders had given that name to two different indices. It remains for streams, which merge instead of colliding. |
 | A member's index was declined because of a tombstone, and then adopted from another member under a new name. The first member never became a tail source, and kept a write that the leader lacked. | Adopting a renamed or once deleted index requests the other reports again. Doing so for every index would restart the recoveries of each ordinary failover. |
 | Only the target of a hidden index is marked as pending. A leader that adopted both took the hidden one for spared, and showed its documents under a `-recovered-` name. | A hidden index shares its target's pending deletion, and is adopted as hidden. |
 | A hidden index that is newer than the tombstone was deleted with its target, although an unreported member could hold its writes. | Such a target stays, as it does when the newer index is the visible one. |

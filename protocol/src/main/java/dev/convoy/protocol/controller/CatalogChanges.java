@@ -8,6 +8,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
  * leaders can be merged. A record whose value is absent is a tombstone.
  */
 public final class CatalogChanges {
+  /** Bounds the tombstones of a name that is deleted and created again without end. */
+  static final int MAX_DELETED_UUIDS_PER_NAME = 64;
+
   private CatalogChanges() {}
 
   /**
@@ -52,6 +56,10 @@ public final class CatalogChanges {
         needsMajority |= !isAliasOfAbsentTarget(before, key);
       }
     }
+    keys.stream()
+        .map(ChangeKeys::parse)
+        .filter(ChangeKeys.Parts::isDeletionByUuid)
+        .forEach(key -> dropOldUuids(transaction, key.owner()));
     return needsMajority ? Optional.of(origin) : Optional.empty();
   }
 
@@ -122,13 +130,28 @@ public final class CatalogChanges {
                 ? index.getName()
                 : ClusterState.getAccessName(index);
         keys.add(ChangeKeys.forDeletion(name));
-        // Another leader may hold the same index under the name that an adoption gives it.
+        // Another leader may have renamed it at an adoption. Several indices can get one recovered
+        // name, whereas streams of one name are merged.
         String recoveredName = Names.formatRecoveredName(name, index.getOrigin());
-        if (!Names.isUsed(after, recoveredName)) {
+        if (name.equals(index.getName())) {
+          keys.add(ChangeKeys.forDeletion(index));
+        } else if (!Names.isUsed(after, recoveredName)) {
           keys.add(ChangeKeys.forDeletion(recoveredName));
         }
       }
     }
+  }
+
+  private static void dropOldUuids(Transaction transaction, String name) {
+    ClusterState state = transaction.getState();
+    transaction.removeChanges(
+        listKeys(state, ChangeKeys.forDeletion(name)).stream()
+            .filter(key -> ChangeKeys.parse(key).isDeletionByUuid())
+            .sorted(
+                Comparator.comparing(
+                    key -> getOrigin(state, key), CatalogMarks.ORIGIN_ORDER.reversed()))
+            .skip(MAX_DELETED_UUIDS_PER_NAME)
+            .toList());
   }
 
   private static boolean changesMapping(ClusterState before, MetadataDelta step) {

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 
 /**
@@ -15,7 +16,10 @@ final class ChangeKeys {
     ALIAS,
     /** The owner is an index UUID and the item a setting. */
     SETTING,
-    /** The owner is the name of a stream or an index that a user deleted. */
+    /**
+     * The owner is the name of a stream or an index that a user deleted. An item limits the
+     * deletion to one index UUID, under whatever name.
+     */
     DELETION
   }
 
@@ -25,7 +29,11 @@ final class ChangeKeys {
     }
 
     long getIndexUuid() {
-      return Long.parseLong(owner);
+      return Long.parseLong(isDeletionByUuid() ? item : owner);
+    }
+
+    boolean isDeletionByUuid() {
+      return type == Type.DELETION && !item.isEmpty();
     }
   }
 
@@ -47,6 +55,11 @@ final class ChangeKeys {
 
   static String forDeletion(String name) {
     return formatKey(Type.DELETION, name, "");
+  }
+
+  static String forDeletion(IndexInfo index) {
+    return formatKey(
+        Type.DELETION, Names.getOriginalName(index.getName()), Long.toString(index.getUuid()));
   }
 
   static Parts parse(String key) {

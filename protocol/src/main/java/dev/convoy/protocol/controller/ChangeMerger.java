@@ -52,7 +52,11 @@ final class ChangeMerger {
         yield true;
       }
       case DELETION -> {
-        PendingDeletions.markTarget(transaction, key.owner(), change.getOrigin());
+        if (key.isDeletionByUuid()) {
+          PendingDeletions.markUuid(transaction, key.getIndexUuid(), change.getOrigin());
+        } else {
+          PendingDeletions.markTarget(transaction, key.owner(), change.getOrigin());
+        }
         yield true;
       }
       case SETTING -> copySetting(key.getIndexUuid(), key.item());

@@ -8,6 +8,7 @@ import dev.convoy.model.proto.IndexOrigin;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Elasticsearch's rules for the names of indices, streams and catalog documents. */
@@ -16,6 +17,9 @@ final class Names {
 
   private static final String FORBIDDEN_CHARACTERS = " \"*\\<|,>/?#:";
   private static final int MAX_BYTES = 255;
+
+  private static final Pattern RECOVERED_SUFFIXES =
+      Pattern.compile("(-recovered-[0-9a-f]{16}-e[0-9]+)+$");
 
   private Names() {}
 
@@ -49,7 +53,12 @@ final class Names {
   }
 
   static boolean isRecoveredName(String name) {
-    return name.matches(".+-recovered-[0-9a-f]{16}-e[0-9]+");
+    return !getOriginalName(name).equals(name);
+  }
+
+  /** Undoes every {@link #formatRecoveredName}. */
+  static String getOriginalName(String name) {
+    return RECOVERED_SUFFIXES.matcher(name).replaceFirst("");
   }
 
   static boolean matchesAny(List<String> patterns, String name) {

@@ -33,8 +33,11 @@ public final class PendingDeletions {
 
   /** Returns the origin of the latest tombstone in {@code state} that follows {@code index}. */
   static Optional<IndexOrigin> findTombstone(ClusterState state, IndexInfo index) {
-    return Stream.of(index.getName(), ClusterState.getAccessName(index))
-        .map(name -> CatalogChanges.getOrigin(state, ChangeKeys.forDeletion(name)))
+    return Stream.of(
+            ChangeKeys.forDeletion(index),
+            ChangeKeys.forDeletion(index.getName()),
+            ChangeKeys.forDeletion(ClusterState.getAccessName(index)))
+        .map(key -> CatalogChanges.getOrigin(state, key))
         .filter(origin -> precedes(index, origin))
         .max(CatalogMarks.ORIGIN_ORDER);
   }
@@ -53,9 +56,21 @@ public final class PendingDeletions {
         .filter(index -> precedes(index, tombstone))
         .filter(
             index ->
+                CatalogMarks.ORIGIN_ORDER.compare(index.getPendingDeletion().getOrigin(), tombstone)
+                    < 0)
+        .filter(
+            index ->
                 index.getMergedUuidsList().stream()
                     .allMatch(uuid -> precedes(transaction.getIndex(uuid), tombstone)))
         .forEach(index -> markIndex(transaction, index, tombstone));
+  }
+
+  /** Starts the deletion of index {@code uuid}, which may have another name here. */
+  static void markUuid(Transaction transaction, long uuid, IndexOrigin tombstone) {
+    IndexInfo index = transaction.getState().indices().get(uuid);
+    if (index != null && ClusterState.isVisible(index)) {
+      markTarget(transaction, index.getName(), tombstone);
+    }
   }
 
   /**

@@ -33,6 +33,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Catalog changes that a new or restored leader lacks. */
 class CatalogMergeTest {
@@ -250,6 +252,50 @@ class CatalogMergeTest {
 
     assertThat(home.getState().indices()).doesNotContainKey(deletedUuid);
     assertThat(east.getState().indices()).doesNotContainKey(deletedUuid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionFindsAnIndexThatHasSwappedNamesWithItsSuccessor(boolean deleterLeads) {
+    long deletedUuid = home.getIndex("orders").getUuid();
+    home.deleteIndex("orders");
+    home.create("orders");
+    east.promote(2);
+    ClusterState backup = east.getState();
+    home.promote(3);
+    home.adopt(east);
+    checkDeletions(home, _ -> true);
+    east.restoreState(backup);
+    east.promote(4);
+    mergeChanges(east, home);
+    checkDeletions(east, _ -> true);
+    east.adopt(home);
+    String recoveredName = home.getState().indices().get(deletedUuid).getName();
+    assertThat(east.getIndex(recoveredName).getUuid()).isEqualTo(home.getIndex("orders").getUuid());
+    east.deleteIndex("orders");
+
+    if (deleterLeads) {
+      east.promote(5);
+      exchangeCatalogs(east, home);
+    } else {
+      home.promote(5);
+      exchangeCatalogs(home, east);
+      checkDeletions(home, _ -> false);
+      exchangeCatalogs(home, east);
+    }
+
+    assertThat(home.getState().indices()).doesNotContainKey(deletedUuid);
+  }
+
+  @Test
+  void reusedNameKeepsABoundedNumberOfTombstones() {
+    for (int round = 0; round < 2 * CatalogChanges.MAX_DELETED_UUIDS_PER_NAME; round++) {
+      home.deleteIndex("orders");
+      home.create("orders");
+    }
+
+    assertThat(CatalogChanges.listKeys(home.getState(), ChangeKeys.forDeletion("orders")))
+        .hasSize(1 + CatalogChanges.MAX_DELETED_UUIDS_PER_NAME);
   }
 
   @Test
