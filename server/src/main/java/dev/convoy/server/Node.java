@@ -157,6 +157,7 @@ public final class Node implements Closeable {
             shards,
             transport,
             writes.getCoordinator(),
+            budgets,
             executors,
             monitor));
 

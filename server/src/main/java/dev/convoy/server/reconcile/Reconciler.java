@@ -23,6 +23,7 @@ import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
+import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.write.WriteCoordinator;
 import dev.convoy.transport.Action;
@@ -41,10 +42,6 @@ public final class Reconciler implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
   private static final int MAX_PAGES_IN_MEMORY = 64;
 
-  /** A document of the maximum size takes about 256 MiB while it is decoded, sent and joined. */
-  private static final int MAX_LARGE_PAGES_IN_MEMORY =
-      Math.clamp(Runtime.getRuntime().maxMemory() >> 30, 1, MAX_PAGES_IN_MEMORY);
-
   private static final long ERASURE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Erasure pauses for this multiple of its last duration, up to a maximum. */
@@ -59,11 +56,13 @@ public final class Reconciler implements Closeable {
   private final HiddenIndexSweeper hiddenSweeper;
 
   /** The size of a page is unknown until it is decoded. */
-  private final Semaphore exportPermits = new Semaphore(MAX_LARGE_PAGES_IN_MEMORY, true);
+  private final Semaphore exportPermits;
 
   private volatile boolean isClosed;
 
-  private Reconciler(String nodeName, NodeServices node, NodeExecutors executors) {
+  private Reconciler(
+      String nodeName, NodeServices node, HeapBudgets budgets, NodeExecutors executors) {
+    this.exportPermits = new Semaphore(budgets.largeMergePageCount, true);
     this.scheduler = new RecoveryScheduler(nodeName, node, executors);
     this.nodeName = nodeName;
     this.node = node;
@@ -77,6 +76,7 @@ public final class Reconciler implements Closeable {
       ShardService shards,
       Transport transport,
       WriteCoordinator coordinator,
+      HeapBudgets budgets,
       NodeExecutors executors,
       MonitorRegistry monitor) {
     var node =
@@ -86,8 +86,8 @@ public final class Reconciler implements Closeable {
             transport,
             new ConflictStream(metadata, coordinator, monitor),
             new Semaphore(MAX_PAGES_IN_MEMORY, true),
-            new Semaphore(MAX_LARGE_PAGES_IN_MEMORY, true));
-    var reconciler = new Reconciler(nodeName, node, executors);
+            new Semaphore(budgets.largeMergePageCount, true));
+    var reconciler = new Reconciler(nodeName, node, budgets, executors);
     reconciler.registerHandler(
         Action.TAIL_FETCH,
         (_, bytes) -> reconciler.answerTailRequest(TailRequest.parseFrom(bytes)));

@@ -57,6 +57,12 @@ public final class HeapBudgets {
   public final long maxDocumentBytes;
 
   /**
+   * How many merges may hold a large document. One of 32 MiB, from a larger heap, takes about 256
+   * MiB.
+   */
+  public final int largeMergePageCount;
+
+  /**
    * Results of changes that fitted no other budget. They cannot be refused, so they may exceed this
    * limit, and new writes are then refused.
    */
@@ -113,6 +119,7 @@ public final class HeapBudgets {
     searchCacheBytes = percent;
     storeTransferBytes = Math.min(192 << 20, 6 * percent);
     maxDocumentBytes = heapBytes / 256;
+    largeMergePageCount = Math.clamp(heapBytes >> 30, 1, 64);
 
     overflowResponses = new MemoryBudget("overflow_responses", percent);
     preparedWrites = new MemoryBudget("prepared_writes", 5 * percent);
