@@ -1,7 +1,11 @@
 package dev.convoy.index.directory;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.document.Operation;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,6 +35,10 @@ public final class CopyCoverage {
     final long copyId;
     final ShardIndex index;
     private volatile long announcedEnd;
+
+    /** An end at which the log has the documents of {@link #summary}. */
+    private volatile long coveredEnd;
+
     private volatile @Nullable ShardSummary summary;
 
     private Copy(ShardId shardId, long copyId, ShardIndex index) {
@@ -49,7 +57,18 @@ public final class CopyCoverage {
       removeCopy(this);
     }
 
-    /** Must precede each apply, with the end that the copy has afterwards. */
+    /** Must precede each apply. The reset that a sealing logs keeps the copy covered. */
+    public void announceBatch(RecordBatch batch) {
+      if (summary != null
+          && batch.operationCount() == 1
+          && !changesDocuments(batch)
+          && tryExtendCoverage(this, batch.end())) {
+        return;
+      }
+      announceEnd(batch.end());
+    }
+
+    /** Makes searches open the copy, whose documents are about to change up to {@code end}. */
     public void announceEnd(long end) {
       // Against coverCopy: either this reads its summary, or it reads this end.
       announcedEnd = end;
@@ -65,7 +84,10 @@ public final class CopyCoverage {
     /** Returns null unless the directory covers the copy's whole applied log. */
     public @Nullable ShardSummary findSummary() {
       ShardSummary current = summary;
-      return current != null && current.end() == announcedEnd ? current : null;
+      // The second read shows that the ends do not belong to a later summary.
+      return current != null && coveredEnd == announcedEnd && current.equals(summary)
+          ? current
+          : null;
     }
   }
 
@@ -84,7 +106,7 @@ public final class CopyCoverage {
     copies.put(copy.shardId, copy);
     ShardSummary stored = unclaimedSummaries.remove(copy.shardId);
     if (stored != null) {
-      coverCopy(stored);
+      coverCopy(stored, stored.end() + (isSealedAt(copy.index, stored.end() + 1) ? 1 : 0));
     }
   }
 
@@ -116,10 +138,15 @@ public final class CopyCoverage {
   }
 
   /** Does nothing if the copy of {@code summary} has changed or is gone. */
-  synchronized void coverCopy(ShardSummary summary) {
+  void coverCopy(ShardSummary summary) {
+    coverCopy(summary, summary.end());
+  }
+
+  private synchronized void coverCopy(ShardSummary summary, long end) {
     Copy copy = copies.get(summary.shardId());
     if (copy != null && copy.copyId == summary.copyId()) {
       copy.summary = summary;
+      copy.coveredEnd = end;
       if (copy.findSummary() != null) {
         version.incrementAndGet();
         uncoveredShards.remove(copy.shardId);
@@ -152,6 +179,33 @@ public final class CopyCoverage {
     ShardSummary current = findSummary(summary.shardId());
     ShardSummary expected = current != null ? current : unclaimedSummaries.get(summary.shardId());
     return expected != null && expected.key() == summary.key();
+  }
+
+  private synchronized boolean tryExtendCoverage(Copy copy, long end) {
+    boolean isCovered = copy.findSummary() != null;
+    if (isCovered) {
+      copy.announcedEnd = end;
+      copy.coveredEnd = end;
+    }
+    return isCovered;
+  }
+
+  /** A record that cannot be decoded counts as a change, and fails when it is applied. */
+  private static boolean changesDocuments(RecordBatch batch) {
+    var changes = new ArrayList<Boolean>();
+    try {
+      for (RecordCursor record = batch.openCursor(); record.next(); ) {
+        Operation.forEachInRecord(record, operation -> changes.add(operation.hasDocumentId()));
+      }
+    } catch (RuntimeException malformed) {
+      return true;
+    }
+    return changes.contains(true);
+  }
+
+  /** The last operation before a compaction point is a reset. */
+  private static boolean isSealedAt(ShardIndex index, long end) {
+    return index.getAppliedEnd() == end && index.getHistoryStart() == end;
   }
 
   private synchronized void uncoverCopy(Copy copy) {

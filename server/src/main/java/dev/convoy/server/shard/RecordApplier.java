@@ -127,7 +127,7 @@ final class RecordApplier {
     }
     try {
       long bytesBefore = index.getUnflushedBytes();
-      termCoverage.announceEnd(batch.end());
+      termCoverage.announceBatch(batch);
       if (shouldIndex.test(batch)) {
         index.applyAndIndex(batch);
       } else {

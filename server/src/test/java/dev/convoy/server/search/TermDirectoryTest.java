@@ -2,6 +2,7 @@ package dev.convoy.server.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.directory.CopyCoverage;
@@ -12,6 +13,7 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,7 @@ class TermDirectoryTest {
   /** Less than the postings of two generations, so that runs spill and merge. */
   private static final int BUFFER_BYTES = 8_000;
 
+  private static final long INCARNATION = 1L << 50;
   private static final String NEWEST_FIRST = "'size':3,'sort':{'@timestamp':'desc'}";
   private static final List<String> QUERIES =
       List.of(
@@ -202,6 +206,31 @@ class TermDirectoryTest {
   }
 
   @Test
+  void sealedCopiesStayCoveredAndCanBeIndexedAgain() throws IOException {
+    for (long uuid : copies.keySet()) {
+      ShardIndex index = cluster.getCopy("a", uuid).index;
+      var reset =
+          (ShardWriter.Prepared)
+              index
+                  .openWriter(1, INCARNATION)
+                  .prepareMerge(
+                      MergeWriter::putReset, cluster.metadata.getState().indices().get(uuid));
+      applyRecord(uuid, reset.record());
+      assertThat(directory.getCoverage().getUncoveredShards()).isEmpty();
+      index.compact(new CompactionSpec(index.getAppliedEnd(), uuid % 2 == 0 ? "tag" : null, 0));
+    }
+    reopenDirectory();
+    assertThat(directory.getCoverage().getUncoveredShards()).isEmpty();
+
+    directory.close();
+    IOUtils.rm(root.resolve("terms"));
+    openDirectory();
+    runMaintenance();
+    assertEqualResults();
+    assertThat(listOpenedGenerations("{'term':{'tag':'t3'}}")).isSubsetOf(28L, 29L, 30L);
+  }
+
+  @Test
   void replacedCopyOfTheSameLengthIsNotCovered() throws IOException {
     directory.close();
     directory = new TermDirectory(root.resolve("terms"), BUFFER_BYTES, _ -> null);
@@ -316,7 +345,12 @@ class TermDirectoryTest {
     RecordBatch record =
         ((ShardWriter.Prepared) primary.openWriter(1, 1).prepare(new RequestId(1, 1), items, index))
             .record();
-    copies.get(uuid).announceEnd(record.end());
+    applyRecord(uuid, record);
+  }
+
+  private void applyRecord(long uuid, RecordBatch record) throws IOException {
+    ShardIndex primary = cluster.getCopy("a", uuid).index;
+    copies.get(uuid).announceBatch(record);
     cluster.getCopy("a", uuid).setIdleGroup(uuid % 5 == 3 ? null : System::nanoTime);
     primary.apply(record);
     primary.flush();
