@@ -3,6 +3,7 @@ package dev.convoy.index.engine;
 import dev.convoy.index.RetainedMemory;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,20 @@ final class SeqNoSet {
               : bits.cardinality(start, end);
     }
     return count;
+  }
+
+  /** Returns the elements from {@code from} to before {@code to}, in ascending order. */
+  long[] listRange(long from, long to) {
+    LongStream.Builder seqNos = LongStream.builder();
+    for (long seqNo = from; seqNo < to && getPage(seqNo) < pages.length; seqNo++) {
+      FixedBitSet bits = pages[getPage(seqNo)];
+      int bit = bits == null ? PAGE_BITS : bits.nextSetBit(getBit(seqNo));
+      seqNo += Math.min(bit, PAGE_BITS - 1) - getBit(seqNo);
+      if (bit < PAGE_BITS && seqNo < to) {
+        seqNos.add(seqNo);
+      }
+    }
+    return seqNos.build().toArray();
   }
 
   private static int getPage(long seqNo) {

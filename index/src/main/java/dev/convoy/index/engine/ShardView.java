@@ -3,12 +3,12 @@ package dev.convoy.index.engine;
 import dev.convoy.index.PinnedSnapshot;
 import dev.convoy.index.RetainedMemory;
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.ShardSnapshot.LoggedMapping;
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
-import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.TombstoneIndex;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.model.Branch;
@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
-import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,16 +167,8 @@ final class ShardView {
   private void addReader(List<IndexReader> readers, ColumnSet columns, long deletedCount) {
     int maxDoc = columns.getDocumentCount();
     if (deletedCount < maxDoc) {
-      Bits liveDocs =
-          deletedCount == 0 ? null : new LiveDocuments(columns.getSeqNos(), deletions, maxDoc);
+      LiveDocuments liveDocs = deletedCount == 0 ? null : new LiveDocuments(columns, deletions);
       readers.add(new ColumnLeafReader(columns, liveDocs, (int) deletedCount));
-    }
-  }
-
-  private record LiveDocuments(LongArray seqNos, SeqNoSet deletions, int length) implements Bits {
-    @Override
-    public boolean get(int document) {
-      return !deletions.contains(seqNos.get(document));
     }
   }
 

@@ -1,8 +1,6 @@
 package dev.convoy.index.engine.column;
 
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
@@ -32,7 +30,6 @@ import org.apache.lucene.search.KnnCollector;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSortField;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +46,10 @@ public final class ColumnLeafReader extends LeafReader {
 
   private final ColumnSet columns;
   private final int maxDoc;
-  private final @Nullable Bits liveDocs;
+  private final @Nullable LiveBits liveDocs;
   private final int deletedCount;
 
-  public ColumnLeafReader(ColumnSet columns, @Nullable Bits liveDocs, int deletedCount) {
+  public ColumnLeafReader(ColumnSet columns, @Nullable LiveBits liveDocs, int deletedCount) {
     this.columns = columns;
     this.maxDoc = columns.getDocumentCount();
     this.liveDocs = liveDocs;
@@ -124,10 +121,7 @@ public final class ColumnLeafReader extends LeafReader {
 
   @Override
   public FieldInfos getFieldInfos() {
-    List<String> fields = columns.listFields();
-    var infos = new FieldInfo[fields.size()];
-    Arrays.setAll(infos, number -> createFieldInfo(fields.get(number), number));
-    return new FieldInfos(infos);
+    return new LazyFieldInfos(columns.listFields(), this::createFieldInfo);
   }
 
   @Override
@@ -136,7 +130,7 @@ public final class ColumnLeafReader extends LeafReader {
   }
 
   @Override
-  public @Nullable Bits getLiveDocs() {
+  public @Nullable LiveBits getLiveDocs() {
     return liveDocs;
   }
 

@@ -14,4 +14,9 @@ interface DocumentSource {
   default int countRemaining() {
     return -1;
   }
+
+  /** Returns whether {@code doc} is among the candidates that {@link #countRemaining} counts. */
+  default boolean isRemaining(int doc) {
+    return false;
+  }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.index.search.match;
 
+import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.Scores;
@@ -118,7 +119,10 @@ public final class MatchPlan {
               Mapping.TIMESTAMP_FIELD, new ValuePredicate.Range(query.min(), query.max())));
     }
     return new SegmentMatches(
-        Objects.requireNonNull(source), filters, range.leaf().reader().getLiveDocs(), scores);
+        Objects.requireNonNull(source),
+        filters,
+        ((ColumnLeafReader) range.leaf().reader()).getLiveDocs(),
+        scores);
   }
 
   /**

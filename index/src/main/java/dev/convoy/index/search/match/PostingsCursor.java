@@ -34,6 +34,12 @@ final class PostingsCursor implements DocumentSource, DocumentFilter {
   }
 
   @Override
+  public boolean isRemaining(int doc) {
+    int index = findLowerBound(position, end, doc);
+    return index < end && documents.get(index) == doc;
+  }
+
+  @Override
   public int readBatch(int[] docs, int maxCount) {
     int count = Math.min(maxCount, end - position);
     documents.copyRange(position, count, docs);

@@ -1,21 +1,25 @@
 package dev.convoy.index.search.match;
 
+import dev.convoy.index.engine.column.LiveBits;
 import dev.convoy.index.search.common.Scores;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** The live matches of one segment, in ascending batches. */
 public final class SegmentMatches {
   private final DocumentSource source;
   private final List<DocumentFilter> filters;
-  private final @Nullable Bits liveDocs;
+  private final @Nullable LiveBits liveDocs;
   private final Scores scores;
   private int candidateCount;
 
   SegmentMatches(
-      DocumentSource source, List<DocumentFilter> filters, @Nullable Bits liveDocs, Scores scores) {
+      DocumentSource source,
+      List<DocumentFilter> filters,
+      @Nullable LiveBits liveDocs,
+      Scores scores) {
     this.source = source;
     this.filters = filters;
     this.liveDocs = liveDocs;
@@ -54,6 +58,13 @@ public final class SegmentMatches {
 
   /** Returns the number of unread matches, or -1 if that takes reading them. */
   public int countRemaining() {
-    return filters.isEmpty() && liveDocs == null ? source.countRemaining() : -1;
+    int count = filters.isEmpty() ? source.countRemaining() : -1;
+    if (count < 0 || liveDocs == null) {
+      return count;
+    }
+    int[] deletedDocs = liveDocs.listDeletedDocuments(count);
+    return deletedDocs == null
+        ? -1
+        : count - (int) Arrays.stream(deletedDocs).filter(source::isRemaining).count();
   }
 }

@@ -26,6 +26,11 @@ public record SegmentRange(LeafReaderContext leaf, int startDoc, int endDoc, Sea
       public int countRemaining() {
         return endDoc - nextDoc;
       }
+
+      @Override
+      public boolean isRemaining(int doc) {
+        return doc >= nextDoc && doc < endDoc;
+      }
     };
   }
 

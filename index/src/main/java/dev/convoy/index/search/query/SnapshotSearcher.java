@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.column.ColumnLeafReader;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.LiveBits;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexInfo;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
@@ -27,15 +27,15 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.SmallFloat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A searcher whose scoring statistics count live documents only. Lucene's own include deleted
  * documents until a merge drops them, which would make scores differ between copies.
  */
 public final class SnapshotSearcher extends IndexSearcher {
-  /** The lengths of segments without deletions, by field. */
+  /** The lengths of segments by field, deleted documents included. */
   private static final Cache<ColumnSet, Map<String, FieldLengths>> LENGTH_CACHE =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
@@ -104,13 +104,13 @@ public final class SnapshotSearcher extends IndexSearcher {
       throws IOException {
     long liveCount = docFreq;
     for (LeafReaderContext leaf : leafContexts) {
-      Bits liveDocs = leaf.reader().getLiveDocs();
-      if (liveDocs == null) {
-        continue;
-      }
-      PostingsEnum postings = leaf.reader().postings(term, PostingsEnum.NONE);
-      while (postings != null && postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-        liveCount -= liveDocs.get(postings.docID()) ? 0 : 1;
+      LiveBits liveDocs = ((ColumnLeafReader) leaf.reader()).getLiveDocs();
+      PostingsEnum postings =
+          liveDocs == null ? null : leaf.reader().postings(term, PostingsEnum.NONE);
+      if (liveDocs != null && postings != null) {
+        for (var cursor = new DeletedCursor(postings, liveDocs); cursor.next(); ) {
+          liveCount--;
+        }
       }
     }
     // Lucene requires positive counts. BM25 does not read the total frequency.
@@ -123,7 +123,7 @@ public final class SnapshotSearcher extends IndexSearcher {
     long documentCount = 0;
     long tokenCount = 0;
     for (LeafReaderContext leaf : leafContexts) {
-      FieldLengths lengths = getFieldLengths(leaf.reader(), field);
+      FieldLengths lengths = getFieldLengths((ColumnLeafReader) leaf.reader(), field);
       documentCount += lengths.documentCount;
       tokenCount += lengths.tokenCount;
     }
@@ -131,33 +131,73 @@ public final class SnapshotSearcher extends IndexSearcher {
     return new CollectionStatistics(field, count, count, Math.max(count, tokenCount), count);
   }
 
-  private static FieldLengths getFieldLengths(LeafReader reader, String field) throws IOException {
-    if (reader.hasDeletions()) {
-      return sumFieldLengths(reader, field);
-    }
+  private static FieldLengths getFieldLengths(ColumnLeafReader reader, String field)
+      throws IOException {
     Map<String, FieldLengths> cached =
-        LENGTH_CACHE.get(((ColumnLeafReader) reader).getColumns(), _ -> new ConcurrentHashMap<>());
+        LENGTH_CACHE.get(reader.getColumns(), _ -> new ConcurrentHashMap<>());
     FieldLengths all = cached.get(field);
     if (all == null) {
-      all = sumFieldLengths(reader, field);
+      all = sumFieldLengths(reader.getNormValues(field), null);
       cached.put(field, all);
     }
-    return all;
+    if (!reader.hasDeletions()) {
+      return all;
+    }
+    FieldLengths deleted = sumFieldLengths(reader.getNormValues(field), reader.getLiveDocs());
+    return new FieldLengths(
+        all.documentCount - deleted.documentCount, all.tokenCount - deleted.tokenCount);
   }
 
-  /** Norms are the only per-document record of a length. They are exact up to 40 tokens. */
-  private static FieldLengths sumFieldLengths(LeafReader reader, String field) throws IOException {
-    NumericDocValues norms = reader.getNormValues(field);
-    Bits liveDocs = reader.getLiveDocs();
+  /**
+   * Sums over the documents that {@code liveDocs} lacks, or over all if it is null. Norms are the
+   * only per-document record of a length. They are exact up to 40 tokens.
+   */
+  private static FieldLengths sumFieldLengths(
+      @Nullable NumericDocValues norms, @Nullable LiveBits liveDocs) throws IOException {
+    DeletedCursor cursor =
+        norms == null || liveDocs == null ? null : new DeletedCursor(norms, liveDocs);
     long documentCount = 0;
     long tokenCount = 0;
-    while (norms != null && norms.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-      if (norms.longValue() != 0 && (liveDocs == null || liveDocs.get(norms.docID()))) {
+    while (norms != null
+        && (cursor == null ? norms.nextDoc() != DocIdSetIterator.NO_MORE_DOCS : cursor.next())) {
+      if (norms.longValue() != 0) {
         documentCount++;
         tokenCount += SmallFloat.byte4ToInt((byte) norms.longValue());
       }
     }
     return new FieldLengths(documentCount, tokenCount);
+  }
+
+  /** Moves an iterator to each of its documents that is deleted. */
+  private static final class DeletedCursor {
+    private final DocIdSetIterator iterator;
+    private final LiveBits liveDocs;
+    private final int @Nullable [] deletedDocs;
+    private int index;
+
+    DeletedCursor(DocIdSetIterator iterator, LiveBits liveDocs) {
+      this.iterator = iterator;
+      this.liveDocs = liveDocs;
+      this.deletedDocs = liveDocs.listDeletedDocuments((int) iterator.cost());
+    }
+
+    boolean next() throws IOException {
+      if (deletedDocs == null) {
+        while (iterator.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+          if (!liveDocs.get(iterator.docID())) {
+            return true;
+          }
+        }
+        return false;
+      }
+      while (index < deletedDocs.length) {
+        int doc = deletedDocs[index++];
+        if ((iterator.docID() < doc ? iterator.advance(doc) : iterator.docID()) == doc) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   private record FieldLengths(long documentCount, long tokenCount) {}

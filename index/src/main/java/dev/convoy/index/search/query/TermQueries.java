@@ -1,6 +1,8 @@
 package dev.convoy.index.search.query;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.segment.DocumentLocator;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
@@ -20,7 +22,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -315,11 +316,12 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
             seqNos.add(searcher.getSnapshot().findSeqNo(id));
           }
           long[] found = seqNos.build().filter(seqNo -> seqNo >= 0).toArray();
-          Query query =
+          return reader ->
               found.length == 0
                   ? MatchNoDocsQuery.INSTANCE
-                  : NumericDocValuesField.newSlowSetQuery(ShardSnapshot.SEQ_NO_FIELD, found);
-          return _ -> query;
+                  : new DocumentListQuery(
+                      new DocumentLocator(((ColumnLeafReader) reader).getColumns())
+                          .findDocuments(found));
         });
   }
 
