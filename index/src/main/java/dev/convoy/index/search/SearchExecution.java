@@ -59,7 +59,8 @@ public final class SearchExecution {
       return;
     }
     budget.checkDeadline();
-    if (!plan.matches().isSimple()) {
+    // Reading a sealed segment blocks on the disk.
+    if (!plan.matches().isSimple() || layout.isSealed()) {
       budget.abortTrial();
     }
     long countBefore = queue.getAddedCount();
@@ -122,6 +123,11 @@ public final class SearchExecution {
     }
     matchCount += Math.max(0, shardMatchCount);
     return true;
+  }
+
+  /** Returns how many more hits would fill the page. */
+  public long countMissingHits() {
+    return request.hits().getWindowSize() - queue.getAddedCount();
   }
 
   /** Returns the size of the aggregation results of the shards so far. */

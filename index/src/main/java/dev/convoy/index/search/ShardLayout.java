@@ -1,6 +1,8 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.segment.SealedSegment;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.proto.IndexInfo;
@@ -17,7 +19,8 @@ record ShardLayout(
     long maxResultWindow,
     List<SegmentTimestamps> newestFirst,
     long minTimestamp,
-    long maxTimestamp) {
+    long maxTimestamp,
+    boolean isSealed) {
   /** Returns the layout that is attached to {@code snapshot}, or attaches a new one. */
   @SuppressWarnings("ReferenceEquality") // An equal index with another identity only costs a miss.
   static ShardLayout getOrCreate(IndexInfo index, ShardSnapshot snapshot) {
@@ -41,7 +44,11 @@ record ShardLayout(
             SearchLimits.getMaxResultWindow(index),
             List.of(segments),
             minTimestamp,
-            maxTimestamp);
+            maxTimestamp,
+            leaves.stream()
+                .anyMatch(
+                    leaf ->
+                        ((ColumnLeafReader) leaf.reader()).getColumns() instanceof SealedSegment));
     snapshot.setAttachment(layout);
     return layout;
   }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,19 @@ final class DeferredShards {
   /** Opening fewer shards costs less than a lookup. */
   private static final int MIN_LOOKUP_SHARD_COUNT = 4;
 
+  /** A lookup in one shard that takes longer has waited for the disk. */
+  private static final long COLD_SHARD_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+
+  /**
+   * With more matches, a shard is slow because of the CPU, and a prefetch would double that work.
+   */
+  private static final int MAX_PREFETCHED_MATCH_COUNT = 1_024;
+
+  private static final int MAX_PREFETCHED_SHARD_COUNT = 20;
+
   private final SearchRequest request;
   private final TermDirectory directory;
+  private final ShardPrefetcher prefetcher;
   private final ClusterState state;
   private final SearchBudget budget;
   private final List<IdleShards> idleSets = new ArrayList<>();
@@ -38,6 +50,12 @@ final class DeferredShards {
   private @Nullable TermLookup lookup;
   private boolean isLookedUp;
   private int idleCandidateCount;
+
+  /** When {@link #pollTarget} last returned a shard. */
+  private @Nullable Long lastPollNanos;
+
+  /** The first shards of the queue that are being prefetched. */
+  private int prefetchedCount;
 
   /** {@code count} is the number of documents with the terms, or {@link TermMatches#UNKNOWN}. */
   private record DeferredShard(IdleShards.Shard shard, int count) {}
@@ -47,7 +65,12 @@ final class DeferredShards {
 
   /** {@code state} is the one in which the arguments of {@link #addIdleShards} are current. */
   DeferredShards(
-      SearchRequest request, TermDirectory directory, ClusterState state, SearchBudget budget) {
+      SearchRequest request,
+      TermDirectory directory,
+      ShardPrefetcher prefetcher,
+      ClusterState state,
+      SearchBudget budget) {
+    this.prefetcher = prefetcher;
     this.request = request;
     this.directory = directory;
     this.state = state;
@@ -70,7 +93,7 @@ final class DeferredShards {
     }
   }
 
-  /** Returns the number of idle shards that {@link #pollTargets} could not exclude. */
+  /** Returns the number of idle shards that {@link #pollTarget} could not exclude. */
   int getIdleCandidateCount() {
     return idleCandidateCount;
   }
@@ -101,29 +124,46 @@ final class DeferredShards {
     return summary != null;
   }
 
-  /**
-   * Returns the best deferred shards that can fill a page of hits, or none once {@code execution}
-   * has counted all the others.
-   */
-  List<ShardTarget> pollTargets(SearchExecution execution) {
+  /** Returns the next shard to open, or null once {@code execution} has counted all the others. */
+  @Nullable ShardTarget pollTarget(SearchExecution execution) {
     if (hasIdleShards()) {
       int countBefore = deferredShards.size();
       enqueueIdleShards(execution);
       idleCandidateCount = deferredShards.size() - countBefore;
       idleSets.clear();
     }
-    var targets = new ArrayList<ShardTarget>();
-    long windowSize = Math.max(1, request.hits().getWindowSize());
-    for (long hitCount = 0; hitCount < windowSize && !deferredShards.isEmpty(); ) {
-      DeferredShard next = deferredShards.remove();
+    boolean isCold = lastPollNanos != null && System.nanoTime() - lastPollNanos > COLD_SHARD_NANOS;
+    for (DeferredShard next; (next = deferredShards.poll()) != null; ) {
+      prefetchedCount--;
       int matchCount = lookup != null && lookup.isWholeQuery() ? next.count : TermMatches.UNKNOWN;
       if (!execution.trySkipShard(
           next.shard.index(), next.shard.summary().maxTimestamp(), matchCount)) {
-        targets.add(next.shard.target());
-        hitCount += Math.max(1, next.count);
+        if (isCold && prefetchedCount < 0 && lookup != null && request.aggregations().isEmpty()) {
+          prefetchShards(execution.countMissingHits() - Math.max(1, next.count));
+        }
+        lastPollNanos = System.nanoTime();
+        return next.shard.target();
       }
     }
-    return targets;
+    return null;
+  }
+
+  /** Prefetches the next shards until they have {@code hitCount} matches. */
+  private void prefetchShards(long hitCount) {
+    List<DeferredShard> prefetched = new ArrayList<>();
+    for (long remainingCount = hitCount;
+        remainingCount > 0
+            && prefetched.size() < MAX_PREFETCHED_SHARD_COUNT
+            && !deferredShards.isEmpty(); ) {
+      DeferredShard next = deferredShards.remove();
+      prefetched.add(next);
+      remainingCount -= Math.max(1, next.count);
+      if (next.count <= MAX_PREFETCHED_MATCH_COUNT) {
+        prefetcher.prefetchShard(request, next.shard, remainingCount >= 0, budget);
+      }
+    }
+    deferredShards.addAll(prefetched);
+    prefetchedCount = prefetched.size();
   }
 
   private void enqueueIdleShards(SearchExecution execution) {

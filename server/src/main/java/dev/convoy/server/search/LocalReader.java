@@ -37,6 +37,7 @@ record LocalReader(
     StreamChanges changes,
     PinnedSnapshots pins,
     ReadExecutor executor,
+    ShardPrefetcher prefetcher,
     SlowStart slowStart) {
   /** After this time another copy is tried, and then this one again. */
   private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
@@ -167,7 +168,7 @@ record LocalReader(
         directory != null
                 && request.read() instanceof SearchRead search
                 && request.requirements().pin() == null
-            ? new DeferredShards(search.request(), directory, initial.state(), budget)
+            ? new DeferredShards(search.request(), directory, prefetcher, initial.state(), budget)
             : null;
     List<ShardTarget> targets = new ArrayList<>(request.targets());
     Freshness idleFreshness = Freshness.CURRENT;

@@ -16,6 +16,7 @@ public final class SearchModule implements Closeable {
   private final ReadExecutor executor;
   private final PinnedSnapshots pins;
   private final SlowStart slowStart;
+  private final ShardPrefetcher prefetcher;
   private final ReadCoordinator coordinator;
   private final SearchService searches;
   private final PointInTimeService pointsInTime;
@@ -33,11 +34,12 @@ public final class SearchModule implements Closeable {
       NodeExecutors executors) {
     executor = new ReadExecutor(budgets, executors);
     slowStart = new SlowStart(executors);
+    prefetcher = new ShardPrefetcher(shards, executors);
     pins = new PinnedSnapshots(budgets.searchContexts);
     var changes = new StreamChanges();
     metadata.addListener(changes);
     var localReader =
-        new LocalReader(nodeName, metadata, shards, changes, pins, executor, slowStart);
+        new LocalReader(nodeName, metadata, shards, changes, pins, executor, prefetcher, slowStart);
     var remoteReader =
         new RemoteReader(
             transport,
@@ -85,6 +87,7 @@ public final class SearchModule implements Closeable {
   @Override
   public void close() {
     slowStart.close();
+    prefetcher.close();
     executor.close();
     pins.close();
   }
