@@ -295,7 +295,7 @@ final class ShardSearch {
       throws IOException {
     boolean isInHitOrder = isSorted && canSkipHits();
     if (isInHitOrder && queue.getThreshold() == null) {
-      hits.prefetchValues(docs, count);
+      hits.prefetchValues(docs, count, queue);
     }
     // A sorted segment is newest first and a memory tail oldest first. In the wrong direction,
     // every document would enter the queue.

@@ -22,10 +22,19 @@ public final class BlockArray implements LongArray {
   /** Each element is stored as its distance from the previous one, modulo a limit. */
   static final int GAPS = 2;
 
+  /** From this many elements of one block on, decoding all of them is faster. */
+  private static final int MIN_BULK_COUNT = BLOCK_SIZE / 4;
+
+  private static final ThreadLocal<long[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new long[BLOCK_SIZE]);
+
+  private final int length;
+
   /** Null for {@link #IDENTITY}. */
   private final @Nullable CachedBlocks<IntegerColumn> blocks;
 
-  private BlockArray(@Nullable CachedBlocks<IntegerColumn> blocks) {
+  private BlockArray(int length, @Nullable CachedBlocks<IntegerColumn> blocks) {
+    this.length = length;
     this.blocks = blocks;
   }
 
@@ -34,11 +43,12 @@ public final class BlockArray implements LongArray {
     int count = header.readVarInt();
     int encoding = Objects.checkIndex(header.readByte(), GAPS + 1);
     if (encoding == IDENTITY) {
-      return new BlockArray(null);
+      return new BlockArray(count, null);
     }
     int modulus = encoding == GAPS ? header.readVarInt() : 0;
     BlockList list = BlockList.read(file, header);
     return new BlockArray(
+        count,
         new CachedBlocks<>(
             list,
             0,
@@ -65,10 +75,12 @@ public final class BlockArray implements LongArray {
   @Override
   public void copyTo(long[] target, int offset, int count) {
     for (int from = 0; from < count; from += BLOCK_SIZE) {
-      IntegerColumn block = getBlock(from >>> BLOCK_SHIFT);
-      for (int index = 0; index < Math.min(BLOCK_SIZE, count - from); index++) {
-        target[offset + from + index] = block.getValue(index);
-      }
+      System.arraycopy(
+          decodeBlock(from >>> BLOCK_SHIFT),
+          0,
+          target,
+          offset + from,
+          Math.min(BLOCK_SIZE, count - from));
     }
   }
 
@@ -87,11 +99,30 @@ public final class BlockArray implements LongArray {
   public void gather(int[] indexes, int count, long[] target) {
     for (int index = 0; index < count; ) {
       int blockIndex = indexes[index] >>> BLOCK_SHIFT;
-      IntegerColumn block = getBlock(blockIndex);
-      for (; index < count && indexes[index] >>> BLOCK_SHIFT == blockIndex; index++) {
-        target[index] = block.getValue(indexes[index] & (BLOCK_SIZE - 1));
+      int end = index + 1;
+      while (end < count && indexes[end] >>> BLOCK_SHIFT == blockIndex) {
+        end++;
+      }
+      if (end - index >= MIN_BULK_COUNT) {
+        long[] values = decodeBlock(blockIndex);
+        for (; index < end; index++) {
+          target[index] = values[indexes[index] & (BLOCK_SIZE - 1)];
+        }
+      } else {
+        IntegerColumn block = getBlock(blockIndex);
+        for (; index < end; index++) {
+          target[index] = block.getValue(indexes[index] & (BLOCK_SIZE - 1));
+        }
       }
     }
+  }
+
+  /** The result is valid until this thread's next call on any array. */
+  private long[] decodeBlock(int blockIndex) {
+    IntegerColumn block = getBlock(blockIndex);
+    long[] values = SCRATCH.get();
+    block.copyTo(values, Math.min(BLOCK_SIZE, length - (blockIndex << BLOCK_SHIFT)));
+    return values;
   }
 
   private IntegerColumn getBlock(int blockIndex) {
@@ -102,12 +133,13 @@ public final class BlockArray implements LongArray {
 
   private static Decoded<IntegerColumn> decodeGaps(ByteReader block, int length, int modulus) {
     int[] values = new int[length];
+    long[] gaps = SCRATCH.get();
     long value = block.readVarInt();
     for (int from = 0; from < length; from += GAP_GROUP_SIZE) {
       int groupLength = Math.min(GAP_GROUP_SIZE, length - from);
-      IntegerColumn gaps = IntegerLists.readList(block, groupLength);
+      IntegerLists.readList(block, groupLength).copyTo(gaps, groupLength);
       for (int index = 0; index < groupLength; index++) {
-        value += gaps.getValue(index);
+        value += gaps[index];
         value -= value >= modulus ? modulus : 0;
         values[from + index] = (int) value;
       }

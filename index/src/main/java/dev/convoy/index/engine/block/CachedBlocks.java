@@ -1,6 +1,11 @@
 package dev.convoy.index.engine.block;
 
+import dev.convoy.model.CorruptDataException;
 import java.lang.ref.WeakReference;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +13,22 @@ import org.jspecify.annotations.Nullable;
 public final class CachedBlocks<T> {
   private static final WeakReference<BlockCache.@Nullable Entry> NO_ENTRY =
       new WeakReference<BlockCache.@Nullable Entry>(null);
+
+  /** A read from the page cache is faster than this, and than a hand-off to another thread. */
+  private static final long MIN_DISK_READ_NANOS = 80_000;
+
+  private static final int MAX_PREFETCH_THREADS = 64;
+
+  /** Has no queue: when all threads are busy, the caller reads the block once it needs it. */
+  private static final Executor PREFETCHER =
+      new ThreadPoolExecutor(
+          0,
+          MAX_PREFETCH_THREADS,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("block-prefetch-", 0).daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   private final BlockList blocks;
   private final int decoderId;
@@ -37,6 +58,20 @@ public final class CachedBlocks<T> {
     return (T) entry.value();
   }
 
+  /** Loads blocks in order until one comes from the disk, then starts the others in parallel. */
+  public void prefetchBlocks(int[] indexes) {
+    boolean isCold = false;
+    for (int index : indexes) {
+      if (isCold) {
+        PREFETCHER.execute(() -> prefetchBlock(index));
+      } else {
+        long startNanos = System.nanoTime();
+        prefetchBlock(index);
+        isCold = System.nanoTime() - startNanos >= MIN_DISK_READ_NANOS;
+      }
+    }
+  }
+
   /** Returns whether the last requested block is {@code index} or adjacent to it. */
   public boolean isNearLastBlock(int index) {
     BlockCache.Entry entry = lastEntry.get();
@@ -45,6 +80,14 @@ public final class CachedBlocks<T> {
 
   public boolean isCached(int index) {
     return BlockCache.findEntry(createKey(index)) != null;
+  }
+
+  private void prefetchBlock(int index) {
+    try {
+      var _ = BlockCache.loadEntry(blocks.file(), createKey(index), index, decoder);
+    } catch (CorruptDataException | IllegalStateException _) {
+      // getBlock reports the damage to a caller that needs the block. A closed file has no caller.
+    }
   }
 
   private BlockCache.Key createKey(int index) {

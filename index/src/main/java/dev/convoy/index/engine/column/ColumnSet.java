@@ -38,6 +38,19 @@ public interface ColumnSet {
     return null;
   }
 
+  /**
+   * Loads the timestamps and sequence numbers of the first {@code count} of {@code documents}
+   * together, so that their cache misses or disk reads overlap. Requires {@link
+   * #isSortedByTimestamp}.
+   */
+  default void prefetchHits(int[] documents, int count) {
+    long[] discarded = new long[count];
+    getSeqNos().gather(documents, count, discarded);
+    Objects.requireNonNull(findColumn(TIMESTAMP_FIELD))
+        .values()
+        .gather(documents, count, discarded);
+  }
+
   /** Returns each document's sequence number. Requires at least one document. */
   default LongArray getSeqNos() {
     return Objects.requireNonNull(findColumn(ShardSnapshot.SEQ_NO_FIELD)).values();

@@ -18,6 +18,7 @@ import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.index.rows.RowDictionary;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -66,6 +67,11 @@ final class SealedRows {
     synchronized (block) {
       return block.readRow(document - getFirstRow(blockIndex));
     }
+  }
+
+  void prefetchRows(int[] documents, int count) {
+    cachedBlocks.prefetchBlocks(
+        Arrays.stream(documents, 0, count).map(this::findBlock).distinct().toArray());
   }
 
   long readSeqNo(int document) {

@@ -30,6 +30,9 @@ public final class SealedSegment implements ColumnSet {
   /** This object, its channel, and the two columns that a searched shard keeps open. */
   private static final int BASE_HEAP_BYTES = 4096;
 
+  /** A deep page would read rows that it does not return. */
+  private static final int MAX_PREFETCHED_HITS = 64;
+
   private final SegmentName name;
   private final BlockFile file;
   private final SealedSummary summary;
@@ -189,6 +192,11 @@ public final class SealedSegment implements ColumnSet {
         SealedSections.FIELD,
         field,
         header -> new SealedColumnReader(file, rows, hints, field, header).readColumn());
+  }
+
+  @Override
+  public void prefetchHits(int[] documents, int count) {
+    rows.prefetchRows(documents, Math.min(count, MAX_PREFETCHED_HITS));
   }
 
   private SeqNoIndex getSeqNoIndex() {

@@ -18,7 +18,6 @@ import dev.convoy.model.ConvoyException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
@@ -191,12 +190,8 @@ public final class HitPlan {
     }
 
     /** Loads the likely hits' timestamps and sequence numbers together, so their misses overlap. */
-    public void prefetchValues(int[] docs, int count) {
-      long[] discarded = new long[Math.min(count, request.getWindowSize() + 1)];
-      columns.getSeqNos().gather(docs, discarded.length, discarded);
-      Objects.requireNonNull(columns.findColumn(Mapping.TIMESTAMP_FIELD))
-          .values()
-          .gather(docs, discarded.length, discarded);
+    public void prefetchValues(int[] docs, int count, HitQueue queue) {
+      columns.prefetchHits(docs, Math.min(count, queue.getFreeCount() + 1));
     }
 
     /** Returns false if the first sort key alone keeps {@code doc} out of {@code queue}. */

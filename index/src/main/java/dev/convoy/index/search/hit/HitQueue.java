@@ -40,6 +40,11 @@ public final class HitQueue {
     return threshold;
   }
 
+  /** Returns how many more hits the queue takes before it is full. */
+  int getFreeCount() {
+    return Math.max(0, request.getWindowSize() - hits.size());
+  }
+
   /** Returns how many hits have entered the queue, including those that have left it. */
   public long getAddedCount() {
     return addedCount;
