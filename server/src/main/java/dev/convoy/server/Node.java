@@ -1,5 +1,6 @@
 package dev.convoy.server;
 
+import dev.convoy.index.engine.block.BlockCache;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.FeatureLevel;
@@ -76,6 +77,8 @@ public final class Node implements Closeable {
     monitor = new MonitorRegistry(config.clusterName(), config.nodeName());
     budgets.registerMetrics(monitor);
     executors = addComponent(new NodeExecutors(monitor));
+    BlockCache.configureCache(
+        budgets.blockCacheBytes, executors.createCachedPool("block-prefetch"));
   }
 
   /** Returns once the node listens for HTTP. It answers 503 until it has joined its cluster. */

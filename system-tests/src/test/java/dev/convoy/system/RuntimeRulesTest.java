@@ -48,7 +48,12 @@ class RuntimeRulesTest {
         .callConstructorWhere(
             describe(
                 "creates a pool",
-                call -> call.getTargetOwner().isAssignableTo(ExecutorService.class)))
+                call ->
+                    call.getTargetOwner().isAssignableTo(ExecutorService.class)
+                        // This one starts no thread.
+                        && !call.getTargetOwner()
+                            .getSimpleName()
+                            .equals("SameThreadExecutorService")))
         .check(CLASSES);
   }
 

@@ -50,6 +50,9 @@ public final class HeapBudgets {
 
   public final long searchCacheBytes;
 
+  /** The decoded blocks of sealed segments. */
+  public final long blockCacheBytes;
+
   /** The chunks in transfer to or from the object store. */
   public final long storeTransferBytes;
 
@@ -137,6 +140,9 @@ public final class HeapBudgets {
     searchContexts = reads.createChild("search_contexts", Math.min(256 << 20, 6 * percent));
     searches = reads.createChild("searches", requestBytes * 11 / 14);
     responses = reads.createChild("responses", 12 * percent);
+    // The other shares peak at 86.4% of a heap of about 3 GiB.
+    blockCacheBytes =
+        Math.clamp(MAX_TOTAL_PERCENT * percent - sumFixedShares(), percent / 2, 2 * percent);
     if (getTotalBytes() > MAX_TOTAL_PERCENT * percent) {
       throw new IllegalStateException(
           "the budgets take %d of %d heap bytes".formatted(getTotalBytes(), heapBytes));
@@ -153,6 +159,10 @@ public final class HeapBudgets {
   }
 
   public long getTotalBytes() {
+    return sumFixedShares() + blockCacheBytes;
+  }
+
+  private long sumFixedShares() {
     return tailLimitBytes
         + stateHistoryBytes
         + recordQueueBytes

@@ -2,23 +2,33 @@ package dev.convoy.index.engine.block;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The decoded blocks of all open files. It admits by frequency, so a scan does not flush it. */
-final class BlockCache {
-  private static final long MAX_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 8L << 20, 512L << 20);
+/**
+ * The decoded blocks of all open files of the process. It admits by frequency, so a scan does not
+ * flush it.
+ */
+public final class BlockCache {
+  private static final long DEFAULT_MAX_BYTES = 16 << 20;
+  private static final int MAX_PREFETCH_COUNT = 64;
   private static final int ENTRY_OVERHEAD_BYTES = 192;
 
   private static final Cache<Key, Entry> ENTRIES =
       Caffeine.newBuilder()
           .executor(Runnable::run)
-          .maximumWeight(MAX_BYTES)
+          .maximumWeight(DEFAULT_MAX_BYTES)
           .<Key, Entry>weigher((_, entry) -> entry.heapBytes)
           .build();
 
+  private static volatile @Nullable Prefetcher prefetcher;
+
   private BlockCache() {}
+
+  private record Prefetcher(Executor executor, Semaphore permits) {}
 
   /**
    * {@code decoderId} distinguishes the decodings of one block, and determines the value's type.
@@ -26,6 +36,34 @@ final class BlockCache {
   record Key(long fileId, long offset, int decoderId) {}
 
   record Entry(int blockIndex, Object value, int heapBytes) {}
+
+  /**
+   * Sets the heap limit, and enables prefetching. {@code prefetchExecutor} must not queue tasks.
+   */
+  public static void configureCache(long maxBytes, Executor prefetchExecutor) {
+    ENTRIES.policy().eviction().orElseThrow().setMaximum(maxBytes);
+    prefetcher = new Prefetcher(prefetchExecutor, new Semaphore(MAX_PREFETCH_COUNT));
+  }
+
+  /** Drops {@code read} if no thread is available. The caller then reads the block on demand. */
+  static void startPrefetch(Runnable read) {
+    Prefetcher current = prefetcher;
+    if (current == null || !current.permits.tryAcquire()) {
+      return;
+    }
+    try {
+      current.executor.execute(
+          () -> {
+            try {
+              read.run();
+            } finally {
+              current.permits.release();
+            }
+          });
+    } catch (RejectedExecutionException _) {
+      current.permits.release();
+    }
+  }
 
   static @Nullable Entry findEntry(Key key) {
     return ENTRIES.getIfPresent(key);

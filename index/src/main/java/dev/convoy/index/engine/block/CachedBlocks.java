@@ -2,10 +2,6 @@ package dev.convoy.index.engine.block;
 
 import dev.convoy.model.CorruptDataException;
 import java.lang.ref.WeakReference;
-import java.util.concurrent.Executor;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -16,19 +12,6 @@ public final class CachedBlocks<T> {
 
   /** A read from the page cache is faster than this, and than a hand-off to another thread. */
   private static final long MIN_DISK_READ_NANOS = 80_000;
-
-  private static final int MAX_PREFETCH_THREADS = 64;
-
-  /** Has no queue: when all threads are busy, the caller reads the block once it needs it. */
-  private static final Executor PREFETCHER =
-      new ThreadPoolExecutor(
-          0,
-          MAX_PREFETCH_THREADS,
-          1,
-          TimeUnit.MINUTES,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().name("block-prefetch-", 0).daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
 
   private final BlockList blocks;
   private final int decoderId;
@@ -63,7 +46,7 @@ public final class CachedBlocks<T> {
     boolean isCold = false;
     for (int index : indexes) {
       if (isCold) {
-        PREFETCHER.execute(() -> prefetchBlock(index));
+        BlockCache.startPrefetch(() -> prefetchBlock(index));
       } else {
         long startNanos = System.nanoTime();
         prefetchBlock(index);
