@@ -142,7 +142,7 @@ public final class HeapBudgets {
     responses = reads.createChild("responses", 12 * percent);
     // The other shares peak at 86.4% of a heap of about 3 GiB.
     blockCacheBytes =
-        Math.clamp(MAX_TOTAL_PERCENT * percent - sumFixedShares(), percent / 2, 2 * percent);
+        Math.clamp((MAX_TOTAL_PERCENT - 1) * percent - sumFixedShares(), percent / 2, 2 * percent);
     if (getTotalBytes() > MAX_TOTAL_PERCENT * percent) {
       throw new IllegalStateException(
           "the budgets take %d of %d heap bytes".formatted(getTotalBytes(), heapBytes));
