@@ -71,6 +71,7 @@ final class TestNetwork {
     long stagedEnd;
     long stagedEpoch;
     int appliedCount;
+    long flushedEnd;
 
     /** The status of the copy that was created last. */
     CopyStatus copyStatus = new CopyStatus();
@@ -169,7 +170,8 @@ final class TestNetwork {
     private Object handleCall(Method method, Object[] arguments, CopyStatus status) {
       return switch (method.getName()) {
         case "getNanoTime" -> nowNanos;
-        case "getWallTimeMillis", "getCopyId", "getAppliedEnd", "getFlushedEnd" -> 0L;
+        case "getWallTimeMillis", "getCopyId", "getAppliedEnd" -> 0L;
+        case "getFlushedEnd" -> flushedEnd;
         case "hasWriteLease" -> true;
         case "isCongested", "isIdle" -> false;
         case "isDiskFull" -> isDiskFull;
