@@ -78,7 +78,7 @@ A page was verified once per mapping, and every test damaged stopped nodes. With
 | Reader | Rule | Reason |
 |---|---|---|
 | Merge | Verifies its sources before it starts, and again before its file gets a name | The first check keeps garbage from the writer, and the second closes the interval |
-| History for other copies, updates, joins | Verifies the records' pages in every read | What they read is logged |
+| History for other copies, updates, joins | Verifies the records' pages in every read; lookups by id once per second | What they read is logged. A check in every lookup took 2 of 12 stack samples of overwrites |
 | Search | Verifies once; a scrubber repeats that at a bounded rate | A checksum of 64 KiB for each hit would cost more than the hit, and an expiry would make a search verify whole columns |
 
 ## Not built

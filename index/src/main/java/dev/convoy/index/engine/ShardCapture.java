@@ -38,7 +38,7 @@ record ShardCapture(
     for (Segment segment : segments) {
       // Updates and joins log what they look up.
       History history =
-          scope == TailIndexer.Scope.IDS ? segment.getHistory() : segment.getSearchHistory();
+          scope == TailIndexer.Scope.IDS ? segment.getLookupHistory() : segment.getSearchHistory();
       leaves.add(new ShardView.Leaf(history, segment, segment.getPurgedCount()));
     }
     for (TailView view : tails) {

@@ -18,9 +18,15 @@ final class HistoryFormat {
    * The indexes of both histories lie in a range of the file that the caller must verify.
    *
    * @param history verifies the records in every read
+   * @param lookupHistory verifies each page once per second
    * @param searchHistory verifies each page once
    */
-  record Unverified(History history, History searchHistory, int indexStart, int indexEnd) {}
+  record Unverified(
+      History history,
+      History lookupHistory,
+      History searchHistory,
+      int indexStart,
+      int indexEnd) {}
 
   static Unverified read(SegmentInput input, ByteReader metadata) {
     long firstSeqNo = metadata.readVarLong();
@@ -54,7 +60,8 @@ final class HistoryFormat {
                 seekPoints,
                 List.of(origins));
     return new Unverified(
-        createHistory.apply(input::copyReverifiedRange),
+        createHistory.apply((from, to) -> input.copyReverifiedRange(from, to, false)),
+        createHistory.apply((from, to) -> input.copyReverifiedRange(from, to, true)),
         createHistory.apply(input::copyRange),
         end,
         indexEnd);

@@ -166,6 +166,12 @@ public final class Segment implements ColumnSet {
     return storedHistory.searchHistory();
   }
 
+  /** For the lookups of writes. It assumes that a page which was just verified is still cached. */
+  public History getLookupHistory() {
+    getHistory();
+    return storedHistory.lookupHistory();
+  }
+
   /**
    * Checks that no page has changed since its first use, as one can that the kernel reads again
    * from a faulty disk. After a failure every page counts as unused. {@code pageListener} gets each

@@ -14,6 +14,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
@@ -38,6 +39,8 @@ final class SegmentInput implements Closeable {
   /** A race only verifies a page twice. */
   private final boolean[] verifiedPages;
 
+  private final int[] verifiedAtSeconds;
+
   SegmentInput(Path path) throws IOException {
     this.path = path;
     try (FileChannel channel = FileChannel.open(path)) {
@@ -59,6 +62,7 @@ final class SegmentInput implements Closeable {
           "checksum mismatch in the trailer");
       SegmentOutput.READABLE_VERSIONS.checkVersion(version);
       verifiedPages = new boolean[Math.ceilDiv(bodyLength, PAGE_BYTES)];
+      verifiedAtSeconds = new int[verifiedPages.length];
       checksumsOffset = footerOffset - verifiedPages.length * Integer.BYTES;
     } catch (IOException | RuntimeException failure) {
       arena.close();
@@ -83,13 +87,23 @@ final class SegmentInput implements Closeable {
     return copyUnverified(from, to);
   }
 
-  /** Like {@link #copyRange}, but also notices damage since a page's first use. */
-  byte[] copyReverifiedRange(int from, int to) {
+  /**
+   * Like {@link #copyRange}, but also notices damage since a page's first use. With {@code
+   * trustsRecentCheck} it verifies a page at most about once per second.
+   */
+  byte[] copyReverifiedRange(int from, int to, boolean trustsRecentCheck) {
     byte[] bytes = copyUnverified(from, to);
+    int nowSeconds = getNowSeconds();
     for (int page = from / PAGE_BYTES; from < to && page < Math.ceilDiv(to, PAGE_BYTES); page++) {
-      verifyPage(page);
+      if (!trustsRecentCheck || !verifiedPages[page] || verifiedAtSeconds[page] != nowSeconds) {
+        verifyPage(page);
+      }
     }
     return bytes;
+  }
+
+  private static int getNowSeconds() {
+    return (int) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
   }
 
   /**
@@ -133,6 +147,7 @@ final class SegmentInput implements Closeable {
         actual == buffer.getInt(checksumsOffset + page * Integer.BYTES),
         "checksum mismatch in page " + page);
     verifiedPages[page] = true;
+    verifiedAtSeconds[page] = getNowSeconds();
   }
 
   private int computeChecksum(int from, int to) {
