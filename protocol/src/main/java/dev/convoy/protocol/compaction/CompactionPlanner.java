@@ -117,7 +117,13 @@ public final class CompactionPlanner {
       return selectCompaction(placement, copy);
     }
     long dueMillis =
-        mayReset ? computeDueMillis(index, placement, copy, canPurge) : DeadlineQueue.NEVER;
+        mayReset
+            ? computeDueMillis(
+                state.indices().getOrDefault(index.getMergedInto(), index),
+                placement,
+                copy,
+                canPurge)
+            : DeadlineQueue.NEVER;
     return dueMillis <= RunningTime.getMillis(state.cluster())
         ? reset
         : new CompactionStep.Sleep(dueMillis);

@@ -21,8 +21,11 @@ public final class HiddenIndexErasure {
   private final ShardId shardId;
   private final long term;
 
-  /** The target's compaction point at the last scan. Only a compaction erases there, too. */
-  private long checkedStart;
+  /**
+   * The target's erasure state at the last scan. It changes at a first delete, and with a
+   * compaction.
+   */
+  private List<Long> checkedState = List.of(0L, 0L);
 
   public HiddenIndexErasure(MergeHost host, ShardId shardId, long term) {
     this.host = host;
@@ -37,20 +40,20 @@ public final class HiddenIndexErasure {
             .indices()
             .getOrDefault(shardId.indexUuid(), IndexInfo.getDefaultInstance())
             .getMergedInto();
-    long targetStart =
+    ShardPlacement target =
         state
             .shards()
             .getOrDefault(
-                new ShardId(targetUuid, shardId.shard()), ShardPlacement.getDefaultInstance())
-            .getCollectedStart();
-    if (targetStart == checkedStart) {
+                new ShardId(targetUuid, shardId.shard()), ShardPlacement.getDefaultInstance());
+    List<Long> targetState = List.of(target.getGarbageSinceMillis(), target.getCollectedStart());
+    if (targetState.equals(checkedState)) {
       next.run();
       return;
     }
     erasePages(
         0,
         () -> {
-          checkedStart = targetStart;
+          checkedState = targetState;
           next.run();
         });
   }

@@ -1,10 +1,13 @@
 package dev.convoy.server.admin;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CopyRequest.Operation;
 import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestErrors;
@@ -14,13 +17,17 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that read or maintain every copy of a target. */
@@ -59,13 +66,14 @@ final class CopyEndpoints {
         "/_flush|/{target}/_flush",
         Privilege.ADMIN,
         Route.addParameters(parameters, "force", "wait_if_ongoing"),
-        request -> runAfterRefresh(request, Operation.FLUSH, 0));
+        this::flushCopies);
     router.add(
         "POST",
         "/_forcemerge|/{target}/_forcemerge",
         Privilege.ADMIN,
         Route.addParameters(parameters, "max_num_segments", "flush"),
         this::mergeSegments);
+    router.add("GET", "/_erasure|/{target}/_erasure", Privilege.READ, parameters, this::getErasure);
     router.add(
         "GET",
         "/_checkpoints|/{target}/_checkpoints",
@@ -101,15 +109,9 @@ final class CopyEndpoints {
             });
   }
 
-  private CompletableFuture<RestResponse> runAfterRefresh(
-      RestRequest request, Operation operation, long argument) {
+  private CompletableFuture<RestResponse> flushCopies(RestRequest request) {
     return waitUntilCommittedIsApplied(request)
-        .thenCompose(
-            _ ->
-                copies.run(
-                    operation,
-                    TargetResolver.resolveIndices(metadata.getState(), request),
-                    argument))
+        .thenCompose(_ -> copies.run(Operation.FLUSH, request))
         .thenApply(reports -> RestResponse.ofJson(summarizeShards(reports)));
   }
 
@@ -119,8 +121,57 @@ final class CopyEndpoints {
       throw ConvoyException.illegalArgument(
           "[max_num_segments] must be at least 1 but was [" + segmentCount + "]");
     }
-    return runAfterRefresh(
-        request, Operation.FORCE_MERGE, segmentCount == -1 ? Integer.MAX_VALUE : segmentCount);
+    int maxCount = segmentCount == -1 ? Integer.MAX_VALUE : segmentCount;
+    List<IndexInfo> indices = resolveWithHiddenIndices(request);
+    List<Operation> operations =
+        FeatureLevel.BRANCHES.isActive(metadata.getState().cluster())
+            ? List.of(
+                Operation.FORCE_COMPACTION, Operation.FINISH_COMPACTION, Operation.FORCE_MERGE)
+            : List.of(Operation.FORCE_MERGE);
+    // Each copy's first failure, or else its last report.
+    Map<List<Object>, CopyReport> results = new LinkedHashMap<>();
+    Consumer<CopyReport> addResult =
+        copy ->
+            results.merge(
+                List.of(copy.shardId(), copy.node()),
+                copy,
+                (earlier, later) -> earlier.hasFailed() ? earlier : later);
+    CompletableFuture<?> completion = waitUntilCommittedIsApplied(request);
+    for (Operation operation : operations) {
+      completion =
+          completion
+              .thenCompose(_ -> copies.run(operation, indices, maxCount))
+              .thenAccept(reports -> reports.forEach(addResult));
+    }
+    return completion.thenApply(
+        _ -> RestResponse.ofJson(summarizeShards(List.copyOf(results.values()))));
+  }
+
+  private CompletableFuture<RestResponse> getErasure(RestRequest request) {
+    ClusterState state = metadata.getState();
+    if (!FeatureLevel.BRANCHES.isActive(state.cluster())) {
+      throw ConvoyException.shardUnavailable("erasure starts once every node is upgraded");
+    }
+    return copies
+        .run(Operation.READ_ERASURE, resolveWithHiddenIndices(request), 0)
+        .thenApply(
+            reports ->
+                RestResponse.ofJson(
+                    summarizeShards(reports)
+                        .setAll(ErasureReport.formatReport(metadata.getState(), reports))));
+  }
+
+  private List<IndexInfo> resolveWithHiddenIndices(RestRequest request) {
+    ClusterState state = metadata.getState();
+    List<IndexInfo> indices = new ArrayList<>();
+    for (IndexInfo index : TargetResolver.resolveIndices(state, request)) {
+      indices.add(index);
+      index.getMergedUuidsList().stream()
+          .map(state.indices()::get)
+          .filter(Objects::nonNull)
+          .forEach(indices::add);
+    }
+    return indices;
   }
 
   private CompletableFuture<RestResponse> getStatistics(RestRequest request) {

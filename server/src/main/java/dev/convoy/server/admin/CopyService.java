@@ -5,9 +5,11 @@ import dev.convoy.index.ShardStatistics;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CopyRequest;
 import dev.convoy.model.proto.CopyResponse;
 import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.ShardReports;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.http.RestErrors;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Answers {@link CopyClient} for the copies on this node. */
 final class CopyService implements Transport.RequestHandler {
@@ -42,6 +45,7 @@ final class CopyService implements Transport.RequestHandler {
   public CompletableFuture<byte[]> handle(Peer sender, byte[] payload) {
     return CompletableFuture.completedFuture(NodeClient.parse(CopyRequest.parser(), payload))
         .thenCompose(this::waitForNewCopies)
+        .thenCompose(this::waitForStoredCommits)
         .thenComposeAsync(this::runOnCopies, blockingExecutor)
         .thenApply(copies -> CopyResponse.newBuilder().addAllCopies(copies).build().toByteArray());
   }
@@ -60,6 +64,15 @@ final class CopyService implements Transport.RequestHandler {
     return CatalogBarrier.waitUntilCurrent(metadata, blockingExecutor)
         .thenCompose(_ -> shards.waitUntilStateIsProcessed())
         .handle((_, _) -> request);
+  }
+
+  /** A copy takes sealed files only once its node knows the commit that the primary has stored. */
+  private CompletableFuture<CopyRequest> waitForStoredCommits(CopyRequest request) {
+    Command readBarrier =
+        Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()).build();
+    return request.getOperation() == CopyRequest.Operation.FINISH_COMPACTION
+        ? metadata.submit(readBarrier).thenApply(_ -> request)
+        : CompletableFuture.completedFuture(request);
   }
 
   private CompletableFuture<List<CopyStatus>> runOnCopies(CopyRequest request) {
@@ -85,17 +98,19 @@ final class CopyService implements Transport.RequestHandler {
     }
     CompletableFuture<?> completion =
         switch (operation) {
-          case READ_STATE, READ_CHECKPOINT, READ_STATISTICS ->
+          case READ_STATE, READ_CHECKPOINT, READ_STATISTICS, READ_ERASURE ->
               CompletableFuture.completedFuture(copy);
           case WAIT_UNTIL_APPLIED -> copy.refresh(target.getArgument(), APPLY_TIMEOUT);
           case FLUSH -> copy.flush();
           case FORCE_MERGE -> copy.forceMerge(Math.toIntExact(target.getArgument()));
+          case FORCE_COMPACTION -> shards.compactCopy(copy.getShardId(), /* isForced= */ true);
+          case FINISH_COMPACTION -> shards.compactCopy(copy.getShardId(), /* isForced= */ false);
           case UNRECOGNIZED -> throw ConvoyException.illegalArgument("unknown copy operation");
         };
     return completion.thenApply(_ -> describeCopy(operation, copy));
   }
 
-  private static CopyStatus describeCopy(CopyRequest.Operation operation, LocalCopy copy) {
+  private CopyStatus describeCopy(CopyRequest.Operation operation, LocalCopy copy) {
     long stalenessNanos = copy.getStalenessNanos();
     CopyStatus.Builder status =
         CopyStatus.newBuilder()
@@ -109,6 +124,8 @@ final class CopyService implements Transport.RequestHandler {
     try {
       if (operation == CopyRequest.Operation.READ_CHECKPOINT) {
         addCheckpoint(copy.getIndex(), status);
+      } else if (operation == CopyRequest.Operation.READ_ERASURE) {
+        addErasure(shards.readErasureStatus(copy.getShardId()), status);
       } else if (operation == CopyRequest.Operation.READ_STATISTICS) {
         ShardStatistics statistics = copy.getIndex().getStatistics();
         status
@@ -121,6 +138,17 @@ final class CopyService implements Transport.RequestHandler {
       throw new UncheckedIOException(failure);
     }
     return status.build();
+  }
+
+  private static void addErasure(
+      ShardService.@Nullable ErasureStatus erasure, CopyStatus.Builder status) {
+    if (erasure != null) {
+      status
+          .setIsErasurePending(erasure.isPending())
+          .setGarbageCount(erasure.compaction().garbageCount())
+          .setLastGarbageEnd(erasure.compaction().lastGarbageEnd())
+          .setCompactionObstacle(erasure.obstacle());
+    }
   }
 
   private static void addCheckpoint(ShardIndex index, CopyStatus.Builder status)

@@ -2,11 +2,13 @@ package dev.convoy.server.copy;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.directory.TermDirectory;
+import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.read.IdleWatch;
 import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -32,6 +34,28 @@ public interface ShardService {
   default @Nullable TermDirectory getTermDirectory() {
     return null;
   }
+
+  /**
+   * Completes once this node's copy has done its part of the compactions that are due, or is
+   * blocked.
+   *
+   * @param isForced whether a leader's primary first makes all that it has applied due
+   */
+  CompletableFuture<?> compactCopy(ShardId shardId, boolean isForced);
+
+  /**
+   * Returns null if this node has no copy of the shard. Unlike the other methods, it reads the
+   * disk.
+   */
+  @Nullable ErasureStatus readErasureStatus(ShardId shardId) throws IOException;
+
+  /**
+   * How far one copy has erased its deleted and replaced documents.
+   *
+   * @param isPending whether a file of this node may still hold one
+   * @param obstacle why the copy's compaction does not proceed, or empty
+   */
+  record ErasureStatus(CompactionStatus compaction, boolean isPending, String obstacle) {}
 
   /** One copy on this node. */
   interface LocalCopy extends IdleWatch.Member {

@@ -1,5 +1,6 @@
 package dev.convoy.server.shard;
 
+import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.search.common.ShardReadException;
@@ -9,8 +10,11 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.server.copy.Corruption;
 import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.store.CommitStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -164,6 +168,34 @@ final class CopyMaintenance {
     }
     return runAsync(() -> copy.getIndex().forceMerge(maxSegmentCount), context.mergers)
         .thenCompose(_ -> uploadOnRequest());
+  }
+
+  CompletableFuture<?> compact(CompactionSpec spec) {
+    return hasSpaceForMerge()
+        ? runAsync(() -> copy.getIndex().compact(spec), context.mergers)
+        : refuseOnFullDisk();
+  }
+
+  CompletableFuture<?> installCompacted(List<Path> files) {
+    return runAsync(() -> copy.getIndex().installCompacted(files), context.mergers);
+  }
+
+  /**
+   * Unlike {@link #flushAndUpload}, it fails with the upload, and serves a primary that is not
+   * active yet.
+   */
+  CompletableFuture<?> flushAndStore(CommitStore store, long term) {
+    if (context.diskSpace.isExhausted()) {
+      return refuseOnFullDisk();
+    }
+    return flush()
+        .thenCompose(_ -> store.upload(copy.getShardId(), term, copy.getIndex()))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                handleUploadFailure(failure);
+              }
+            });
   }
 
   private void openColumns() throws IOException {

@@ -55,6 +55,10 @@ public final class DataNode implements ShardService, Closeable {
   private final ScheduledExecutorService diskThread;
 
   private final SegmentScrubber scrubber;
+
+  /** Null without an object store, from which alone a new copy could get a compacted prefix. */
+  private final @Nullable CompactionScheduler compactions;
+
   private final TermIndexer termIndexer;
 
   /** Null once the boot is complete, because it holds the replayed log. */
@@ -99,6 +103,8 @@ public final class DataNode implements ShardService, Closeable {
                 ? "a write or fsync of the write-ahead log has waited for more than %d s"
                     .formatted(LOG_STALL_TIMEOUT.toSeconds())
                 : null);
+    this.compactions =
+        commitStore == null ? null : new CompactionScheduler(context, commitStore, executors);
     this.scrubber = new SegmentScrubber(context.copies, executors.createScheduler("segment-scrub"));
     this.termIndexer =
         new TermIndexer(context.terms, registry, executors.createScheduler("term-directory"));
@@ -202,6 +208,20 @@ public final class DataNode implements ShardService, Closeable {
         && !context.diskSpace.isWriteBlocked();
   }
 
+  @Override
+  public CompletableFuture<?> compactCopy(ShardId shardId, boolean isForced) {
+    HostedCopy copy = context.copies.find(shardId);
+    return copy == null || compactions == null
+        ? CompletableFuture.completedFuture(false)
+        : compactions.compactNow(copy, isForced ? copy.getAppliedEnd() : 0);
+  }
+
+  @Override
+  public @Nullable ErasureStatus readErasureStatus(ShardId shardId) throws IOException {
+    HostedCopy copy = context.copies.find(shardId);
+    return copy == null ? null : copy.compaction.advanceErasure();
+  }
+
   public DiskSpace getDiskSpace() {
     return context.diskSpace;
   }
@@ -223,6 +243,9 @@ public final class DataNode implements ShardService, Closeable {
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted while stopping replication", interrupted);
+    }
+    if (compactions != null) {
+      compactions.close();
     }
     scrubber.close();
     termIndexer.close();
@@ -308,6 +331,9 @@ public final class DataNode implements ShardService, Closeable {
                     FeatureLevel.getActiveNumber(state.cluster()));
             disk.restoreCopies(validator);
             driver.onCopiesRestored();
+            if (compactions != null) {
+              compactions.start();
+            }
             recovery = null;
             diskThread.execute(disk::close);
           });

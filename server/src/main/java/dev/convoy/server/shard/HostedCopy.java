@@ -41,6 +41,7 @@ final class HostedCopy implements ShardService.LocalCopy {
   final CopyStatus status = new CopyStatus();
   final CopyFailureReporter failures;
   final RecordApplier applier;
+  final CopyCompaction compaction;
   final CopyCoverage.Copy termCoverage;
   final CopyMaintenance maintenance;
   final CopyErasure erasure;
@@ -73,6 +74,7 @@ final class HostedCopy implements ShardService.LocalCopy {
     this.erasure = new CopyErasure(context, shardId, index);
     this.maintenance = new CopyMaintenance(context, this);
     this.termCoverage = context.terms.getCoverage().createCopy(shardId, copyId, index);
+    this.compaction = new CopyCompaction(context, this);
     this.applier =
         new RecordApplier(context, index, termCoverage, this::shouldIndexOnApply, failures);
   }

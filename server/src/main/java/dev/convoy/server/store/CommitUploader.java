@@ -1,5 +1,6 @@
 package dev.convoy.server.store;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ShardId;
@@ -39,8 +40,18 @@ record CommitUploader(String nodeName, TransferPool pool) {
       manifest.addFiles(uploadedFiles.getOrDefault(file, file));
     }
     Map<Path, Path> verifiedPaths = new ConcurrentHashMap<>();
+    long historyStart =
+        manifest.getFilesList().stream()
+            .mapToLong(file -> SegmentFiles.getCompactionEnd(file.getName()))
+            .max()
+            .orElse(0);
     return writer.writeCommit(
-        StoredCommit.newBuilder().setEnd(commit.getEnd()).setDigest(commit.getDigest()).build(),
+        StoredCommit.newBuilder()
+            .setEnd(commit.getEnd())
+            .setDigest(commit.getDigest())
+            .setHistoryStart(historyStart)
+            .setMarks(ByteString.copyFrom(commit.getMarks().toBytes()))
+            .build(),
         manifest.build(),
         pool,
         chunk ->

@@ -3,6 +3,7 @@ package dev.convoy.server.reconcile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.Message;
+import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
@@ -26,8 +27,10 @@ import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
+import dev.convoy.protocol.compaction.CompactionStep;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.MergeHost;
+import dev.convoy.protocol.merge.Purges;
 import dev.convoy.protocol.merge.RecordLookup;
 import dev.convoy.protocol.merge.Rollback;
 import dev.convoy.protocol.merge.TailExport;
@@ -131,6 +134,14 @@ final class Region implements MergeHost, Closeable {
         .map(
             conflict -> conflict.documentId() + conflict.source().toStringUtf8().replace('"', '\''))
         .toList();
+  }
+
+  void purgeAndCompact() throws IOException {
+    var reset = new CompactionStep.LogReset(index.getAppliedEnd());
+    runTask((taskWriter, entry) -> taskWriter.prepareMerge(reset::planRecord, entry));
+    applyPrepared();
+    index.compact(
+        new CompactionSpec(index.getAppliedEnd(), null, Purges.findPurgeEnd(index.getLineage())));
   }
 
   long readDigest() throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.system.fixture.TestCluster;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,57 @@ class MergeByOriginTest {
     conflicts.waitUntilHits("*", hit -> hit.at("/_source/id").asString(), "replaced");
     east.delete("/orders/_doc/replaced");
     conflicts.waitUntilContains("*");
+  }
+
+  @Test
+  void tailMergesAfterBothLeadersCompactedBeyondTheFork() {
+    home.put("/orders", Map.of("settings", Map.of("index.retention_lease.period", "1s")));
+    new Documents(home, "orders")
+        .writeAll("index", "kept=kept", "deleted=deleted", "replaced=initial");
+    cluster.waitUntilConverged("orders");
+    cluster.getControl().kill("east");
+    new Documents(home, "orders").writeAll("index", "tail=tail", "replaced=by home");
+    home.delete("/orders/_doc/deleted");
+    waitUntilErased(home, "orders");
+    cluster.getControl().kill("home");
+    cluster.getControl().start("east");
+    waitUntilAsserted(() -> east.post("/_failover/promote", null));
+    waitUntilAsserted(() -> new Documents(east, "orders").writeAll("index", "replaced=by east"));
+    waitUntilErased(east, "orders");
+
+    cluster.getControl().start("home");
+
+    for (RestClient client : List.of(east, home)) {
+      new Documents(client, "orders").waitUntilContains("*", "kept", "tail", "by east");
+    }
+    cluster.waitUntilConverged("orders");
+  }
+
+  @Test
+  void deleteAlsoRemovesTheDocumentFromAHiddenIndex() {
+    home.put("/other", null);
+    cluster.waitUntilConverged("other");
+    cluster.getControl().partition("home", "east");
+    new Documents(home, "orders").writeAll("index", "deleted=deleted", "kept=kept");
+    east.post("/_failover/promote", null);
+    new Documents(east, "orders").writeAll("index", "own=own");
+    cluster.getControl().heal();
+    new Documents(home, "orders").waitUntilContains("*", "deleted", "kept", "own");
+
+    east.delete("/orders/_doc/deleted");
+
+    waitUntilAsserted(
+        () -> assertThat(east.get("/orders/_erasure").findValues("hidden")).isNotEmpty());
+    waitUntilErased(east, "orders");
+    new Documents(home, "orders").waitUntilContains("*", "kept", "own");
+  }
+
+  private static void waitUntilErased(RestClient leader, String index) {
+    waitUntilAsserted(
+        () -> {
+          leader.post("/" + index + "/_forcemerge", null);
+          assertThat(leader.get("/" + index + "/_erasure").required("shards")).isEmpty();
+        });
   }
 
   @Test

@@ -1,0 +1,47 @@
+# When and where history is compacted
+
+## Problem
+
+No history was ever dropped. Twelve million updates of 100,000 documents turned 13 MB into 653 MB, and deleted text stayed in every copy and bucket.
+Retention leases had protected nothing, and elections, rollbacks and merges all assumed that any position could be read again.
+
+## Who decides, and who works
+
+| Option | Verdict |
+|---|---|
+| Each copy compacts by itself | Three or more times the CPU in each region, and the copies' files differ, so a new primary uploads everything again |
+| The leader compacts, and followers import the files | Sends every event across regions a second time |
+| The controller orders each compaction | It would need the garbage counts of 70,000 shards, and followers would need the order mirrored |
+| The leader's reset record is the order, and each region's primary works | Chosen. The log already reaches everybody, and a restart finds the order in the copy's files |
+
+The controller keeps two numbers per shard: since when it has had garbage, so that restarts do not postpone an erasure, and up to where the store is
+collected. The second was needed because a failed collection used to wait for the next upload, which a sealed shard never makes.
+
+A primary compacts only below its stored commit. Otherwise a refused copy would download a commit from which it cannot continue. For the same reason a
+cluster without a store never compacts. Dead copies are not waited for, since a cluster of three nodes could never replace one.
+
+One wrong assumption was that only an active primary uploads. If the store loses a compacted commit while a voter is empty, the primary cannot become
+active without that voter, and has no history to send it. An elected primary therefore uploads.
+
+## Triggers
+
+A compaction rewrites the live documents. At a garbage count of half the live count, it rewrites two documents per update, and the shard holds about 1.5
+times its documents (calculated). The erasure delay of 12 hours makes a large shard with a trickle of deletes rewrite itself twice a day.
+A follower keeps the first reset that it has not reached as its target. With the newest one, a follower that is slower than its leader would never arrive.
+
+## Purges
+
+A purge is a high-water mark of a branch in epoch 0. A record type of its own would have needed a place in the lineage, in segments and in three messages,
+whereas marks are already logged, merged and kept by compaction. The rules come from the model in [merging by origin](merge-by-origin.md).
+The scan for ids that a holder lacks runs only if the holder has compacted beyond the fork, because its tombstones are otherwise still there.
+An index that was merged with another is never purged: the hidden one is merged again after each promotion, and would bring deleted documents back.
+
+## What the simulator found
+
+Half of the scenarios now compact within seconds. The first 2,000 seeds lost acknowledged writes twice, for one reason. A holder whose fork was compacted
+could not roll back, so it imported the leader's commit, which predated the merge of its tail. The holder refused to install it, but the commit
+was by then its own region's. A later rebuild inside the region took it without any check. A commit now carries its marks, and
+one that does not cover the primary's is not imported. The leader uploads as soon as such a holder asks for the fork.
+
+The document checker gained three exemptions, each within the documented limits. A write that a later purge had not seen may have no effect.
+A conflict entry may outlive a delete that was purged in a tail. A copy may lack the record of an id below its horizon, which the final comparison still checks.

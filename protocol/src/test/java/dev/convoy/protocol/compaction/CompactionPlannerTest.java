@@ -1,0 +1,110 @@
+package dev.convoy.protocol.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
+import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.CompactionStatus;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.LogLineage;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.compaction.CompactionStep.Blocker;
+import dev.convoy.protocol.replication.HistoryDemand;
+import dev.convoy.protocol.store.UploadPlan;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node {@code a} is the primary of a log that ends with a reset at {@link #END}. */
+class CompactionPlannerTest {
+  private static final ShardId SHARD_ID = new ShardId(1, 0);
+  private static final long END = 10;
+  private static final long NOBODY = Long.MAX_VALUE;
+
+  private final MetadataDelta.Builder snapshot = MetadataDelta.newBuilder().setVersion(1);
+  private final ShardPlacement.Builder placement =
+      snapshot.addShardsBuilder().setKey(SHARD_ID.toKey()).setPrimary("a");
+  private final CompactionPlanner planner = new CompactionPlanner();
+  private HistoryDemand demand = new HistoryDemand(true, NOBODY, NOBODY);
+  private long historyStart;
+  private long lastResetEnd = END;
+
+  @BeforeEach
+  void createIndex() {
+    snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.BRANCHES.getNumber());
+    snapshot.addIndicesBuilder().setUuid(1).setName("orders").setShardCount(1);
+  }
+
+  @Test
+  void compactionWaitsForTheStoreAndEveryReaderOfTheHistory() {
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Upload());
+    placement.getCommitBuilder().setEnd(END);
+
+    demand = new HistoryDemand(true, END - 1, NOBODY);
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Wait(Blocker.COPY));
+    demand = new HistoryDemand(true, END, END - 1);
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Wait(Blocker.RETENTION_LEASE));
+    demand = new HistoryDemand(true, END, END);
+    placement.addCommitPinsBuilder().getCommitBuilder().setEnd(END - 1);
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Wait(Blocker.PINNED_COMMIT));
+    placement.clearCommitPins();
+
+    lastResetEnd = 2 * END;
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Compact(END, 0));
+  }
+
+  @Test
+  void compactedPrimaryUploadsAndCollectsOnceNoOlderCommitIsPinned() {
+    historyStart = END;
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Upload());
+
+    placement.getCommitBuilder().setEnd(END).setHistoryStart(END).setManifestKey("key");
+    placement.addCommitPinsBuilder().getCommitBuilder().setEnd(END);
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Wait(Blocker.PINNED_COMMIT));
+    placement.clearCommitPins();
+    assertThat(selectStep("a")).isEqualTo(new CompactionStep.Collect("key"));
+    placement.setCollectedStart(END);
+    assertThat(selectStep("a")).isEqualTo(CompactionPlanner.IDLE);
+  }
+
+  @Test
+  void backupTakesTheStoredFilesAndNeverCompacts() {
+    placement.getCommitBuilder().setEnd(END);
+    assertThat(selectStep("b")).isEqualTo(CompactionPlanner.IDLE);
+
+    placement.getCommitBuilder().setHistoryStart(END);
+    assertThat(selectStep("b")).isEqualTo(new CompactionStep.Install());
+  }
+
+  @Test
+  void commitThatLacksATailIsNotImported() {
+    HighWaterMarks marks = HighWaterMarks.EMPTY.raise(new Branch(1, 0), END);
+    StoredCommit remote =
+        StoredCommit.newBuilder().setMarks(ByteString.copyFrom(marks.toBytes())).build();
+
+    UploadPlan.checkImport(remote, marks);
+    assertThatThrownBy(() -> UploadPlan.checkImport(remote, marks.raise(new Branch(1, 0), END + 1)))
+        .hasMessageContaining("lacks");
+  }
+
+  private CompactionStep selectStep(String node) {
+    RecordCursor record =
+        RecordBatch.ofRecord(0, (int) lastResetEnd, 1, 1, RequestId.INTERNAL, new ByteWriter(0))
+            .openCursor();
+    record.next();
+    var status = new CompactionStatus(historyStart, lastResetEnd, 0, 0, 0, 0);
+    var copy =
+        new CompactionPlanner.Copy(
+            SHARD_ID, status, LogLineage.EMPTY.addRecord(record), () -> demand);
+    return planner.selectStep(ClusterState.EMPTY.apply(snapshot.build()), node, copy, 0);
+  }
+}

@@ -1,0 +1,198 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.compaction.CompactionStep;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.DeadlineQueue;
+import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.server.store.CommitStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Runs the {@link CopyCompaction} of each copy that is active, has a changed placement or has
+ * reached a deadline. Any other copy costs nothing.
+ */
+final class CompactionScheduler implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompactionScheduler.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_RUNNING_COPIES = 16;
+  private static final int MAX_BACKOFF_DOUBLINGS = 6;
+
+  /** A forced compaction waits this long for the copies and followers to reach its reset. */
+  private static final Duration FORCED_WAIT_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration FORCED_POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final ShardContext context;
+  private final CommitStore store;
+  private final ScheduledExecutorService timer;
+  private final ExecutorService workers;
+  private final Semaphore copyPermits = new Semaphore(MAX_RUNNING_COPIES, true);
+
+  /** Leaves half of the merge threads to the merges of active shards. */
+  private final Semaphore compactionPermits =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 16), true);
+
+  // Guarded by this.
+  private final Set<ShardId> changedShards = new LinkedHashSet<>();
+  private final Set<ShardId> runningShards = new HashSet<>();
+  private final DeadlineQueue<ShardId> deadlines = new DeadlineQueue<>();
+  private List<Long> checkedConditions = List.of();
+  private volatile boolean isClosed;
+
+  CompactionScheduler(ShardContext context, CommitStore store, NodeExecutors executors) {
+    this.context = context;
+    this.store = store;
+    workers = executors.createVirtualThreadExecutor("compaction");
+    timer = executors.createScheduler("compaction-timer");
+    context.metadata.addListener((_, delta) -> trackChanges(delta));
+  }
+
+  /** Call it once the node's copies are restored. */
+  void start() {
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () ->
+                context.loop.execute(
+                    () -> {
+                      List<ShardId> activeShards =
+                          context.protocol.getReplication().listActiveShards();
+                      workers.execute(() -> startDueCopies(activeShards));
+                    }),
+            0,
+            INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Completes once {@code copy} has done what it can towards a compaction up to {@code forcedEnd}.
+   */
+  CompletableFuture<?> compactNow(HostedCopy copy, long forcedEnd) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            for (long pollCount = FORCED_WAIT_TIMEOUT.dividedBy(FORCED_POLL_INTERVAL);
+                pollCount > 0; ) {
+              CompactionStep step =
+                  copy.compaction.runNextStep(store, compactionPermits, forcedEnd);
+              if (step instanceof CompactionStep.Sleep
+                  || (endsCompaction(step) && copy.getIndex().getHistoryStart() >= forcedEnd)) {
+                return;
+              }
+              if (step instanceof CompactionStep.Wait) {
+                pollCount--;
+                LockSupport.parkNanos(FORCED_POLL_INTERVAL.toNanos());
+              }
+            }
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          } finally {
+            markChanged(copy.getShardId());
+          }
+        },
+        workers);
+  }
+
+  /** Workers end after their current step. An interrupt would close the index's files. */
+  @Override
+  public void close() {
+    isClosed = true;
+    timer.shutdown();
+  }
+
+  private static boolean endsCompaction(CompactionStep step) {
+    return step instanceof CompactionStep.Collect || step instanceof CompactionStep.Install;
+  }
+
+  private synchronized void markChanged(ShardId shardId) {
+    changedShards.add(shardId);
+  }
+
+  private void trackChanges(MetadataDelta delta) {
+    delta.getShardsList().forEach(shard -> markChanged(ShardId.fromKey(shard.getKey())));
+    for (IndexInfo index : delta.getIndicesList()) {
+      IntStream.range(0, index.getShardCount())
+          .forEach(shard -> markChanged(new ShardId(index.getUuid(), shard)));
+    }
+  }
+
+  private synchronized void startDueCopies(List<ShardId> activeShards) {
+    ClusterInfo cluster = context.metadata.getState().cluster();
+    List<Long> conditions =
+        List.of((long) cluster.getFeatureLevel(), Completeness.getCompletionId(cluster));
+    if (!conditions.equals(checkedConditions)) {
+      checkedConditions = conditions;
+      context.copies.listAll().forEach(copy -> changedShards.add(copy.getShardId()));
+    }
+    changedShards.addAll(activeShards);
+    changedShards.addAll(deadlines.listDueKeys(RunningTime.getMillis(cluster), Integer.MAX_VALUE));
+    changedShards.removeIf(this::tryStart);
+  }
+
+  /** Returns false if the shard's previous run has not ended. */
+  private boolean tryStart(ShardId shardId) {
+    if (runningShards.contains(shardId)) {
+      return false;
+    }
+    deadlines.setDeadline(shardId, DeadlineQueue.NEVER);
+    HostedCopy copy = context.copies.find(shardId);
+    if (copy != null && copy.compaction.mayHaveWork()) {
+      runningShards.add(shardId);
+      workers.execute(() -> finishRun(shardId, runSteps(copy)));
+    }
+    return true;
+  }
+
+  /** Returns the running time at which the copy is due again. */
+  private long runSteps(HostedCopy copy) {
+    for (int failureCount = 0; !isClosed; ) {
+      copyPermits.acquireUninterruptibly();
+      try {
+        CompactionStep step = copy.compaction.runNextStep(store, compactionPermits, 0);
+        if (step instanceof CompactionStep.Sleep(long untilMillis)) {
+          return untilMillis;
+        }
+        if (step instanceof CompactionStep.Wait || endsCompaction(step)) {
+          break;
+        }
+        continue;
+      } catch (IOException | RuntimeException failure) {
+        LOGGER
+            .atLevel(failureCount == MAX_BACKOFF_DOUBLINGS ? Level.WARN : Level.DEBUG)
+            .log(
+                "the compaction of shard {} failed and is retried: {}",
+                copy.getShardId(),
+                failure.toString());
+      } finally {
+        copyPermits.release();
+      }
+      LockSupport.parkNanos(INTERVAL.toNanos() << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS));
+    }
+    return Long.MIN_VALUE;
+  }
+
+  private synchronized void finishRun(ShardId shardId, long dueMillis) {
+    runningShards.remove(shardId);
+    deadlines.setDeadline(shardId, dueMillis);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.convoy.server.shard;
+
+import dev.convoy.index.CompactionSpec;
+import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.CompactionStatus;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.protocol.compaction.CompactionPlanner;
+import dev.convoy.protocol.compaction.CompactionStep;
+import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.replication.HistoryDemand;
+import dev.convoy.protocol.write.ShardWriteResponse;
+import dev.convoy.server.copy.ShardService;
+import dev.convoy.server.copy.WriterTask;
+import dev.convoy.server.reconcile.Reconciler;
+import dev.convoy.server.store.CommitStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+
+/** Carries out the steps of one copy's {@link CompactionPlanner}. Every method blocks. */
+final class CopyCompaction {
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ShardContext context;
+  private final HostedCopy copy;
+  private final CompactionPlanner planner = new CompactionPlanner();
+  private final ReentrantLock lock = new ReentrantLock(true);
+  private volatile String obstacle = "";
+
+  CopyCompaction(ShardContext context, HostedCopy copy) {
+    this.context = context;
+    this.copy = copy;
+  }
+
+  /** Returns why the last step could not proceed, or an empty string. */
+  String getObstacle() {
+    return context.commitStore == null ? "no_object_store" : obstacle;
+  }
+
+  /** Never blocks. */
+  boolean mayHaveWork() {
+    return CompactionPlanner.mayHaveWork(
+        context.metadata.getState(),
+        context.nodeName,
+        copy.getShardId(),
+        copy.getIndex().getHistoryStart(),
+        copy.getAppliedEnd());
+  }
+
+  /** Runs the next step, and returns it. A compaction takes one of {@code compactionPermits}. */
+  CompactionStep runNextStep(CommitStore store, Semaphore compactionPermits, long forcedEnd)
+      throws IOException {
+    lock.lock();
+    try {
+      ClusterState state = context.metadata.getState();
+      CompactionStep step = selectStep(state, forcedEnd);
+      long term =
+          state
+              .shards()
+              .getOrDefault(copy.getShardId(), ShardPlacement.getDefaultInstance())
+              .getTerm();
+      runStep(step, term, store, compactionPermits);
+      obstacle =
+          step instanceof CompactionStep.Wait(var blocker)
+              ? blocker.name().toLowerCase(Locale.ROOT)
+              : "";
+      return step;
+    } catch (IOException | RuntimeException failure) {
+      obstacle = failure.toString();
+      throw failure;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private CompactionStep selectStep(ClusterState state, long forcedEnd) throws IOException {
+    if (!mayHaveWork()) {
+      return CompactionPlanner.IDLE;
+    }
+    // A stale primary is adopting its upstream's commit, which an upload would overwrite.
+    if (copy.status.isStale() || copy.applier.isStopped()) {
+      return new CompactionStep.Wait(CompactionStep.Blocker.COPY);
+    }
+    ShardIndex index = copy.getIndex();
+    var view =
+        new CompactionPlanner.Copy(
+            copy.getShardId(), index.getCompactionStatus(), index.getLineage(), this::readDemand);
+    return planner.selectStep(state, context.nodeName, view, forcedEnd);
+  }
+
+  private void runStep(
+      CompactionStep step, long term, CommitStore store, Semaphore compactionPermits)
+      throws IOException {
+    switch (step) {
+      case CompactionStep.Sleep _, CompactionStep.Wait _ -> {}
+      case CompactionStep.RecordGarbage _ ->
+          submitCommand(StoreCommand.newBuilder().setRecordGarbage(true));
+      case CompactionStep.LogReset reset -> logReset(reset, term);
+      case CompactionStep.Upload _ -> copy.maintenance.flushAndStore(store, term).join();
+      case CompactionStep.Compact compact -> compactIndex(compact, compactionPermits);
+      case CompactionStep.Collect(String manifestKey) -> {
+        store.collectGarbage(copy.getShardId());
+        submitCommand(StoreCommand.newBuilder().setRecordCollection(manifestKey));
+      }
+      case CompactionStep.Install _ -> installSealedFiles(store);
+    }
+  }
+
+  private HistoryDemand readDemand() {
+    return CompletableFuture.supplyAsync(
+            () ->
+                Optional.ofNullable(
+                    context.protocol.getReplication().findHistoryDemand(copy.getShardId())),
+            context.loop)
+        .join()
+        .orElseThrow(
+            () ->
+                ConvoyException.shardUnavailable(
+                    "shard " + copy.getShardId() + " has no copy here"));
+  }
+
+  private void logReset(CompactionStep.LogReset reset, long term) {
+    if (reset.purgeEnd() > 0) {
+      Reconciler.eraseConflictEntries(context.metadata.getState(), context.transport);
+    }
+    WriterTask task = (writer, index) -> writer.prepareMerge(reset::planRecord, index);
+    switch (copy.runOnWriter(term, task).join()) {
+      case ShardWriteResponse.Committed committed ->
+          copy.waitUntilApplied(committed.committedEnd(), APPLY_TIMEOUT).join();
+      case ShardWriteResponse.Failed failed -> throw failed.error();
+      case ShardWriteResponse.Retry _ ->
+          throw ConvoyException.shardUnavailable(
+              "shard " + copy.getShardId() + " takes no writes in term " + term);
+    }
+  }
+
+  private void compactIndex(CompactionStep.Compact compact, Semaphore permits) throws IOException {
+    String sortField =
+        context
+            .metadata
+            .getState()
+            .indices()
+            .getOrDefault(copy.getShardId().indexUuid(), IndexInfo.getDefaultInstance())
+            .getSettingsMap()
+            .get(IndexSettings.SORT_FIELD);
+    permits.acquireUninterruptibly();
+    try {
+      copy.maintenance
+          .compact(new CompactionSpec(compact.end(), sortField, compact.purgeEnd()))
+          .join();
+    } finally {
+      permits.release();
+    }
+    var _ = advanceErasure();
+  }
+
+  private void installSealedFiles(CommitStore store) throws IOException {
+    Path directory = Files.createTempDirectory(context.directory.getScratchDirectory(), "sealed");
+    try {
+      store.downloadSealedFiles(copy.getShardId(), directory).join();
+      try (Stream<Path> files = Files.list(directory)) {
+        copy.maintenance.installCompacted(files.toList()).join();
+      }
+    } finally {
+      IOUtils.rm(directory);
+    }
+    var _ = advanceErasure();
+  }
+
+  /** Also starts to erase from the node's other files what a compaction has dropped. */
+  ShardService.ErasureStatus advanceErasure() throws IOException {
+    CompactionStatus status = copy.getIndex().getCompactionStatus();
+    boolean isPending =
+        status.lastGarbageEnd() > 0 && copy.erasure.advanceErasedEnd() < status.lastGarbageEnd();
+    return new ShardService.ErasureStatus(status, isPending, getObstacle());
+  }
+
+  private void submitCommand(StoreCommand.Builder command) {
+    context
+        .metadata
+        .submit(Command.newBuilder().setStore(command.setKey(copy.getShardId().toKey())).build())
+        .join();
+  }
+}

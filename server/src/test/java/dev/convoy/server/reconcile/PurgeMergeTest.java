@@ -1,0 +1,72 @@
+package dev.convoy.server.reconcile;
+
+import static dev.convoy.model.WriteItem.Type.DELETE;
+import static dev.convoy.model.WriteItem.Type.INDEX;
+import static dev.convoy.model.WriteItem.Type.UPDATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Merges in which one side has dropped its tombstones. East follows home's first two documents. */
+class PurgeMergeTest extends ThreeRegionTestCase {
+  @BeforeEach
+  void promoteEast() throws IOException {
+    home.startEpoch(1);
+    home.writeAll(INDEX, List.of("deleted", "kept"), "{'v':0}");
+    east.follow(home, ALL_RECORDS);
+    east.startEpoch(2);
+  }
+
+  @Test
+  void purgedDeleteInATailStillRemovesTheLeadersDocument() throws IOException {
+    home.write(DELETE, "deleted", "");
+    home.purgeAndCompact();
+    assertThat(home.index.getCompactionStatus().tombstoneCount()).isZero();
+    east.write(INDEX, "later", "{'v':1}");
+
+    east.importTail(home);
+
+    assertThat(east.findSource("deleted")).isNull();
+    assertThat(east.index.getStatistics().documentCount()).isEqualTo(2);
+    assertThat(east.conflicts).isEmpty();
+  }
+
+  @Test
+  void updateAfterAPurgedDeleteKeepsOnlyItsOwnFields() throws IOException {
+    home.write(DELETE, "deleted", "");
+    home.purgeAndCompact();
+    east.write(UPDATE, "deleted", "{'doc':{'w':1}}");
+
+    east.importTail(home);
+
+    assertThat(east.findSource("deleted")).isEqualTo("{'w':1}");
+  }
+
+  @Test
+  void writeBeforeTheLeadersHorizonReachesOnlyTheConflictStream() throws IOException {
+    home.write(INDEX, "deleted", "{'v':1}");
+    east.write(DELETE, "deleted", "");
+    east.purgeAndCompact();
+
+    east.importTail(home);
+
+    assertThat(east.findSource("deleted")).isNull();
+    assertThat(east.listConflicts()).containsExactly("deleted{'v':1}");
+  }
+
+  @Test
+  void purgeOfAJoinerHasNoEffect() throws IOException {
+    west.startEpoch(5);
+    west.write(DELETE, "kept", "");
+    west.purgeAndCompact();
+    home.write(INDEX, "tail", "{'v':1}");
+
+    east.importTail(west, /* isFromJoiner= */ true);
+    east.importTail(home);
+
+    assertThat(east.index.getStatistics().documentCount()).isEqualTo(3);
+  }
+}
