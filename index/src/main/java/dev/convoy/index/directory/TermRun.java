@@ -1,12 +1,12 @@
 package dev.convoy.index.directory;
 
+import dev.convoy.index.engine.block.ColdFile;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ final class TermRun implements Closeable {
   final List<ShardSummary> summaries;
 
   private final Map<String, List<List<ShardId>>> shardsByUncoveredField = new HashMap<>();
-  private final FileChannel channel;
+  private final ColdFile file;
   private final long[] firstPrefixes;
 
   /** Has one more element, the end of the last page. */
@@ -46,9 +46,9 @@ final class TermRun implements Closeable {
   /** Throws a {@link CorruptDataException} for a damaged trailer or another format version. */
   TermRun(Path path) throws IOException {
     this.path = path;
-    channel = FileChannel.open(path);
+    file = new ColdFile(path);
     try {
-      sizeBytes = channel.size();
+      sizeBytes = file.getSizeBytes();
       long trailerEnd = sizeBytes - FOOTER_BYTES;
       ByteReader trailer = readBlock(readBlock(trailerEnd, sizeBytes).readLong(), trailerEnd);
       if (trailer.readVarInt() != FORMAT_VERSION) {
@@ -62,7 +62,7 @@ final class TermRun implements Closeable {
         pageOffsets[page + 1] = pageOffsets[page] + trailer.readVarLong();
       }
     } catch (IOException | RuntimeException failure) {
-      IOUtils.closeWhileHandlingException(channel);
+      file.close();
       throw failure;
     }
     var groups = new IdentityHashMap<Set<String>, List<ShardId>>();
@@ -141,13 +141,13 @@ final class TermRun implements Closeable {
 
   /** A file that cannot be deleted is harmless, and the next start finds it outdated. */
   void delete() {
-    IOUtils.closeWhileHandlingException(channel);
+    file.close();
     IOUtils.deleteFilesIgnoringExceptions(path);
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    file.close();
   }
 
   private RunPage readPage(int index) throws IOException {
@@ -164,18 +164,18 @@ final class TermRun implements Closeable {
     if (start < 0 || end - start < CHECKSUM_BYTES) {
       throw new CorruptDataException(path + " has no block from offset " + start + " to " + end);
     }
-    ByteBuffer block = ByteBuffer.allocate(Math.toIntExact(end - start));
-    while (block.hasRemaining()) {
-      if (channel.read(block, start + block.position()) < 0) {
-        throw new CorruptDataException(path + " ends before offset " + end);
-      }
+    byte[] block;
+    try {
+      block = file.readRange(start, end);
+    } catch (EOFException truncated) {
+      throw new CorruptDataException(path + " ends before offset " + end);
     }
-    int length = block.capacity() - CHECKSUM_BYTES;
-    if (new ByteReader(block.array(), length, CHECKSUM_BYTES).readLong()
-        != computeChecksum(block.array(), length, start)) {
+    int length = block.length - CHECKSUM_BYTES;
+    if (new ByteReader(block, length, CHECKSUM_BYTES).readLong()
+        != computeChecksum(block, length, start)) {
       throw new CorruptDataException(
           path + " has a wrong checksum in the block at offset " + start);
     }
-    return new ByteReader(block.array(), 0, length);
+    return new ByteReader(block, 0, length);
   }
 }

@@ -5,28 +5,23 @@ import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.format.VersionRange;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.zip.CRC32;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
-import org.apache.lucene.util.SameThreadExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,20 +39,16 @@ public final class BlockFile implements Closeable {
   /** The directory is typically below this fraction of the file, so one read covers it. */
   private static final int TRAILER_READ_DIVISOR = 512;
 
-  /** Bounds the direct buffer that the JDK keeps for each reading thread. */
   private static final int MAX_READ_BYTES = 256 << 10;
 
   private static final int SECTION_HEAP_BYTES = 128;
   private static final int HEADER_DECODER_ID = -1;
   private static final AtomicLong NEXT_ID = new AtomicLong();
-  private static final ExecutorService CALLER_EXECUTOR = new SameThreadExecutorService();
 
   private final long id = NEXT_ID.incrementAndGet();
   private final Path path;
 
-  /** Reads on the caller's thread. An interrupt would close a FileChannel for all its users. */
-  private final AsynchronousFileChannel channel;
-
+  private final ColdFile file;
   private final long sizeBytes;
   private final Map<SectionKey, Section> sections = new HashMap<>();
   private final LongAdder readCount = new LongAdder();
@@ -73,12 +64,12 @@ public final class BlockFile implements Closeable {
   /** Ignores optional sections outside {@code knownTypes}, and refuses required ones. */
   public BlockFile(Path path, List<SectionType> knownTypes) throws IOException {
     this.path = path;
-    channel = AsynchronousFileChannel.open(path, Set.of(StandardOpenOption.READ), CALLER_EXECUTOR);
+    file = new ColdFile(path);
     try {
-      sizeBytes = channel.size();
+      sizeBytes = file.getSizeBytes();
       trailer = readTrailer(knownTypes);
-    } catch (IOException | RuntimeException failure) {
-      channel.close();
+    } catch (RuntimeException failure) {
+      file.close();
       throw failure;
     }
   }
@@ -160,7 +151,7 @@ public final class BlockFile implements Closeable {
   public void close() throws IOException {
     // Decoded headers refer to this file, and would keep its directory in the heap.
     sections.values().forEach(section -> BlockCache.removeEntry(createHeaderKey(section)));
-    channel.close();
+    file.close();
   }
 
   /** Returns the verified content of the block whose checksum ends at {@code end}. */
@@ -252,22 +243,15 @@ public final class BlockFile implements Closeable {
     if (start < 0 || start > end || end > sizeBytes || end - start > ArrayUtil.MAX_ARRAY_LENGTH) {
       throw createError("the range [" + start + ", " + end + ") is outside the file");
     }
-    ByteBuffer buffer = ByteBuffer.allocate((int) (end - start));
-    while (buffer.position() < buffer.capacity()) {
-      buffer.limit(
-          buffer.position() + Math.min(MAX_READ_BYTES, buffer.capacity() - buffer.position()));
-      readCount.increment();
-      // CALLER_EXECUTOR has completed the read when this call returns.
-      Future<Integer> read = channel.read(buffer, start + buffer.position());
-      if (read.state() == Future.State.FAILED) {
-        throw read.exceptionNow() instanceof ClosedChannelException closed
-            ? new IllegalStateException(path + " is closed", closed)
-            : createError("cannot read offset " + start + ": " + read.exceptionNow());
-      }
-      if (read.resultNow() < 0) {
-        throw createError("truncated before offset " + end);
-      }
+    readCount.increment();
+    try {
+      return file.readRange(start, end);
+    } catch (ClosedChannelException closed) {
+      throw new IllegalStateException(path + " is closed", closed);
+    } catch (EOFException truncated) {
+      throw createError("truncated before offset " + end);
+    } catch (IOException failure) {
+      throw createError("cannot read offset " + start + ": " + failure);
     }
-    return buffer.array();
   }
 }

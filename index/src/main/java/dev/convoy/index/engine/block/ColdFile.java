@@ -1,0 +1,138 @@
+package dev.convoy.index.engine.block;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * An immutable file of the history, which is far larger than the page cache. A read fetches only
+ * its own pages unless it continues a scan, and {@link ColdRanges} keeps those from displacing
+ * recent data. Thread-safe. Unlike a {@link FileChannel}, it is not closed by an interrupt.
+ */
+public final class ColdFile implements Closeable {
+  private static final long PAGE_BYTES = 4096;
+
+  /** About 100 MB of pages. */
+  private static final ColdRanges SHARED_RANGES = new ColdRanges(16_384);
+
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  private final Path path;
+  private final ColdRanges coldRanges;
+  private final long sizeBytes;
+  private final int descriptor;
+  private final Cleaner.Cleanable closer;
+  private final ScanDetector scans = new ScanDetector();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  /** A closed descriptor's number can name another file, so it stays open until its last use. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  public ColdFile(Path path) throws IOException {
+    this(path, SHARED_RANGES);
+  }
+
+  ColdFile(Path path, ColdRanges coldRanges) throws IOException {
+    this.path = path;
+    this.coldRanges = coldRanges;
+    sizeBytes = Files.size(path);
+    int opened = SystemCalls.openFile(path);
+    if (opened < 0) {
+      // The JDK reports the cause with its usual exception type and text.
+      FileChannel.open(path).close();
+      throw createError("open", opened);
+    }
+    descriptor = opened;
+    closer = CLEANER.register(this, () -> SystemCalls.closeFile(opened));
+    SystemCalls.adviseRange(descriptor, 0, 0, SystemCalls.ADVICE_RANDOM);
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Throws {@link EOFException} if the file ends before {@code end}. */
+  public byte[] readRange(long start, long end) throws IOException {
+    byte[] bytes = new byte[Math.toIntExact(end - start)];
+    if (!tryRetain()) {
+      throw new ClosedChannelException();
+    }
+    try {
+      int readAheadBytes = scans.recordRead(start, end);
+      if (readAheadBytes > 0) {
+        SystemCalls.adviseRange(
+            descriptor, start, end - start + readAheadBytes, SystemCalls.ADVICE_WILL_NEED);
+      }
+      if (!readFully(start, bytes) && readAheadBytes == ScanDetector.NO_SCAN) {
+        recordMiss(start, end);
+      }
+      return bytes;
+    } finally {
+      release();
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed.getAndSet(true)) {
+      release();
+    }
+  }
+
+  /** Returns false if the page cache is known to have lacked the first pages. */
+  private boolean readFully(long start, byte[] bytes) throws IOException {
+    int firstLength = Math.min(bytes.length, SystemCalls.MAX_READ_BYTES);
+    int cachedCount = SystemCalls.readCachedBytes(descriptor, start, bytes, 0, firstLength);
+    for (int offset = Math.max(0, cachedCount); offset < bytes.length; ) {
+      int length = Math.min(bytes.length - offset, SystemCalls.MAX_READ_BYTES);
+      int count = SystemCalls.readBytes(descriptor, start + offset, bytes, offset, length);
+      if (count == 0) {
+        throw new EOFException(path + " ends before offset " + (start + bytes.length));
+      } else if (count < 0 && count != -SystemCalls.EINTR) {
+        throw createError("pread", count);
+      }
+      offset += Math.max(0, count);
+    }
+    return cachedCount < 0 ? cachedCount != -SystemCalls.EAGAIN : cachedCount == firstLength;
+  }
+
+  private void recordMiss(long start, long end) {
+    ColdRanges.Range expired =
+        coldRanges.recordMiss(
+            new ColdRanges.Range(
+                this, start / PAGE_BYTES * PAGE_BYTES, Math.ceilDiv(end, PAGE_BYTES) * PAGE_BYTES));
+    if (expired != null && expired.file().tryRetain()) {
+      SystemCalls.adviseRange(
+          expired.file().descriptor,
+          expired.start(),
+          expired.end() - expired.start(),
+          SystemCalls.ADVICE_DONT_NEED);
+      expired.file().release();
+    }
+  }
+
+  private boolean tryRetain() {
+    return referenceCount.updateAndGet(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  private void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      closer.clean();
+    }
+  }
+
+  private FileSystemException createError(String function, int result) {
+    return new FileSystemException(
+        path.toString(), null, function + " failed with errno " + -result);
+  }
+}
