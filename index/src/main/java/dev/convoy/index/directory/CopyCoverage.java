@@ -26,8 +26,8 @@ public final class CopyCoverage {
   /** The summaries that were found on disk, until their copies are added. */
   private final Map<ShardId, ShardSummary> unclaimedSummaries = new HashMap<>();
 
-  /** Rises before a shard leaves {@link #uncoveredShards} or this node. */
-  private final AtomicLong version = new AtomicLong();
+  /** Rises after an unchanged copy has lost its summary, and before its run is dropped. */
+  private final AtomicLong withdrawalCount = new AtomicLong();
 
   /** One copy of a shard. */
   public final class Copy {
@@ -111,7 +111,6 @@ public final class CopyCoverage {
   }
 
   private synchronized void removeCopy(Copy copy) {
-    version.incrementAndGet();
     if (copies.remove(copy.shardId, copy)) {
       uncoveredShards.remove(copy.shardId);
     }
@@ -127,8 +126,8 @@ public final class CopyCoverage {
     return Collections.unmodifiableSet(uncoveredShards);
   }
 
-  long getVersion() {
-    return version.get();
+  long getWithdrawalCount() {
+    return withdrawalCount.get();
   }
 
   List<Copy> listUncoveredCopies() {
@@ -148,7 +147,6 @@ public final class CopyCoverage {
       copy.summary = summary;
       copy.coveredEnd = end;
       if (copy.findSummary() != null) {
-        version.incrementAndGet();
         uncoveredShards.remove(copy.shardId);
       }
     }
@@ -160,6 +158,7 @@ public final class CopyCoverage {
     Copy copy = copies.get(summary.shardId());
     if (copy != null && summary.equals(copy.summary)) {
       uncoverCopy(copy);
+      withdrawalCount.incrementAndGet();
     }
   }
 

@@ -134,15 +134,13 @@ public final class TermDirectory implements Closeable {
                 .collect(Collectors.toSet())
             : Set.of();
     while (true) {
-      long coverageVersion = coverage.getVersion();
       View current = view;
       try {
         var postingsByRun = new ArrayList<Postings>();
         for (TermRun run : current.runs) {
           postingsByRun.add(findPostings(run, field, keys, deadlineCheck));
         }
-        return new TermMatches(
-            coverage, coverageVersion, current, field, postingsByRun, namedShards);
+        return new TermMatches(coverage, current, field, postingsByRun, namedShards);
       } catch (IOException | CorruptDataException failure) {
         // A merge closes its sources without waiting for their readers.
         if (current.equals(view)) {

@@ -1,7 +1,8 @@
 package dev.convoy.index.directory;
 
 import dev.convoy.model.ShardId;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,6 @@ public final class TermMatches {
   public static final int UNKNOWN = -1;
 
   private final CopyCoverage coverage;
-  private final long coverageVersion;
   private final TermDirectory.View view;
   private final String field;
 
@@ -22,15 +22,16 @@ public final class TermMatches {
   /** The shards that the requested ids name. A generated id is in no term dictionary. */
   private final Set<ShardId> namedShards;
 
+  /** {@code count} is the number of live matches, or {@link #UNKNOWN}. */
+  public record Match(ShardSummary summary, int count) {}
+
   TermMatches(
       CopyCoverage coverage,
-      long coverageVersion,
       TermDirectory.View view,
       String field,
       List<Postings> postingsByRun,
       Set<ShardId> namedShards) {
     this.coverage = coverage;
-    this.coverageVersion = coverageVersion;
     this.view = view;
     this.field = field;
     this.postingsByRun = postingsByRun;
@@ -53,19 +54,9 @@ public final class TermMatches {
    */
   public int getCount(ShardSummary summary) {
     for (int run = 0; run < postingsByRun.size(); run++) {
-      Postings postings = postingsByRun.get(run);
-      List<ShardSummary> summaries = view.runs().get(run).summaries;
-      for (int low = 0, high = postings.size(); low < high; ) {
-        int middle = (low + high) >>> 1;
-        long key = summaries.get(postings.getOrdinal(middle)).key();
-        if (key == summary.key()) {
-          int count = postings.getCount(middle);
-          return count == Postings.UNKNOWN_COUNT ? UNKNOWN : count;
-        } else if (key < summary.key()) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
+      int index = findFirstPosting(run, summary.key());
+      if (index < postingsByRun.get(run).size() && getSummary(run, index).key() == summary.key()) {
+        return getPostingCount(run, index);
       }
     }
     return 0;
@@ -89,23 +80,56 @@ public final class TermMatches {
     return count;
   }
 
-  /**
-   * Returns a set outside which no copy had a match at any time since the lookup. Returns null if
-   * it would exceed {@code maxCount}, or if copies were indexed or removed meanwhile.
-   */
-  public @Nullable Set<ShardId> listShards(int maxCount) {
-    if (countCandidates() + coverage.getUncoveredShards().size() > maxCount) {
-      return null;
-    }
-    var shardIds = new HashSet<>(coverage.getUncoveredShards());
-    shardIds.addAll(namedShards);
-    for (int run = 0; run < postingsByRun.size(); run++) {
-      view.runs().get(run).listShardsNotCovering(field).forEach(shardIds::addAll);
-      Postings postings = postingsByRun.get(run);
-      for (int index = 0; index < postings.size(); index++) {
-        shardIds.add(view.runs().get(run).summaries.get(postings.getOrdinal(index)).shardId());
+  boolean covers(long lastSequence, Set<String> uncoveredFields) {
+    return lastSequence <= view.lastSequence() && !uncoveredFields.contains(field);
+  }
+
+  /** Returns the matches among the covered summaries that have one of {@code ascendingKeys}. */
+  List<Match> listMatches(long[] ascendingKeys) {
+    var matches = new ArrayList<Match>();
+    for (ShardId shardId : namedShards) {
+      ShardSummary summary = coverage.findSummary(shardId);
+      if (summary != null && Arrays.binarySearch(ascendingKeys, summary.key()) >= 0) {
+        matches.add(new Match(summary, UNKNOWN));
       }
     }
-    return coverage.getVersion() == coverageVersion ? shardIds : null;
+    for (int run = 0; run < postingsByRun.size() && ascendingKeys.length > 0; run++) {
+      for (int index = findFirstPosting(run, ascendingKeys[0]);
+          index < postingsByRun.get(run).size();
+          index++) {
+        ShardSummary summary = getSummary(run, index);
+        if (summary.key() > ascendingKeys[ascendingKeys.length - 1]) {
+          break;
+        }
+        if (Arrays.binarySearch(ascendingKeys, summary.key()) >= 0
+            && (namedShards.isEmpty() || !namedShards.contains(summary.shardId()))) {
+          matches.add(new Match(summary, getPostingCount(run, index)));
+        }
+      }
+    }
+    return matches;
+  }
+
+  /** Returns the index of the first posting of {@code run} whose key is at least {@code minKey}. */
+  private int findFirstPosting(int run, long minKey) {
+    int low = 0;
+    for (int high = postingsByRun.get(run).size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (getSummary(run, middle).key() < minKey) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private ShardSummary getSummary(int run, int index) {
+    return view.runs().get(run).summaries.get(postingsByRun.get(run).getOrdinal(index));
+  }
+
+  private int getPostingCount(int run, int index) {
+    int count = postingsByRun.get(run).getCount(index);
+    return count == Postings.UNKNOWN_COUNT ? UNKNOWN : count;
   }
 }

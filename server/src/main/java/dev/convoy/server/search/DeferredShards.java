@@ -9,16 +9,13 @@ import dev.convoy.index.search.TermLookup;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.query.TimeBoundedQuery;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.rest.IndexLookup;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +54,11 @@ final class DeferredShards {
   /** The first shards of the queue that are being prefetched. */
   private int prefetchedCount;
 
-  /** {@code count} is the number of documents with the terms, or {@link TermMatches#UNKNOWN}. */
-  private record DeferredShard(IdleShards.Shard shard, int count) {}
+  /** {@code index} has the mapping of the shard's index. */
+  private record DeferredShard(TermMatches.Match match, IndexInfo index) {}
 
   /** The part of {@code set} that is not older than the timestamps of the query. */
-  private record Candidates(IdleShards set, List<IdleShards.Shard> shards, long min, long max) {}
+  private record Candidates(IdleShards set, List<ShardSummary> summaries, long min, long max) {}
 
   /** {@code state} is the one in which the arguments of {@link #addIdleShards} are current. */
   DeferredShards(
@@ -80,17 +77,15 @@ final class DeferredShards {
             request.hits().favorsOldDocuments()
                 ? (left, right) ->
                     Long.compare(
-                        left.shard.summary().minTimestamp(), right.shard.summary().minTimestamp())
+                        left.match.summary().minTimestamp(), right.match.summary().minTimestamp())
                 : (left, right) ->
                     Long.compare(
-                        right.shard.summary().maxTimestamp(), left.shard.summary().maxTimestamp()));
+                        right.match.summary().maxTimestamp(), left.match.summary().maxTimestamp()));
   }
 
   /** Call it once the shards are known to be fresh, and before any other method. */
   void addIdleShards(IdleShards shards) {
-    if (!shards.distinctIndices.isEmpty()) {
-      idleSets.add(shards);
-    }
+    idleSets.add(shards);
   }
 
   /** Returns the number of idle shards that {@link #pollTarget} could not exclude. */
@@ -108,20 +103,19 @@ final class DeferredShards {
    * @param targetCount the number of shards that are checked one by one
    */
   boolean tryDeferShard(ShardTarget target, IndexInfo index, int targetCount) {
-    if (targetCount < MIN_LOOKUP_SHARD_COUNT
-        || target.minEnd() > 0
-        || !target.minMarks().isEmpty()) {
+    if (targetCount < MIN_LOOKUP_SHARD_COUNT || target.hasCheckpoint()) {
       return false;
     }
     TermMatches matches = lookUpTerms();
-    if (matches != null && !matches.mayMatch(target.shardId())) {
-      return true;
-    }
     ShardSummary summary = matches == null ? null : matches.findSummary(target.shardId());
-    if (summary != null) {
-      enqueueShard(new IdleShards.Shard(target, index, summary));
+    if (matches == null || summary == null) {
+      return false;
     }
-    return summary != null;
+    int count = matches.getCount(summary);
+    if (count != 0) {
+      deferredShards.add(new DeferredShard(new TermMatches.Match(summary, count), index));
+    }
+    return true;
   }
 
   /** Returns the next shard to open, or null once {@code execution} has counted all the others. */
@@ -135,14 +129,14 @@ final class DeferredShards {
     boolean isCold = lastPollNanos != null && System.nanoTime() - lastPollNanos > COLD_SHARD_NANOS;
     for (DeferredShard next; (next = deferredShards.poll()) != null; ) {
       prefetchedCount--;
-      int matchCount = lookup != null && lookup.isWholeQuery() ? next.count : TermMatches.UNKNOWN;
-      if (!execution.trySkipShard(
-          next.shard.index(), next.shard.summary().maxTimestamp(), matchCount)) {
+      int matchCount =
+          lookup != null && lookup.isWholeQuery() ? next.match.count() : TermMatches.UNKNOWN;
+      if (!execution.trySkipShard(next.index, next.match.summary().maxTimestamp(), matchCount)) {
         if (isCold && prefetchedCount < 0 && lookup != null && request.aggregations().isEmpty()) {
-          prefetchShards(execution.countMissingHits() - Math.max(1, next.count));
+          prefetchShards(execution.countMissingHits() - Math.max(1, next.match.count()));
         }
         lastPollNanos = System.nanoTime();
-        return next.shard.target();
+        return ShardTarget.ofAnyCopy(next.match.summary().shardId());
       }
     }
     return null;
@@ -157,9 +151,11 @@ final class DeferredShards {
             && !deferredShards.isEmpty(); ) {
       DeferredShard next = deferredShards.remove();
       prefetched.add(next);
-      remainingCount -= Math.max(1, next.count);
-      if (next.count <= MAX_PREFETCHED_MATCH_COUNT) {
-        prefetcher.prefetchShard(request, next.shard, remainingCount >= 0, budget);
+      remainingCount -= Math.max(1, next.match.count());
+      IndexInfo index = findIndex(next.match.summary());
+      if (index != null && next.match.count() <= MAX_PREFETCHED_MATCH_COUNT) {
+        prefetcher.prefetchShard(
+            request, index, next.match.summary().shardId(), remainingCount >= 0, budget);
       }
     }
     deferredShards.addAll(prefetched);
@@ -181,57 +177,44 @@ final class DeferredShards {
         min = Long.MIN_VALUE;
         max = Long.MAX_VALUE;
       }
-      candidates.add(new Candidates(set, set.listShardsSince(min), min, max));
-      shardCount += candidates.getLast().shards.size();
+      candidates.add(new Candidates(set, set.summaries.listSummariesSince(min), min, max));
+      shardCount += candidates.getLast().summaries.size();
     }
-    TermMatches matches = shardCount >= MIN_LOOKUP_SHARD_COUNT ? lookUpTerms() : null;
-    Set<ShardId> matchingShards = matches == null ? null : matches.listShards(shardCount / 2);
-    Map<String, List<ShardId>> shardsByStream =
-        matchingShards == null ? null : groupByStream(matchingShards);
+    TermMatches terms = isLookedUp || shardCount >= MIN_LOOKUP_SHARD_COUNT ? lookUpTerms() : null;
     for (Candidates part : candidates) {
-      // The directory lists no copy that was removed before the lookup.
-      if (shardsByStream == null || !part.set.isUnchanged()) {
-        part.shards.forEach(shard -> enqueueIfInRange(shard, part));
-      } else {
-        for (ShardId shardId : shardsByStream.getOrDefault(part.set.stream, List.of())) {
-          enqueueIfInRange(part.set.findShard(shardId), part);
+      List<TermMatches.Match> matches =
+          terms == null ? null : part.set.summaries.listMatches(terms);
+      if (matches == null || !part.set.isUnchanged()) {
+        matches = part.summaries.stream().map(summary -> countMatches(summary, terms)).toList();
+      }
+      for (TermMatches.Match match : matches) {
+        ShardSummary summary = match.summary();
+        if (match.count() != 0
+            && summary.maxTimestamp() >= part.min
+            && summary.minTimestamp() <= part.max) {
+          List<IndexInfo> indices = part.set.distinctIndices;
+          deferredShards.add(
+              new DeferredShard(
+                  match,
+                  indices.size() == 1
+                      ? indices.getFirst()
+                      : Objects.requireNonNull(findIndex(summary))));
         }
       }
     }
   }
 
-  private Map<String, List<ShardId>> groupByStream(Set<ShardId> shardIds) {
-    Map<String, List<ShardId>> shardsByStream = new HashMap<>();
-    for (ShardId shardId : shardIds) {
-      IndexInfo index = IndexLookup.findIndex(state, shardId.indexUuid());
-      if (index != null) {
-        shardsByStream.computeIfAbsent(index.getStream(), _ -> new ArrayList<>()).add(shardId);
-      }
-    }
-    return shardsByStream;
+  private static TermMatches.Match countMatches(ShardSummary summary, @Nullable TermMatches terms) {
+    ShardSummary current = terms == null ? null : terms.findSummary(summary.shardId());
+    return new TermMatches.Match(
+        summary,
+        terms != null && current != null && current.key() == summary.key()
+            ? terms.getCount(summary)
+            : TermMatches.UNKNOWN);
   }
 
-  private void enqueueIfInRange(IdleShards.@Nullable Shard shard, Candidates range) {
-    if (shard != null
-        && shard.summary().maxTimestamp() >= range.min
-        && shard.summary().minTimestamp() <= range.max) {
-      enqueueShard(shard);
-    }
-  }
-
-  private void enqueueShard(IdleShards.Shard shard) {
-    int count = TermMatches.UNKNOWN;
-    if (lookup != null) {
-      ShardSummary summary = lookup.matches().findSummary(shard.target().shardId());
-      if (summary != null
-          && summary.copyId() == shard.summary().copyId()
-          && summary.end() == shard.summary().end()) {
-        count = lookup.matches().getCount(summary);
-      }
-    }
-    if (count != 0) {
-      deferredShards.add(new DeferredShard(shard, count));
-    }
+  private @Nullable IndexInfo findIndex(ShardSummary summary) {
+    return IndexLookup.findIndex(state, summary.shardId().indexUuid());
   }
 
   private @Nullable TermMatches lookUpTerms() {

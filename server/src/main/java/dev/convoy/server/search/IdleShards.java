@@ -1,7 +1,8 @@
 package dev.convoy.server.search;
 
+import dev.convoy.index.directory.CopyCoverage;
 import dev.convoy.index.directory.ShardSummary;
-import dev.convoy.index.directory.TermDirectory;
+import dev.convoy.index.directory.SummarySet;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ClusterState;
@@ -15,86 +16,63 @@ import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.rest.IndexLookup;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a {@link ShardSet} into this node's idle copies, whose freshness and time bounds a search
- * checks without visiting them, and the others. Immutable.
+ * Divides a {@link ShardSet} into this node's idle copies, whose freshness, time bounds and terms a
+ * search checks without visiting them, and the others. Immutable.
  */
 final class IdleShards {
-  final String stream;
+  final SummarySet summaries;
+
+  /** One index for each distinct way in which the idle shards compile and limit a search. */
+  final List<IndexInfo> distinctIndices = new ArrayList<>(1);
 
   /** The shards that must be checked one by one. */
   final List<ShardTarget> otherTargets = new ArrayList<>();
 
-  /** One index for each distinct way in which the idle shards compile and limit a search. */
-  final List<IndexInfo> distinctIndices;
-
+  private final Context context;
+  private final String stream;
   private final long stateVersion;
   private final long epoch;
   private final IdleWatch watch;
-  private final List<Shard> newestFirst = new ArrayList<>();
-  private final Map<ShardId, Shard> shardsById = new HashMap<>();
 
-  /** A copy that has applied exactly the operations of {@code summary}. */
-  record Shard(ShardTarget target, IndexInfo index, ShardSummary summary) {}
+  /** The parts of the node that know its copies. */
+  record Context(ShardService shards, CopyCoverage coverage, StreamChanges changes) {}
 
-  private IdleShards(ShardSet set, ClusterState state, ShardService shards, StreamChanges changes) {
+  private IdleShards(ShardSet set, ClusterState state, Context context) {
+    this.context = context;
     stream = set.findStream(state);
     stateVersion = state.version();
     epoch = state.cluster().getEpoch();
-    watch = new IdleWatch(changes.getCopyChangeCount(stream));
-    Map<List<?>, IndexInfo> indices = new LinkedHashMap<>();
-    for (ShardTarget target : set.targets) {
-      Shard shard = watchShard(target, state, shards, watch);
-      if (shard == null) {
-        otherTargets.add(target);
-      } else {
-        newestFirst.add(shard);
-        shardsById.put(target.shardId(), shard);
-        indices.putIfAbsent(
-            List.of(shard.index.getMappingJson(), SearchLimits.getMaxResultWindow(shard.index)),
-            shard.index);
-      }
-    }
-    newestFirst.sort(
-        Comparator.comparingLong((Shard shard) -> shard.summary.maxTimestamp()).reversed());
-    distinctIndices = List.copyOf(indices.values());
+    watch = new IdleWatch(context.changes.getCopyChangeCount(stream));
+    summaries = new SummarySet(context.coverage, () -> divideShards(set, state));
   }
 
   /** Returns the division of {@code set} in {@code state}. It is repeated only after a change. */
   static IdleShards getOrCreate(
-      ShardSet set,
-      ClusterState state,
-      ShardService shards,
-      StreamChanges changes,
-      SearchBudget budget) {
+      ShardSet set, ClusterState state, Context context, SearchBudget budget) {
     IdleShards cached = set.localShards;
-    if (cached == null || !cached.isCurrent(state, shards, changes)) {
+    if (cached == null || !cached.isCurrent(state)) {
       budget.checkDeadline();
-      cached = new IdleShards(set, state, shards, changes);
+      cached = new IdleShards(set, state, context);
       set.localShards = cached;
     }
     return cached;
   }
 
   /**
-   * Returns the worst freshness of the idle shards, or null if they must be checked one by one to
-   * find those that break {@code promise}.
+   * Returns the worst freshness of the idle shards. Returns null if there are none, or if they must
+   * be checked one by one to find those that break {@code promise}.
    */
   @Nullable Freshness assessFreshness(ReadAdmission admission, FreshnessPromise promise) {
-    if (newestFirst.isEmpty()) {
-      return Freshness.CURRENT;
-    }
     long nowNanos = admission.nowNanos();
     long stalenessNanos =
         Freshness.computeStalenessNanos(watch.getFreshAtNanos(nowNanos), nowNanos);
-    if (stalenessNanos == Freshness.UNBOUNDED) {
+    if (distinctIndices.isEmpty() || stalenessNanos == Freshness.UNBOUNDED) {
       return null;
     }
     // With a bounded staleness, only the incomplete flag of an index matters, and none has it.
@@ -103,60 +81,59 @@ final class IdleShards {
     return promise.findViolation(freshness) == null ? freshness : null;
   }
 
-  /** Returns whether every idle copy is still on this node and unchanged. */
+  /** Returns whether every idle copy is still on this node, with the same summary. */
   boolean isUnchanged() {
-    return watch.isValid();
+    return watch.isValid() && summaries.isCurrent();
   }
 
-  @Nullable Shard findShard(ShardId shardId) {
-    return shardsById.get(shardId);
-  }
-
-  /** Returns the shards that may have a timestamp of at least {@code minTimestamp}. */
-  List<Shard> listShardsSince(long minTimestamp) {
-    if (minTimestamp == Long.MIN_VALUE) {
-      return newestFirst;
+  private List<ShardSummary> divideShards(ShardSet set, ClusterState state) {
+    List<ShardSummary> idleSummaries = new ArrayList<>();
+    Set<List<?>> indexKeys = new HashSet<>();
+    for (ShardTarget target : set.targets) {
+      IndexInfo index = IndexLookup.findIndex(state, target.shardId().indexUuid());
+      ShardSummary summary = watchShard(target.shardId(), index, watch);
+      if (index == null || summary == null) {
+        otherTargets.add(target);
+      } else {
+        idleSummaries.add(summary);
+        if (indexKeys.add(
+            List.of(index.getMappingJson(), SearchLimits.getMaxResultWindow(index)))) {
+          distinctIndices.add(index);
+        }
+      }
     }
-    int count = 0;
-    while (count < newestFirst.size()
-        && newestFirst.get(count).summary.maxTimestamp() >= minTimestamp) {
-      count++;
-    }
-    return newestFirst.subList(0, count);
+    return idleSummaries;
   }
 
-  private boolean isCurrent(ClusterState state, ShardService shards, StreamChanges changes) {
-    if (!watch.isValid()
+  private boolean isCurrent(ClusterState state) {
+    if (!isUnchanged()
         || epoch != state.cluster().getEpoch()
         || (stream.isEmpty()
             ? stateVersion != state.version()
-            : !changes.isUnchanged(stream, stateVersion, state))) {
+            : !context.changes.isUnchanged(stream, stateVersion, state))) {
       return false;
     }
     for (ShardTarget target : otherTargets) {
-      if (watchShard(target, state, shards, new IdleWatch(changes.getCopyChangeCount(stream)))
-          != null) {
+      IndexInfo index = IndexLookup.findIndex(state, target.shardId().indexUuid());
+      var probe = new IdleWatch(context.changes.getCopyChangeCount(stream));
+      if (watchShard(target.shardId(), index, probe) != null) {
         return false;
       }
     }
     return true;
   }
 
-  private @Nullable Shard watchShard(
-      ShardTarget target, ClusterState state, ShardService shards, IdleWatch shardWatch) {
-    IndexInfo index = IndexLookup.findIndex(state, target.shardId().indexUuid());
-    LocalCopy copy = shards.findCopy(target.shardId());
-    TermDirectory directory = shards.getTermDirectory();
-    if (index == null
-        || copy == null
-        || directory == null
-        || stream.isEmpty()
-        || !index.getStream().equals(stream)
-        || index.getIncomplete()
-        || !shardWatch.tryAddMember(copy)) {
-      return null;
-    }
-    ShardSummary summary = directory.getCoverage().findSummary(target.shardId());
-    return summary == null ? null : new Shard(target, index, summary);
+  /** Returns null unless the copy is idle and has a summary. */
+  private @Nullable ShardSummary watchShard(
+      ShardId shardId, @Nullable IndexInfo index, IdleWatch shardWatch) {
+    LocalCopy copy = context.shards.findCopy(shardId);
+    boolean isIdle =
+        index != null
+            && copy != null
+            && !stream.isEmpty()
+            && index.getStream().equals(stream)
+            && !index.getIncomplete()
+            && shardWatch.tryAddMember(copy);
+    return isIdle ? context.coverage.findSummary(shardId) : null;
   }
 }

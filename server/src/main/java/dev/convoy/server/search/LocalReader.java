@@ -172,10 +172,14 @@ record LocalReader(
             : null;
     List<ShardTarget> targets = new ArrayList<>(request.targets());
     Freshness idleFreshness = Freshness.CURRENT;
+    var context =
+        directory == null ? null : new IdleShards.Context(shards, directory.getCoverage(), changes);
     for (ShardSet set : request.sets()) {
-      IdleShards idle = IdleShards.getOrCreate(set, initial.state(), shards, changes, budget);
-      Freshness freshness = idle.assessFreshness(initial, request.requirements().promise());
-      if (deferred == null || freshness == null) {
+      IdleShards idle =
+          context == null ? null : IdleShards.getOrCreate(set, initial.state(), context, budget);
+      Freshness freshness =
+          idle == null ? null : idle.assessFreshness(initial, request.requirements().promise());
+      if (deferred == null || idle == null || freshness == null) {
         targets.addAll(set.targets);
       } else {
         targets.addAll(idle.otherTargets);
@@ -270,11 +274,13 @@ record LocalReader(
     var shared =
         new SharedSnapshot(
             ShardReadException.attributeFailure(shardId, copy.getIndex()::acquireSnapshot));
-    if (!MinCheckpoint.isReached(
-        target.minEnd(),
-        target.minMarks(),
-        shared.getSnapshot().getEnd(),
-        shared.getSnapshot().getLineage())) {
+    // The lineage of a shard that was just loaded costs a disk read.
+    if (target.hasCheckpoint()
+        && !MinCheckpoint.isReached(
+            target.minEnd(),
+            target.minMarks(),
+            shared.getSnapshot().getEnd(),
+            shared.getSnapshot().getLineage())) {
       shared.release();
       return createViolationFailure(target, Violation.BEFORE_CHECKPOINT, promise, freshness);
     }

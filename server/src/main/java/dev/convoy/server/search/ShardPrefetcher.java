@@ -4,6 +4,8 @@ import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.search.SearchExecution;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.copy.ShardService.LocalCopy;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -34,23 +36,27 @@ final class ShardPrefetcher implements AutoCloseable {
 
   /** Returns at once. The work ends when {@code budget} is closed. */
   void prefetchShard(
-      SearchRequest request, IdleShards.Shard shard, boolean includesSources, SearchBudget budget) {
+      SearchRequest request,
+      IndexInfo index,
+      ShardId shardId,
+      boolean includesSources,
+      SearchBudget budget) {
     threads.execute(
         () -> {
-          LocalCopy copy = shards.findCopy(shard.target().shardId());
+          LocalCopy copy = shards.findCopy(shardId);
           if (copy == null || budget.isCancelled()) {
             return;
           }
           try (SearchBudget child = budget.createChild();
               ShardSnapshot snapshot = copy.getIndex().acquireSnapshot()) {
             var execution = new SearchExecution(request, child);
-            execution.searchShard(shard.index(), snapshot);
+            execution.searchShard(index, snapshot);
             if (includesSources) {
               var _ = execution.finish();
             }
           } catch (IOException | RuntimeException | InternalError failure) {
             // The search meets the same failure and reports it.
-            LOGGER.debug("cannot prefetch shard {}", shard.target().shardId(), failure);
+            LOGGER.debug("cannot prefetch shard {}", shardId, failure);
           }
         });
   }

@@ -18,7 +18,7 @@ final class ShardSetCodec {
   /** Each rollover replaces a set, and nothing announces that the old one is unused. */
   private static final Duration RETENTION = Duration.ofMinutes(10);
 
-  /** About 200 bytes each, with their {@link IdleShards}. */
+  /** About 100 bytes each, with their {@link IdleShards}. */
   private static final int MAX_SHARD_COUNT = 200_000;
 
   private final Cache<Long, ShardSet> setsById =

@@ -31,6 +31,10 @@ record ShardTarget(ShardId shardId, long minEnd, HighWaterMarks minMarks, boolea
     return new ShardTarget(shardId, minEnd, minMarks, (flags & REQUIRES_PRIMARY) != 0);
   }
 
+  boolean hasCheckpoint() {
+    return minEnd > 0 || !minMarks.isEmpty();
+  }
+
   void writeTo(ByteWriter output) {
     output.writeShardId(shardId);
     output.writeVarLong(minEnd);

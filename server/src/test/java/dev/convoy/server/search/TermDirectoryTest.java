@@ -6,6 +6,7 @@ import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.directory.CopyCoverage;
+import dev.convoy.index.directory.SummarySet;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.directory.TermMatches;
 import dev.convoy.model.GeneratedId;
@@ -160,7 +161,9 @@ class TermDirectoryTest {
 
     assertThat(search("a", "{'match':{'tag':'Words'}}", "'size':3").listHitIds())
         .containsExactly("text");
-    assertThat(findMatches("Words").listShards(10)).containsExactly(new ShardId(uuid, 0));
+    assertThat(copies.keySet())
+        .filteredOn(other -> findMatches("Words").mayMatch(new ShardId(other, 0)))
+        .containsExactly(uuid);
   }
 
   @Test
@@ -181,13 +184,17 @@ class TermDirectoryTest {
   void lookupExcludesNoShardThatChangesOrIsIndexedAfterIt() throws IOException {
     var shardId = new ShardId(5, 0);
     TermMatches matches = findMatches("new");
-    assertThat(matches.listShards(10)).isEmpty();
+    assertThat(matches.mayMatch(shardId)).isFalse();
 
     writeItems(5, List.of(createItem(WriteItem.Type.INDEX, "new", "{'tag':'new'}")));
-    assertThat(matches.listShards(10)).containsExactly(shardId);
+    assertThat(matches.mayMatch(shardId)).isTrue();
 
     runMaintenance();
-    assertThat(matches.listShards(10)).isNull();
+    CopyCoverage coverage = directory.getCoverage();
+    assertThat(
+            new SummarySet(coverage, () -> List.of(coverage.findSummary(shardId)))
+                .listMatches(matches))
+        .isNull();
     assertThat(matches.mayMatch(shardId)).isTrue();
   }
 
