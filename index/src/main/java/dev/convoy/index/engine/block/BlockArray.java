@@ -11,9 +11,6 @@ public final class BlockArray implements LongArray {
   public static final int BLOCK_SHIFT = 10;
   static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
 
-  /** The gaps of a block are encoded in groups, so that a rare term widens few others. */
-  static final int GAP_GROUP_SIZE = 256;
-
   /** Element {@code i} is {@code i}, and there are no blocks. */
   static final int IDENTITY = 0;
 
@@ -132,18 +129,7 @@ public final class BlockArray implements LongArray {
   }
 
   private static Decoded<IntegerColumn> decodeGaps(ByteReader block, int length, int modulus) {
-    int[] values = new int[length];
-    long[] gaps = SCRATCH.get();
-    long value = block.readVarInt();
-    for (int from = 0; from < length; from += GAP_GROUP_SIZE) {
-      int groupLength = Math.min(GAP_GROUP_SIZE, length - from);
-      IntegerLists.readList(block, groupLength).copyTo(gaps, groupLength);
-      for (int index = 0; index < groupLength; index++) {
-        value += gaps[index];
-        value -= value >= modulus ? modulus : 0;
-        values[from + index] = (int) value;
-      }
-    }
+    int[] values = GapBlocks.readBlock(block, length, modulus, SCRATCH.get());
     return new Decoded<>(index -> values[index], (long) Integer.BYTES * length);
   }
 }

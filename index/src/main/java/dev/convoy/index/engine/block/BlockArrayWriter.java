@@ -1,7 +1,6 @@
 package dev.convoy.index.engine.block;
 
 import static dev.convoy.index.engine.block.BlockArray.BLOCK_SIZE;
-import static dev.convoy.index.engine.block.BlockArray.GAP_GROUP_SIZE;
 
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
@@ -53,27 +52,12 @@ public record BlockArrayWriter(BlockFileWriter output, ByteWriter header) {
       long[] blockValues = Arrays.copyOfRange(values, from, Math.min(count, from + BLOCK_SIZE));
       block.truncate(0);
       if (encoding == BlockArray.GAPS) {
-        encodeGaps(blockValues, modulus, block);
+        GapBlocks.writeBlock(blockValues, modulus, block);
       } else {
         IntegerLists.writeList(blockValues, block);
       }
       blocks.addBlock(block.array(), block.length());
     }
     blocks.finishList(header);
-  }
-
-  /** Wrapping around makes the step from one list to the next about as large as any other gap. */
-  private static void encodeGaps(long[] values, int modulus, ByteWriter block) {
-    long previous = values[0];
-    block.writeVarLong(previous);
-    for (int from = 0; from < values.length; from += GAP_GROUP_SIZE) {
-      long[] gaps = new long[Math.min(GAP_GROUP_SIZE, values.length - from)];
-      for (int index = 0; index < gaps.length; index++) {
-        long gap = values[from + index] - previous;
-        gaps[index] = gap < 0 ? gap + modulus : gap;
-        previous = values[from + index];
-      }
-      IntegerLists.writeList(gaps, block);
-    }
   }
 }
