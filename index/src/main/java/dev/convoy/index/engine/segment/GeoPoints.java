@@ -133,7 +133,7 @@ final class GeoPoints extends PointValues implements ValueIndex {
     return buffer.getLong(boxesOffset + node.index * BOX_BYTES + Long.BYTES);
   }
 
-  private static int[] sortInZOrder(ValueBuffer points) {
+  static int[] sortInZOrder(ValueBuffer points) {
     long[] keys = new long[points.count];
     int[] order = new int[points.count];
     for (int index = 0; index < keys.length; index++) {
@@ -168,7 +168,7 @@ final class GeoPoints extends PointValues implements ValueIndex {
     return target;
   }
 
-  private static final class Box {
+  static final class Box {
     int minLatitude = Integer.MAX_VALUE;
     int minLongitude = Integer.MAX_VALUE;
     int maxLatitude = Integer.MIN_VALUE;

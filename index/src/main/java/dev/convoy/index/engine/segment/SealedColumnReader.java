@@ -16,6 +16,7 @@ import dev.convoy.index.engine.column.ValueIndex;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.format.UnsupportedFormatException;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the field {@code name} of a sealed segment from its {@code header}. */
@@ -50,7 +51,11 @@ record SealedColumnReader(
     ValueIndex valueIndex = null;
     if (file.hasSection(SealedSections.VALUE_INDEX, name)) {
       ByteReader indexHeader = file.readHeader(SealedSections.VALUE_INDEX, name);
-      valueIndex = SortedValues.read(indexHeader, () -> BlockArray.read(file, indexHeader));
+      Supplier<LongArray> arrays = () -> BlockArray.read(file, indexHeader);
+      valueIndex =
+          type == ColumnType.GEO_POINT
+              ? GeoCells.read(indexHeader, arrays)
+              : SortedValues.read(indexHeader, arrays);
       heapBytes += indexHeader.array().length;
     }
     return new Decoded<>(

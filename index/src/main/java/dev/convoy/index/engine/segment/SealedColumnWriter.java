@@ -29,14 +29,17 @@ final class SealedColumnWriter {
   private final ByteWriter header;
   private final ValueBuffer buffer;
   private final int maxDoc;
+  private final boolean isSortedByTimestamp;
   private final List<String> rowFields = new ArrayList<>();
   private int maxValueCount;
 
-  SealedColumnWriter(BlockFileWriter output, ByteWriter header, ValueBuffer buffer, int maxDoc) {
+  SealedColumnWriter(
+      BlockFileWriter output, ByteWriter header, ValueBuffer buffer, SealedOrder order) {
     this.arrays = new BlockArrayWriter(output, header);
     this.header = header;
     this.buffer = buffer;
-    this.maxDoc = maxDoc;
+    this.maxDoc = order.getDocumentCount();
+    this.isSortedByTimestamp = order.hasTimestamps() && order.getSortField() == null;
   }
 
   /** Returns the largest number of values or tokens in one of the written columns. */
@@ -68,17 +71,28 @@ final class SealedColumnWriter {
       case GEO_POINT -> {}
     }
     boolean hasValues = writeValues(field, rowBytes);
-    writeDocumentIndex(hasValues);
+    writeDocumentIndex(hasValues && !needsValueIndex(type));
     return true;
   }
 
-  /** Writes an index over the last column's values if they look like identifiers. */
+  /** Writes the value index of the last column, or returns false if it gets none. */
   boolean writeValueIndex(ColumnType type) throws IOException {
-    if (type != ColumnType.INTEGRAL || !SortedValues.hasSpan(buffer, MIN_INDEXED_SPAN)) {
+    if (!needsValueIndex(type)) {
       return false;
     }
-    SortedValues.write(buffer, header, arrays::writeValues);
+    if (type == ColumnType.GEO_POINT) {
+      GeoCells.write(buffer, arrays);
+    } else {
+      SortedValues.write(buffer, header, arrays::writeValues);
+    }
     return true;
+  }
+
+  /** In time order, a search's time range bounds the scan of the points instead. */
+  private boolean needsValueIndex(ColumnType type) {
+    return type == ColumnType.GEO_POINT
+        ? !isSortedByTimestamp
+        : type == ColumnType.INTEGRAL && SortedValues.hasSpan(buffer, MIN_INDEXED_SPAN);
   }
 
   private void writeTerms(FieldSources field, InvertedField inverted) throws IOException {
@@ -117,7 +131,7 @@ final class SealedColumnWriter {
         || bits / Byte.SIZE * buffer.count * MAX_SCAN_AMPLIFICATION < (double) rowBytes;
   }
 
-  /** A bitmap cannot map a value to its document, which reading from the rows requires. */
+  /** A bitmap cannot map a value to its document, which the rows and a value index require. */
   private void writeDocumentIndex(boolean isBitmapAllowed) throws IOException {
     header.writeVarLong(buffer.documentCount);
     header.writeVarLong(buffer.count);

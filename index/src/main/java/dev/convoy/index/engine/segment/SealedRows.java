@@ -189,7 +189,7 @@ final class SealedRows {
 
     @Override
     public void visitGeoPoint(MappedField field, int latitude, int longitude) {
-      values[row] = ((long) latitude << Integer.SIZE) | Integer.toUnsignedLong(longitude);
+      values[row] = GeoCells.packPoint(latitude, longitude);
     }
 
     @Override

@@ -43,7 +43,7 @@ public final class SealedSegmentWriter {
     this.content = content;
     this.output = output;
     order = new SealedOrder(content, buffer);
-    columns = new SealedColumnWriter(output, header, buffer, order.getDocumentCount());
+    columns = new SealedColumnWriter(output, header, buffer, order);
   }
 
   /**

@@ -1,0 +1,135 @@
+package dev.convoy.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.index.CompactionSpec;
+import dev.convoy.index.ShardIndex;
+import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.ShardWriter;
+import dev.convoy.index.engine.column.ColumnLeafReader;
+import dev.convoy.index.engine.segment.SealedSegment;
+import dev.convoy.index.write.InMemoryShard;
+import dev.convoy.model.Json;
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.merge.MergeWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Searches of a sealed shard equal those of an untouched copy, and lookups need few reads. */
+final class SealedSearchTest {
+  private static final int DOCUMENT_COUNT = 12_000;
+  private static final int TAG_COUNT = 400;
+  private static final String LOOKUP =
+      "{'size':20,'query':{'bool':{'filter':{'term':{'tag':'t0'}}}},'sort':{'@timestamp':'desc'}}";
+  private static final List<String> FILTERS =
+      List.of(
+          "{'match_all':{}}",
+          "{'term':{'tag':'t7'}}",
+          "{'prefix':{'tag':'t1'}}",
+          "{'term':{'count':70000}}",
+          "{'range':{'count':{'gte':-20000,'lt':90000}}}",
+          "{'range':{'weight':{'gt':1.5}}}",
+          "{'exists':{'field':'weight'}}",
+          "{'match_phrase':{'note':'w1 w2'}}",
+          "{'range':{'@timestamp':{'gte':'now-7s','lt':'now-6s'}}}",
+          "{'geo_bounding_box':{'location':{'top':30,'bottom':20,'left':5,'right':20}}}",
+          "{'geo_bounding_box':{'location':{'top':90,'bottom':70,'left':170,'right':-175}}}",
+          "{'geo_distance':{'location':[20,20],'distance':'1500km'}}");
+  private static final List<String> OUTPUTS =
+      List.of(
+          "'size':30",
+          "'size':100,'sort':{'@timestamp':'desc'}",
+          "'sort':'@timestamp','collapse':{'field':'tag'}",
+          "'sort':[{'weight':'desc'},'tag']",
+          "'sort':[{'tag':'desc'},'count']",
+          "'size':0,'aggs':{'t':{'terms':{'field':'tag'},'aggs':{'s':{'stats':{'field':'weight'}}}}}");
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = {"tag", "count", "weight"})
+  void sealedShardAnswersLikeAnUntouchedCopy(String sortField) throws IOException {
+    try (var untouched = SearchableShard.open(directory.resolve("untouched"));
+        var sealed = SearchableShard.open(directory.resolve("sealed"))) {
+      sealed.engine().apply(writeDocuments(untouched));
+      sealShard(sealed, sortField);
+      for (String filter : FILTERS) {
+        for (String output : OUTPUTS) {
+          String body = "{'track_total_hits':true,'query':" + filter + "," + output + "}";
+          JsonNode expected = untouched.search(body);
+          assertThat(expected.at("/hits/total/value").asInt()).as(body).isPositive();
+          assertThat(sealed.search(body)).as(body).hasToString(expected.toString());
+        }
+      }
+    }
+  }
+
+  /**
+   * In the order of the tag: one term block and one row block. In time order: the field's header, a
+   * term block, a postings block, the rows of 20 hits, and the row that ends the search.
+   */
+  @ParameterizedTest
+  @CsvSource({"tag,2", ",24"})
+  void firstLookupReadsOnlyTheBlocksOfItsHits(String sortField, long maxReadCount)
+      throws IOException {
+    try (var shard = SearchableShard.open(directory)) {
+      writeDocuments(shard);
+      sealShard(shard, sortField);
+    }
+    try (var shard = SearchableShard.open(directory);
+        ShardSnapshot snapshot = shard.engine().acquireSnapshot()) {
+      var reader = (ColumnLeafReader) snapshot.getReader().leaves().getFirst().reader();
+      var segment = (SealedSegment) reader.getColumns();
+      long openReadCount = segment.getReadCount();
+
+      assertThat(shard.search(LOOKUP).findValues("_source")).hasSize(20);
+      assertThat(openReadCount).isBetween(1L, 2L);
+      assertThat(segment.getReadCount() - openReadCount).isBetween(2L, maxReadCount);
+    }
+  }
+
+  private static void sealShard(SearchableShard shard, String sortField) throws IOException {
+    ShardIndex engine = shard.engine();
+    var reset =
+        (ShardWriter.Prepared)
+            engine.openWriter(1, 1L << 50).prepareMerge(MergeWriter::putReset, shard.index());
+    engine.apply(reset.record());
+    engine.compact(new CompactionSpec(engine.getAppliedEnd(), sortField, 0));
+  }
+
+  private static RecordBatch writeDocuments(SearchableShard shard) throws IOException {
+    var random = new Random(1);
+    return shard.writeItems(
+        IntStream.range(0, DOCUMENT_COUNT)
+            .mapToObj(number -> generateItem(random, number))
+            .toList());
+  }
+
+  /** The optional fields have one value each, and are dense enough for a bitmap. */
+  private static WriteItem generateItem(Random random, int number) {
+    ObjectNode document = Json.MAPPER.createObjectNode().put("tag", "t" + number % TAG_COUNT);
+    document.put(
+        "@timestamp", SearchableShard.NOW_MILLIS - DOCUMENT_COUNT + number - random.nextInt(100));
+    if (random.nextBoolean()) {
+      document.put("count", random.nextLong(-300, 300) * 10_000);
+      document.put("note", "w" + random.nextInt(5) + " w" + random.nextInt(5));
+    }
+    if (random.nextBoolean()) {
+      document.put("weight", random.nextGaussian());
+      document.put("location", random.nextInt(-90, 91) + "," + random.nextInt(-180, 181));
+    }
+    return InMemoryShard.createItem(WriteItem.Type.INDEX, null, document.toString());
+  }
+}
