@@ -144,8 +144,7 @@ final class Compactor {
             capture.deletions()::contains,
             (source, document) -> readRow(columns.get(source), document),
             spec.sortField(),
-            blocks.iterator(),
-            () -> new byte[0]);
+            blocks.iterator());
     return resources.segmentWriter.writeSealedFile(
         path, content, sources.stream().mapToLong(source -> source.size.maxValueCount()).sum());
   }

@@ -49,7 +49,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A sealed segment has the rows, values and postings of the hot segments that it was made from. */
 final class SealedSegmentTest {
   private static final List<byte[]> ENGINE_BLOCKS = List.of(new byte[] {1, 2, 3}, new byte[0]);
-  private static final byte[] ENGINE_STATE = {4, 5};
 
   @TempDir Path directory;
   private final List<Segment> hotSegments = new ArrayList<>();
@@ -88,7 +87,6 @@ final class SealedSegmentTest {
 
     assertThat(sealed.listFields()).isEmpty();
     assertSeqNoLookups(sealed);
-    assertThat(sealed.readEngineState()).isEqualTo(ENGINE_STATE);
     assertThat(IntStream.range(0, sealed.getEngineBlockCount()).mapToObj(sealed::readEngineBlock))
         .containsExactlyElementsOf(ENGINE_BLOCKS);
   }
@@ -196,8 +194,7 @@ final class SealedSegmentTest {
             isDropped,
             rows,
             sortField,
-            ENGINE_BLOCKS.iterator(),
-            () -> ENGINE_STATE);
+            ENGINE_BLOCKS.iterator());
     var name = new SegmentName(0, end, SealedSegmentWriter.writeFile(path, content), end);
     Files.move(path, name.resolvePath(directory), StandardCopyOption.REPLACE_EXISTING);
     sealedSegments.add(SealedSegment.open(directory, name, RandomLog.SHARD_ID));

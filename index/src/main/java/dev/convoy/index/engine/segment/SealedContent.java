@@ -7,7 +7,6 @@ import dev.convoy.model.ShardId;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param rows called twice for each document that is kept, in any order
  * @param sortField ignored unless it is a keyword or numeric field of some document
  * @param engineBlocks opaque. It is consumed after each row has been read once.
- * @param engineState opaque, and in the heap while the file is open. It is called last.
  */
 public record SealedContent(
     ShardId shardId,
@@ -30,8 +28,7 @@ public record SealedContent(
     LongPredicate isDropped,
     RowSource rows,
     @Nullable String sortField,
-    Iterator<byte[]> engineBlocks,
-    Supplier<byte[]> engineState) {
+    Iterator<byte[]> engineBlocks) {
 
   /** Reads a document of one of the {@code sources}. */
   @FunctionalInterface

@@ -4,6 +4,7 @@ import static dev.convoy.index.engine.segment.SealedSections.UNNAMED;
 
 import dev.convoy.index.engine.block.BlockFile;
 import dev.convoy.index.engine.block.BlockList;
+import dev.convoy.index.engine.block.Decoded;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.mapping.Mapping;
@@ -146,20 +147,13 @@ public final class SealedSegment implements ColumnSet {
     return rank < index.count() ? index.getSeqNo(rank) : -1;
   }
 
-  /** Returns {@link SealedContent#engineState}. */
-  public byte[] readEngineState() {
-    ByteReader header = readEngineHeader();
-    var _ = BlockList.read(file, header);
-    return header.readByteArray();
-  }
-
   public int getEngineBlockCount() {
-    return BlockList.read(file, readEngineHeader()).blockCount();
+    return listEngineBlocks().blockCount();
   }
 
   /** Reads one of {@link SealedContent#engineBlocks}, without caching it. */
   public byte[] readEngineBlock(int index) {
-    ByteReader block = BlockList.read(file, readEngineHeader()).readBlock(index);
+    ByteReader block = listEngineBlocks().readBlock(index);
     return Arrays.copyOf(block.array(), block.remaining());
   }
 
@@ -204,7 +198,10 @@ public final class SealedSegment implements ColumnSet {
         SealedSections.SEQ_NO_INDEX, UNNAMED, header -> SeqNoIndex.read(file, header));
   }
 
-  private ByteReader readEngineHeader() {
-    return file.readHeader(SealedSections.ENGINE_STATE, UNNAMED);
+  private BlockList listEngineBlocks() {
+    return file.decodeHeader(
+        SealedSections.ENGINE_STATE,
+        UNNAMED,
+        header -> new Decoded<>(BlockList.read(file, header), header.array().length));
   }
 }

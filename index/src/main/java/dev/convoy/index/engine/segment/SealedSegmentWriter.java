@@ -130,7 +130,6 @@ public final class SealedSegmentWriter {
       blocks.addBlock(block, block.length);
     }
     blocks.finishList(header);
-    header.writeByteArray(content.engineState().get());
     finishSection(SealedSections.ENGINE_STATE, UNNAMED, true);
   }
 
