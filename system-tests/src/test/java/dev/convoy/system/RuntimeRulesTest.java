@@ -48,12 +48,7 @@ class RuntimeRulesTest {
         .callConstructorWhere(
             describe(
                 "creates a pool",
-                call ->
-                    call.getTargetOwner().isAssignableTo(ExecutorService.class)
-                        // This one starts no thread.
-                        && !call.getTargetOwner()
-                            .getSimpleName()
-                            .equals("SameThreadExecutorService")))
+                call -> call.getTargetOwner().isAssignableTo(ExecutorService.class)))
         .check(CLASSES);
   }
 

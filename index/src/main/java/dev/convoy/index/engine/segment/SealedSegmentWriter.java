@@ -8,6 +8,8 @@ import dev.convoy.index.engine.block.BlockFileWriter;
 import dev.convoy.index.engine.block.BlockList;
 import dev.convoy.index.engine.block.IntegerLists;
 import dev.convoy.index.engine.block.SectionType;
+import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.rows.Row;
 import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.model.ByteWriter;
@@ -18,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -176,11 +179,23 @@ public final class SealedSegmentWriter {
       buffer.sortByDocument(order.getDocumentCount());
       long[] actual = buffer.scratchValues;
       Objects.requireNonNull(segment.findColumn(field)).values().copyTo(actual, 0, buffer.count);
-      if (!Arrays.equals(buffer.values, 0, buffer.count, actual, 0, buffer.count)) {
-        throw new IllegalStateException(
-            "the sealed rows of shard %s do not reproduce the values of field [%s]"
-                .formatted(content.shardId(), field));
+      checkField(field, Arrays.equals(buffer.values, 0, buffer.count, actual, 0, buffer.count));
+    }
+    for (String field : List.of(ColumnSet.TIMESTAMP_FIELD, ShardSnapshot.SEQ_NO_FIELD)) {
+      Column column = segment.findColumn(field);
+      if (column != null && column.values() instanceof HitValues values) {
+        checkField(
+            field,
+            IntStream.range(0, column.documents().valueCount()).allMatch(values::hasEqualCopies));
       }
+    }
+  }
+
+  private void checkField(String field, boolean isReproduced) {
+    if (!isReproduced) {
+      throw new IllegalStateException(
+          "the sealed rows of shard %s do not reproduce the values of field [%s]"
+              .formatted(content.shardId(), field));
     }
   }
 }
