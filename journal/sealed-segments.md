@@ -25,7 +25,7 @@ The file therefore has blocks of 128 rows, and repeats the narrow fields as colu
 per fault. A read of one block verifies its checksum every time, so sealed files need no record of verified pages. The cost is a
 descriptor per open file, and a cache of decoded blocks that the whole process shares.
 
-**Two reads per segment.** A sparse shipment's 20 hits span up to 15 segments, so the budget allows a term block and a row block in each. The direct
+**Two reads per segment.** A sparse shipment's 20 hits span about 11 segments, so the budget allows a term block and a row block in each. The direct
 design needs six: the term, its postings, the timestamps, the sequence numbers, the map from sequence number to document, and the row.
 
 | Read | Avoided by |

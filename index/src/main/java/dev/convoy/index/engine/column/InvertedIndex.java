@@ -13,9 +13,14 @@ public interface InvertedIndex {
   /** Returns the id of {@code term}, or -1. */
   int findTerm(BytesRef term);
 
-  int getId(int ordinal);
+  /** In a segment, ids equal ordinals. */
+  default int getId(int ordinal) {
+    return ordinal;
+  }
 
-  int getOrdinal(int id);
+  default int getOrdinal(int id) {
+    return id;
+  }
 
   TermReader openTermReader();
 

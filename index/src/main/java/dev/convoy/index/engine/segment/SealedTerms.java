@@ -76,16 +76,6 @@ final class SealedTerms implements InvertedIndex {
   }
 
   @Override
-  public int getId(int ordinal) {
-    return ordinal;
-  }
-
-  @Override
-  public int getOrdinal(int id) {
-    return id;
-  }
-
-  @Override
   public TermReader openTermReader() {
     var term = new BytesRefBuilder();
     return id -> {

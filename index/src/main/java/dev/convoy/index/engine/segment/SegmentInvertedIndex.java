@@ -51,16 +51,6 @@ record SegmentInvertedIndex(
   }
 
   @Override
-  public int getId(int ordinal) {
-    return ordinal;
-  }
-
-  @Override
-  public int getOrdinal(int id) {
-    return id;
-  }
-
-  @Override
   public TermReader openTermReader() {
     return dictionary.openReader();
   }
