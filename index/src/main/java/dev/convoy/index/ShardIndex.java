@@ -1,5 +1,6 @@
 package dev.convoy.index;
 
+import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.model.Branch;
 import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.RecordBatch;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public interface ShardIndex extends ShardContents, Closeable {
   /** Returns the sequence number after the last applied operation. */
   long getAppliedEnd();
+
+  /** Returns the decoder of the newest applied records if it is in memory. Never blocks. */
+  @Nullable RecordDecoder findLoadedDecoder();
 
   /**
    * Applies committed records that start at {@link #getAppliedEnd}. Deterministic, rejects no

@@ -13,6 +13,9 @@ public enum Action {
 
   REPLICATE(10, Purpose.REPLICATION, false),
   FOLLOW(11, Purpose.FOLLOWING, true),
+  REPLICATE_PACKED(80, Purpose.REPLICATION, false),
+  FOLLOW_PACKED(81, Purpose.FOLLOWING, true),
+  PAUSE_PACKING(82, Purpose.ADMINISTRATION, true),
   SHARD_WRITE(12, Purpose.FORWARDING, false),
   LEADER_WRITE(65, Purpose.FORWARDING, true),
   SHARD_ADMIN(13, Purpose.ADMINISTRATION, false),

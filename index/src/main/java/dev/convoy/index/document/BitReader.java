@@ -13,6 +13,10 @@ public final class BitReader {
     bitOffset = (long) offset << 3;
   }
 
+  public long getBitOffset() {
+    return bitOffset;
+  }
+
   public long readBits(int width) {
     long value = peekBits() & ((1L << width) - 1);
     bitOffset += width;

@@ -38,7 +38,7 @@ public final class BitWriter {
     writeBits((remainder << 1 | 1) << width, 2 * width + 1);
   }
 
-  long getBitCount() {
+  public long getBitCount() {
     return bitCount;
   }
 

@@ -38,8 +38,22 @@ final class Choices<T> {
     return size;
   }
 
+  /** Returns null if this thread sees no entry at {@code index}. */
+  @SuppressWarnings("unchecked")
+  @Nullable T find(int index) {
+    if (index == 0) {
+      return first;
+    }
+    Object[] array = entries;
+    return index < array.length ? (T) array[index] : null;
+  }
+
+  boolean hasSelector(long seqNo) {
+    return seqNo >= selectorFromSeqNo;
+  }
+
   T readChoice(BitReader input, long seqNo) {
-    return get(seqNo < selectorFromSeqNo ? 0 : input.readGamma());
+    return get(hasSelector(seqNo) ? input.readGamma() : 0);
   }
 
   void writeChoice(BitWriter output, int index) {

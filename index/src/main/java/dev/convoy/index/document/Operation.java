@@ -152,6 +152,11 @@ public final class Operation {
     return offset;
   }
 
+  /** Returns the offset after the sections. */
+  public int bitStreamOffset() {
+    return bitStreamOffset;
+  }
+
   /** Returns the offset of the record's next operation. */
   public int endOffset() {
     return endOffset;

@@ -111,6 +111,10 @@ public final class RecordDecoder implements DocumentSource {
     DocumentReader.getForCurrentThread().visitValues(dictionary, getMapping(), operation, visitor);
   }
 
+  Dictionary getDictionary() {
+    return dictionary;
+  }
+
   VersionedMapping getLoggedMapping() {
     return logged;
   }

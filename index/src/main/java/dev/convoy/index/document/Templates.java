@@ -104,6 +104,25 @@ final class Templates {
         : IsoTimestamps.INVALID;
   }
 
+  /** Makes {@code input} read each bit field of a value. */
+  static void readVariables(byte[] template, DocumentVariables input) {
+    int index = ByteSearch.findStringDelimiter(template, 0, template.length);
+    while (index < template.length) {
+      byte kind = template[index++];
+      if (isVariable(kind)) {
+        byte argument = template[index++];
+        input.readVariable(
+            switch (kind) {
+              case DECIMAL -> Digits.getBitWidth(argument);
+              case LOWER_HEX, UPPER_HEX -> 4 * argument;
+              case VARYING_DECIMAL -> Digits.getBitWidth((int) input.readVariable(COUNT_BITS) + 1);
+              default -> DELTA_GROUP_BITS * ((int) input.readVariable(COUNT_BITS) + 1);
+            });
+      }
+      index = ByteSearch.findStringDelimiter(template, index, template.length);
+    }
+  }
+
   private static boolean isVariable(byte symbol) {
     return (symbol & 0xE0) == 0;
   }

@@ -38,6 +38,11 @@ final class DecoderReference {
     return decoder;
   }
 
+  /** Any thread may call it. */
+  @Nullable RecordDecoder findLoadedDecoder() {
+    return reference.get();
+  }
+
   /** Returns the decoder for scanning records that no segment holds. */
   RecordDecoder pinDecoder(CompactedPrefix prefix, List<Segment> segments) {
     if (pinnedDecoder == null) {

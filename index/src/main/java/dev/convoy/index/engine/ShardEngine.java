@@ -138,6 +138,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   @Override
+  public @Nullable RecordDecoder findLoadedDecoder() {
+    return decoder.findLoadedDecoder();
+  }
+
+  @Override
   public long getAppliedEnd() {
     return appliedEnd;
   }

@@ -297,7 +297,7 @@ final class Feed {
     sentEnd = batch.end();
     Wire.writeTag(session.output, Wire.SourceMessage.APPEND, handle);
     session.output.writeVarLong(batch.operationCount());
-    session.output.writeByteArray(batch.bytes());
+    session.writeRecords(shardId, batch);
     writeCommittedEnd();
     if (mode == Wire.Mode.VOTER) {
       session.expectAcknowledgement(this, sentEnd);

@@ -19,10 +19,13 @@ final class ReceiverSession {
   /** After this time a shard without a majority stops occupying the window of the others. */
   private static final long MAX_CREDIT_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private static final long MIN_RESTART_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final NodeContext node;
   private final String address;
   private final boolean crossCluster;
   private final long id;
+  private final long startNanos;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
   private final Set<Subscription> activeSubscriptions = new LinkedHashSet<>();
   private final List<PulledBatch> uncommittedBatches = new ArrayList<>();
@@ -43,6 +46,7 @@ final class ReceiverSession {
     this.address = address;
     this.crossCluster = crossCluster;
     this.id = node.allocateSessionId();
+    this.startNanos = node.host.getNanoTime();
     // The first frame starts with the key of this cluster's retention leases.
     output.writeString(node.state.cluster().getUuid());
   }
@@ -89,6 +93,13 @@ final class ReceiverSession {
   /** The leader may have lost records, so each follower compares its log again. */
   void onBaseIncarnationChanged() {
     if (crossCluster) {
+      restart();
+    }
+  }
+
+  /** A young session is kept, because frames of its predecessor may still be in flight. */
+  void onFrameLost() {
+    if (node.host.getNanoTime() - startNanos > MIN_RESTART_AGE_NANOS) {
       restart();
     }
   }

@@ -18,6 +18,11 @@ public interface ReplicationHost {
   /** Sends a frame, which may be lost, delayed, duplicated or reordered. */
   void send(String address, boolean crossCluster, byte[] frame);
 
+  /** Like {@link #send}, for a host that encodes records for the network. */
+  default void sendFromSource(String address, boolean crossCluster, SourceFrame frame) {
+    send(address, crossCluster, frame.bytes());
+  }
+
   /** Appends one atomic frame to the log; answered by {@link ReplicationNode#onDurable}. */
   void writeLog(byte[] frame, long ticket);
 

@@ -105,6 +105,16 @@ public final class ReplicationNode {
     node.runGuarded(() -> handleFrame(sender, frame));
   }
 
+  /**
+   * The host could not decode a frame of the source at {@code address}, or one before it was lost.
+   */
+  public void onSourceFrameLost(String address) {
+    ReceiverSession session = node.receiverSessions.get(address);
+    if (session != null) {
+      node.runGuarded(session::onFrameLost);
+    }
+  }
+
   private void handleFrame(Sender sender, byte[] frame) {
     var input = new ByteReader(frame);
     Wire.Header header = Wire.Header.read(input);

@@ -3,10 +3,12 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.controller.Completeness;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,6 +44,7 @@ final class SourceSession {
   private final Deque<Feed> memoryQueue = new ArrayDeque<>();
   private final Deque<Feed> historyQueue = new ArrayDeque<>();
   private final Deque<SentRange> unacknowledged = new ArrayDeque<>();
+  private List<SourceFrame.Span> openSpans = new ArrayList<>();
   private long sentFrameCount;
   private long receivedFrameCount;
   private long unconsumedBytes;
@@ -139,6 +142,16 @@ final class SourceSession {
     unacknowledged.add(new SentRange(sentFrameCount, feed, end));
   }
 
+  void writeRecords(ShardId shardId, RecordBatch batch) {
+    int length = batch.bytes().length;
+    output.writeByteArray(batch.bytes());
+    // A restricted follower may not send the action that pauses packing, so it gets plain frames.
+    if (!receiver.followScope().isLimited()) {
+      openSpans.add(
+          new SourceFrame.Span(shardId, batch.firstSeqNo(), output.length() - length, length));
+    }
+  }
+
   void onRecordsWritten(int byteCount) {
     unconsumedBytes += byteCount;
     if (output.length() >= node.settings.chunkBytes()) {
@@ -188,7 +201,13 @@ final class SourceSession {
 
   private void sendFrame() {
     var header = new Wire.Header(Wire.FrameType.FROM_SOURCE, receiverId, id, sentFrameCount++);
-    node.host.send(receiver.address(), receiver.crossCluster(), header.buildFrame(output));
+    int messageBytes = output.length();
+    byte[] frame = header.buildFrame(output);
+    List<SourceFrame.Span> spans = openSpans;
+    openSpans = new ArrayList<>();
+    spans.replaceAll(span -> span.shift(frame.length - messageBytes));
+    node.host.sendFromSource(
+        receiver.address(), receiver.crossCluster(), new SourceFrame(id, frame, spans));
   }
 
   private void readMessage(ByteReader input) {

@@ -56,6 +56,9 @@ public final class HeapBudgets {
   /** The chunks in transfer to or from the object store. */
   public final long storeTransferBytes;
 
+  /** The models and recent blocks of packed frames. */
+  public final long packingBytes;
+
   /** The largest source of one document. It is a limit and no share. */
   public final long maxDocumentBytes;
 
@@ -107,7 +110,8 @@ public final class HeapBudgets {
   public HeapBudgets(long heapBytes) {
     this.heapBytes = heapBytes;
     long percent = heapBytes / 100;
-    tailFlushBytes = Math.max(10 * percent, (heapBytes - BASE_HEAP_BYTES) / 4);
+    packingBytes = Math.clamp((heapBytes - BASE_HEAP_BYTES) / 32, 0, 256 << 20);
+    tailFlushBytes = Math.max(10 * percent, (heapBytes - BASE_HEAP_BYTES - 3 * packingBytes) / 4);
     tailThrottleBytes = tailFlushBytes * 7 / 6;
     tailLimitBytes = tailFlushBytes * 4 / 3;
     catalogBytes = tailFlushBytes / 2;
@@ -171,6 +175,7 @@ public final class HeapBudgets {
         + loadedSegmentBytes
         + searchCacheBytes
         + storeTransferBytes
+        + packingBytes
         + overflowResponses.getLimitBytes()
         + preparedWrites.getLimitBytes()
         + requests.getLimitBytes();

@@ -122,7 +122,8 @@ public final class DataNode implements ShardService, Closeable {
       throws IOException {
     var node = new DataNode(config, transport, metadata, commitStore, budgets, executors, registry);
     ProtocolLoop loop = node.context.loop;
-    for (Action action : List.of(Action.REPLICATE, Action.FOLLOW)) {
+    for (Action action :
+        List.of(Action.REPLICATE, Action.FOLLOW, Action.REPLICATE_PACKED, Action.FOLLOW_PACKED)) {
       transport.registerMessageHandler(
           action,
           (peer, frame) -> {
@@ -130,9 +131,14 @@ public final class DataNode implements ShardService, Closeable {
                 action.isCrossCluster()
                     ? new Sender(peer.node(), peer.address(), true, peer.followScope())
                     : new Sender(peer.node(), peer.address(), false, FollowScope.UNLIMITED);
-            loop.execute(() -> node.callDriver(driver -> driver.onFrame(sender, frame)));
+            loop.execute(() -> node.callDriver(driver -> driver.onFrame(sender, action, frame)));
           });
     }
+    transport.registerMessageHandler(
+        Action.PAUSE_PACKING,
+        (peer, _) ->
+            loop.execute(
+                () -> node.context.packing.pausePacking(peer.address(), System.nanoTime())));
     metadata.addListener(
         (state, delta) ->
             loop.execute(() -> node.callDriver(driver -> driver.onStateChanged(state, delta))));

@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
@@ -9,6 +10,7 @@ import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.ReplicationEvent;
 import dev.convoy.protocol.replication.ReplicationHost;
+import dev.convoy.protocol.replication.SourceFrame;
 import dev.convoy.transport.Action;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,6 +48,17 @@ final class NodeReplicationHost implements ReplicationHost {
   @Override
   public void send(String address, boolean crossCluster, byte[] frame) {
     context.transport.send(address, crossCluster ? Action.FOLLOW : Action.REPLICATE, frame);
+  }
+
+  @Override
+  public void sendFromSource(String address, boolean crossCluster, SourceFrame frame) {
+    if (!FeatureLevel.BRANCHES.isActive(context.protocol.getState().cluster())) {
+      send(address, crossCluster, frame.bytes());
+    } else if (crossCluster) {
+      context.packing.sendToFollower(address, frame, getNanoTime());
+    } else {
+      context.packing.sendInCluster(address, frame);
+    }
   }
 
   @Override

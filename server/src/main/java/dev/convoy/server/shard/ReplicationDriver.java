@@ -11,6 +11,7 @@ import dev.convoy.protocol.replication.ReplicationNode;
 import dev.convoy.protocol.replication.ReplicationSettings;
 import dev.convoy.protocol.replication.Sender;
 import dev.convoy.storage.wal.WriteAheadLog;
+import dev.convoy.transport.Action;
 import java.io.IOException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -75,11 +76,20 @@ final class ReplicationDriver {
     }
   }
 
-  void onFrame(Sender sender, byte[] frame) {
+  void onFrame(Sender sender, Action action, byte[] frame) {
+    boolean isPacked = action == Action.REPLICATE_PACKED || action == Action.FOLLOW_PACKED;
     try {
-      context.protocol.getReplication().onFrame(sender, frame);
+      context
+          .protocol
+          .getReplication()
+          .onFrame(
+              sender,
+              isPacked ? context.packing.unpackFrame(sender, frame, System.nanoTime()) : frame);
     } catch (CorruptDataException | UnsupportedFormatException unreadable) {
       LOGGER.warn("dropped a frame from {}: {}", sender, unreadable.getMessage());
+      if (isPacked) {
+        context.protocol.getReplication().onSourceFrameLost(sender.address());
+      }
     }
   }
 
@@ -93,6 +103,7 @@ final class ReplicationDriver {
       catalogFreshAtNanos = freshAtNanos;
     }
     context.protocol.getReplication().tick();
+    context.packing.removeIdleChannels(System.nanoTime());
     flushScheduler.tick();
     log.tick();
     setAsideQueue.tick();

@@ -2,11 +2,13 @@ package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.directory.TermDirectory;
+import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.ShardId;
 import dev.convoy.server.copy.DiskSpace;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.packing.FramePacking;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.store.CommitStore;
@@ -32,6 +34,7 @@ final class ShardContext {
   final ExecutorService mergers;
   final MemoryAccounting memory;
   final ProtocolAccess protocol;
+  final FramePacking packing;
   final TermDirectory terms;
   final CopyRegistry copies = new CopyRegistry();
   final ActivationWaiters activationWaiters = new ActivationWaiters(Duration.ofMillis(100));
@@ -73,6 +76,12 @@ final class ShardContext {
     mergers = executors.mergers;
     memory = new MemoryAccounting(budgets);
     protocol = new ProtocolAccess(loop);
+    packing =
+        new FramePacking(
+            transport::send,
+            executors.createFixedPool("packer", 1),
+            this::findDecoder,
+            budgets.packingBytes);
     applies = new BatchingExecutor(loop, workers);
     completions = new BatchingExecutor(loop, executors.requestWorkers);
   }
@@ -81,5 +90,10 @@ final class ShardContext {
   ShardIndex openIndex(Path path, ShardId shardId) throws IOException {
     loop.checkOtherThread();
     return ShardEngine.open(path, shardId, engineResources);
+  }
+
+  private @Nullable RecordDecoder findDecoder(ShardId shardId) {
+    HostedCopy copy = copies.find(shardId);
+    return copy == null ? null : copy.getIndex().findLoadedDecoder();
   }
 }
