@@ -44,6 +44,9 @@ record LocalReader(
 
   private static final long MAX_CREATION_WAIT_MILLIS = 100;
 
+  /** A wider read often exceeds its time on an I/O thread, and is then repeated. */
+  private static final int MAX_INLINE_TARGET_COUNT = 256;
+
   /**
    * Runs on the calling thread, unless a copy has to catch up or an I/O thread would be held up.
    */
@@ -75,7 +78,10 @@ record LocalReader(
     }
     if (waits.isEmpty()) {
       return executor.runShardRead(
-          request.read().isShort(), budget, attempt -> readSnapshots(request, attempt));
+          request.read().isShort()
+              && request.targets().size() + request.sets().size() <= MAX_INLINE_TARGET_COUNT,
+          budget,
+          attempt -> readSnapshots(request, attempt));
     }
     var caughtUp = CompletableFuture.allOf(waits.values().toArray(CompletableFuture<?>[]::new));
     return caughtUp
