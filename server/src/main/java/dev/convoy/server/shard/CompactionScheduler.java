@@ -38,10 +38,15 @@ final class CompactionScheduler implements AutoCloseable {
   private static final int MAX_RUNNING_COPIES = 16;
   private static final int MAX_BACKOFF_DOUBLINGS = 6;
 
+  /**
+   * Readers usually pass a reset within a round trip. Later polls follow the stored running time.
+   */
+  private static final int MAX_QUICK_POLLS = 10;
+
   /** A forced compaction waits this long for the copies and followers to reach its reset. */
   private static final Duration FORCED_WAIT_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final Duration FORCED_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration QUICK_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final ShardContext context;
   private final CommitStore store;
@@ -91,7 +96,7 @@ final class CompactionScheduler implements AutoCloseable {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            for (long pollCount = FORCED_WAIT_TIMEOUT.dividedBy(FORCED_POLL_INTERVAL);
+            for (long pollCount = FORCED_WAIT_TIMEOUT.dividedBy(QUICK_POLL_INTERVAL);
                 pollCount > 0; ) {
               CompactionStep step =
                   copy.compaction.runNextStep(store, compactionPermits, forcedEnd);
@@ -101,7 +106,7 @@ final class CompactionScheduler implements AutoCloseable {
               }
               if (step instanceof CompactionStep.Wait) {
                 pollCount--;
-                LockSupport.parkNanos(FORCED_POLL_INTERVAL.toNanos());
+                LockSupport.parkNanos(QUICK_POLL_INTERVAL.toNanos());
               }
             }
           } catch (IOException failure) {
@@ -165,17 +170,23 @@ final class CompactionScheduler implements AutoCloseable {
 
   /** Returns the running time at which the copy is due again. */
   private long runSteps(HostedCopy copy) {
+    int quickPollCount = 0;
     for (int failureCount = 0; !isClosed; ) {
+      long delayNanos = 0;
       copyPermits.acquireUninterruptibly();
       try {
         CompactionStep step = copy.compaction.runNextStep(store, compactionPermits, 0);
         if (step instanceof CompactionStep.Sleep(long untilMillis)) {
           return untilMillis;
         }
-        if (step instanceof CompactionStep.Wait || endsCompaction(step)) {
-          break;
+        if (!(step instanceof CompactionStep.Wait)) {
+          quickPollCount = MAX_QUICK_POLLS;
+          failureCount = 0;
+        } else if (quickPollCount-- > 0) {
+          delayNanos = QUICK_POLL_INTERVAL.toNanos();
+        } else {
+          return RunningTime.getMillis(context.metadata.getState().cluster()) + 1;
         }
-        continue;
       } catch (IOException | RuntimeException failure) {
         LOGGER
             .atLevel(failureCount == MAX_BACKOFF_DOUBLINGS ? Level.WARN : Level.DEBUG)
@@ -183,12 +194,13 @@ final class CompactionScheduler implements AutoCloseable {
                 "the compaction of shard {} failed and is retried: {}",
                 copy.getShardId(),
                 failure.toString());
+        delayNanos = INTERVAL.toNanos() << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS);
       } finally {
         copyPermits.release();
       }
-      LockSupport.parkNanos(INTERVAL.toNanos() << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS));
+      LockSupport.parkNanos(delayNanos);
     }
-    return Long.MIN_VALUE;
+    return DeadlineQueue.NEVER;
   }
 
   private synchronized void finishRun(ShardId shardId, long dueMillis) {
