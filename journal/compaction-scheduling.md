@@ -43,5 +43,6 @@ could not roll back, so it imported the leader's commit, which predated the merg
 was by then its own region's. A later rebuild inside the region took it without any check. A commit now carries its marks, and
 one that does not cover the primary's is not imported. The leader uploads as soon as such a holder asks for the fork.
 
-The document checker gained three exemptions, each within the documented limits. A write that a later purge had not seen may have no effect.
+The document checker gained three exemptions, each within the documented limits. After a restore or an accepted loss, a write that a later purge had not seen may have no effect.
+The first version of that exemption lacked its condition, and so hid the mutant that purges while tails are outstanding.
 A conflict entry may outlive a delete that was purged in a tail. A copy may lack the record of an id below its horizon, which the final comparison still checks.

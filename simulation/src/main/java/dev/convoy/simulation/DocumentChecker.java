@@ -186,13 +186,19 @@ final class DocumentChecker {
             }
           }
           if (!rejectedIds.contains(key.id)) {
-            writesByTarget.values().forEach(writes -> checkId(state, contents, key.id, writes));
+            writesByTarget
+                .values()
+                .forEach(writes -> checkId(world, state, contents, key.id, writes));
           }
         });
   }
 
   private void checkId(
-      ClusterState state, Function<ShardId, History> contents, String id, List<Write> writes) {
+      World world,
+      ClusterState state,
+      Function<ShardId, History> contents,
+      String id,
+      List<Write> writes) {
     // The sort is stable, so the writes of one branch and generation stay in real-time order.
     // A restored cluster can be promoted to an epoch below that of the log which it extends.
     writes.sort(
@@ -220,7 +226,9 @@ final class DocumentChecker {
     // holds.
     Predicate<Write> isCovered =
         hasIndex.and(
-            write -> contents.apply(write.shardId).containsWrites(write.log) && !isLate(write));
+            write ->
+                contents.apply(write.shardId).containsWrites(write.log)
+                    && !(isLate(write) && world.exemptions.mayBeLate(write.log, state.cluster())));
     // A joiner's tombstone has no effect, unless the joiner's own index becomes the visible one.
     List<Write> joinerWrites =
         writes.stream().filter(write -> write.operation.precedesJoin).toList();

@@ -130,6 +130,13 @@ final class Exemptions {
     return !hasReplacedDisks() && !hadManualLeader;
   }
 
+  /** Returns whether a purge under {@code leader} may have been logged without {@code write}. */
+  boolean mayBeLate(History write, ClusterInfo leader) {
+    return hasReplacedDisks()
+        || isWaived(write, leader)
+        || writes.stream().noneMatch(acknowledged -> acknowledged.history.equals(write));
+  }
+
   boolean isDestroyed(History write) {
     return destroyedWrites.contains(write);
   }
