@@ -21,7 +21,7 @@ A primary compacts only below its stored commit. Otherwise a refused copy would 
 cluster without a store never compacts. Dead copies are not waited for, since a cluster of three nodes could never replace one.
 
 One wrong assumption was that only an active primary uploads. If the store loses a compacted commit while a voter is empty, the primary cannot become
-active without that voter, and has no history to send it. An elected primary therefore uploads.
+active without that voter, and has no history to send it. An elected primary therefore uploads, even if it is still `stale` from a rebuild.
 
 ## Triggers
 

@@ -27,7 +27,7 @@ final class SimulatedCompaction {
   }
 
   void startNextStep() {
-    if (isRunning || !mergeHost.isIdle() || copy.getStatus().isStale()) {
+    if (isRunning || !mergeHost.isIdle()) {
       return;
     }
     HistoryDemand demand = node.findHistoryDemand(copy.shardId);

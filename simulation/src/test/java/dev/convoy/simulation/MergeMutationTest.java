@@ -11,6 +11,11 @@ class MergeMutationTest extends MutationTestCase {
   static List<Mutation> listMutations() {
     return List.of(
         new Mutation(
+            "a leader purges before it has every tail",
+            "compaction.CompactionPlanner",
+            "Purges.isAllowed(state, index, placement)",
+            "index.getStream().isEmpty()"),
+        new Mutation(
             "a tail overrides later writes",
             "merge.PageJoin",
             "DocumentRecord joined = RecordJoin.joinRecords(own, offered);",

@@ -63,7 +63,7 @@ public final class CompactionPlanner {
           : IDLE;
     }
     CompactionStep step = selectPrimaryStep(state, index, placement, copy, forcedEnd);
-    return step instanceof CompactionStep.Sleep || copy.demand.get().isElected()
+    return step instanceof CompactionStep.Sleep || copy.demand.get().isReady()
         ? step
         : new CompactionStep.Wait(Blocker.COPY);
   }
@@ -130,7 +130,9 @@ public final class CompactionPlanner {
   }
 
   private static CompactionStep selectInstall(StoredCommit commit, Copy copy) {
-    return Math.min(copy.lineage.getEnd(), copy.demand.get().copySeqNo()) < commit.getHistoryStart()
+    HistoryDemand demand = copy.demand.get();
+    return !demand.isReady()
+            || Math.min(copy.lineage.getEnd(), demand.copySeqNo()) < commit.getHistoryStart()
         ? new CompactionStep.Wait(Blocker.COPY)
         : new CompactionStep.Install();
   }

@@ -270,8 +270,7 @@ final class Feed {
       return;
     }
     if (slice == null && sentEnd < getSource().host.getHistoryStart()) {
-      // A started subscription would go on counting vouches during its rebuild.
-      refuse(state == State.STARTED ? Wire.Refusal.RESUBSCRIBE : Wire.Refusal.HISTORY_GONE);
+      refuse(selectCompactedRefusal());
       return;
     }
     if (slice == null) {
@@ -284,6 +283,18 @@ final class Feed {
     if (state == State.STARTED) {
       sendRecords(slice.batch());
     }
+  }
+
+  private Wire.Refusal selectCompactedRefusal() {
+    if (state == State.STARTED) {
+      // The subscription would go on counting vouches during its rebuild.
+      return Wire.Refusal.RESUBSCRIBE;
+    }
+    // Until a discarded commit is uploaded again, a rebuild would only shorten the subscriber's
+    // log.
+    return getSource().getPlacement().getCommit().getEnd() < getSource().host.getHistoryStart()
+        ? Wire.Refusal.SOURCE_BEHIND
+        : Wire.Refusal.HISTORY_GONE;
   }
 
   private void finishHistoryRead() {

@@ -8,12 +8,13 @@ import java.util.Map;
  * The first positions from which others still need one copy's history, each {@link Long#MAX_VALUE}
  * if nobody does.
  *
- * @param isElected whether the copy has won the election of its term
+ * @param isReady false while the copy is being replaced, or is a primary that has yet to win its
+ *     election
  * @param copySeqNo for the connected copies of this cluster. One that returns later takes the
  *     stored commit.
  * @param leaseSeqNo for the followers that are connected or have a retention lease
  */
-public record HistoryDemand(boolean isElected, long copySeqNo, long leaseSeqNo) {
+public record HistoryDemand(boolean isReady, long copySeqNo, long leaseSeqNo) {
   static HistoryDemand compute(ShardCopy copy) {
     long copySeqNo = Long.MAX_VALUE;
     Map<String, Long> followerSeqNos = new HashMap<>();
@@ -28,8 +29,18 @@ public record HistoryDemand(boolean isElected, long copySeqNo, long leaseSeqNo) 
       followerSeqNos.putIfAbsent(lease.getClusterUuid(), lease.getRetainedFrom());
     }
     return new HistoryDemand(
-        copy.isElected(),
+        isReady(copy),
         copySeqNo,
         followerSeqNos.values().stream().reduce(Long.MAX_VALUE, Math::min));
+  }
+
+  /** A rebuilt follower primary stays stale until it is active, which may need its upload. */
+  private static boolean isReady(ShardCopy copy) {
+    if (copy.intake.isRebuilding()) {
+      return false;
+    }
+    return (copy.getRole() instanceof CopyRole.Passive || copy.status.isActivePrimary())
+        ? !copy.status.isStale()
+        : copy.isElected();
   }
 }

@@ -90,8 +90,7 @@ final class CopyCompaction {
     if (!mayHaveWork()) {
       return CompactionPlanner.IDLE;
     }
-    // A stale primary is adopting its upstream's commit, which an upload would overwrite.
-    if (copy.status.isStale() || copy.applier.isStopped()) {
+    if (copy.applier.isStopped()) {
       return new CompactionStep.Wait(CompactionStep.Blocker.COPY);
     }
     ShardIndex index = copy.getIndex();
