@@ -14,7 +14,7 @@ final class ScanDetector {
   private static final int MIN_SCAN_BYTES = 16 << 10;
   private static final int MAX_READ_AHEAD_BYTES = 512 << 10;
 
-  private final long[] starts = new long[SCAN_COUNT];
+  private final long[] readBytes = new long[SCAN_COUNT];
   private final long[] ends = new long[SCAN_COUNT];
 
   /** The offset from which each scan needs more read-ahead. */
@@ -29,18 +29,20 @@ final class ScanDetector {
     for (int scan = 0; scan < SCAN_COUNT; scan++) {
       if (ends[scan] > 0 && start >= ends[scan] && start - ends[scan] <= MAX_GAP_BYTES) {
         ends[scan] = end;
-        if (start - starts[scan] < MIN_SCAN_BYTES) {
+        boolean isScan = readBytes[scan] >= MIN_SCAN_BYTES;
+        readBytes[scan] += end - start;
+        if (!isScan) {
           return NO_SCAN;
         }
         if (end < triggers[scan]) {
           return 0;
         }
-        int length = (int) Math.min(MAX_READ_AHEAD_BYTES, 4 * (end - starts[scan]));
+        int length = (int) Math.min(MAX_READ_AHEAD_BYTES, 4 * readBytes[scan]);
         triggers[scan] = end + length / 2;
         return length;
       }
     }
-    starts[nextScan] = start;
+    readBytes[nextScan] = end - start;
     ends[nextScan] = end;
     triggers[nextScan] = 0;
     nextScan = (nextScan + 1) % SCAN_COUNT;

@@ -80,6 +80,14 @@ class ColdFileTest {
   }
 
   @Test
+  void randomReadsOfASmallFileAreNoScan() {
+    var detector = new ScanDetector();
+    assertThat(
+            random.longs(5000, 0, 1 << 20).map(start -> detector.recordRead(start, start + 2000)))
+        .containsOnly((long) ScanDetector.NO_SCAN);
+  }
+
+  @Test
   void releasesARangeAfterItsFirstMissAndKeepsItAfterItsSecond() throws IOException {
     try (var file = new ColdFile(path)) {
       var ranges = new ColdRanges(1);
