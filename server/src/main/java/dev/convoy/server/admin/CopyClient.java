@@ -109,7 +109,7 @@ public final class CopyClient {
     Duration timeout =
         switch (operation) {
           case WAIT_UNTIL_APPLIED -> CopyService.APPLY_TIMEOUT.plus(READ_TIMEOUT);
-          case FLUSH, FORCE_MERGE -> MAINTENANCE_TIMEOUT;
+          case FLUSH, FORCE_MERGE, FORCE_COMPACTION, FINISH_COMPACTION -> MAINTENANCE_TIMEOUT;
           default -> READ_TIMEOUT;
         };
     byte[] payload = request.message.setOperation(operation).build().toByteArray();

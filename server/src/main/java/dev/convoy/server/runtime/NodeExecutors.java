@@ -38,6 +38,7 @@ public final class NodeExecutors implements Closeable {
   public final ExecutorService flushers;
 
   public final ExecutorService mergers;
+  public final ExecutorService compactors;
 
   /** Request work that is too long for an I/O thread, and delayed tasks. They must not block. */
   public final ExecutorService requestWorkers;
@@ -53,6 +54,7 @@ public final class NodeExecutors implements Closeable {
     shardWorkers = createFixedPool("shard-worker", Math.max(2, CORE_COUNT));
     flushers = createFixedPool("shard-flush", Math.max(2, CORE_COUNT / 4));
     mergers = createFixedPool("shard-merge", Math.max(2, CORE_COUNT / 8));
+    compactors = createFixedPool("shard-compact", Math.max(1, CORE_COUNT / 2));
     requestWorkers = createFixedPool("request-worker", Math.max(2, CORE_COUNT));
     adminWorkers = createBoundedPool("admin", 2, ADMIN_QUEUE_CAPACITY);
     listingWorkers = createBoundedPool("listing", 2, ADMIN_QUEUE_CAPACITY);
