@@ -1,5 +1,7 @@
 # Placement
 
+[Placement groups](placement-groups.md) have since replaced the balancing of single streams and the moves by count.
+
 ## Work in proportion to the change
 
 A rollover must not scan 100,000 shards. The controller keeps per-node counts and a queue of unsettled shards, and derives

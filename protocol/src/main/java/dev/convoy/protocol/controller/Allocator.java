@@ -1,10 +1,12 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.RunningTime;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RetentionLease;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.ShardPlacementOrBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +29,8 @@ final class Allocator {
   /**
    * Places the shards of a new index.
    *
-   * @param previous the stream's previous generation, whose nodes are reused while they are
-   *     healthy, and whose retention leases extend to the new index
+   * @param previous the stream's previous generation, whose healthy nodes are reused unless its
+   *     group has others, and whose retention leases extend to the new index
    */
   static void placeShards(Transaction transaction, IndexInfo index, @Nullable IndexInfo previous) {
     Topology topology = transaction.getTopology();
@@ -38,15 +41,14 @@ final class Allocator {
     int voterCount = topology.getDesiredVoterCount(index);
     var balancer = new WriteBalancer(transaction, index);
     for (int number = 0; number < index.getShardCount(); number++) {
-      var shardId = new ShardId(index.getUuid(), number);
-      var shard = ShardPlacement.newBuilder().setKey(shardId.toKey()).setTerm(1);
-      if (previous != null && number < previous.getShardCount()) {
-        inheritNodes(
-            topology,
-            transaction.getShard(new ShardId(previous.getUuid(), number)),
-            shard,
-            voterCount);
-      }
+      var shard =
+          ShardPlacement.newBuilder()
+              .setKey(new ShardId(index.getUuid(), number).toKey())
+              .setTerm(1);
+      ShardPlacement predecessor =
+          previous == null
+              ? null
+              : transaction.getState().shards().get(new ShardId(previous.getUuid(), number));
       if (previous != null) {
         // A follower that is absent during a rollover cannot take its own lease on the new index.
         for (RetentionLease lease :
@@ -54,19 +56,38 @@ final class Allocator {
           shard.addLeases(lease.toBuilder().clearRetainedFrom());
         }
       }
-      while (shard.getVotersCount() < voterCount) {
-        String node = selectVoter(transaction, shard.getVotersList(), voterCount, _ -> true);
-        if (node == null) {
-          break;
-        }
-        shard.addVoters(node);
+      if (!RunningTime.isRolledOver(index)) {
+        inheritVoters(
+            topology,
+            transaction
+                .getReplicaSets()
+                .findLastShard(transaction.getState(), ReplicaSets.Id.of(index, number)),
+            shard,
+            voterCount);
       }
-      if (!topology.isAvailable(shard.getPrimary())) {
-        shard.setPrimary(selectPrimary(transaction, shard.getVotersList()));
+      if (shard.getVotersCount() > 0
+          || previous == null
+          || previous.getPlacementGroup() == index.getPlacementGroup()) {
+        inheritVoters(topology, predecessor, shard, voterCount);
       }
-      balancer.balanceShard(shard);
+      boolean isInherited = shard.getVotersCount() > 0;
+      addMissingVoters(transaction, shard, voterCount);
+      if (RunningTime.isRolledOver(index)) {
+        balancer.balanceOldShard(shard, isInherited);
+      } else {
+        balancer.balanceShard(shard, isInherited);
+        transaction.getReplicaSets().recordNewestShard(index, number);
+      }
+      if (predecessor != null) {
+        predecessor.getSearchReplicasList().stream()
+            .filter(topology::isAvailable)
+            .forEach(shard::addSearchReplicas);
+      }
       placeSearchReplicas(transaction, index, shard);
       transaction.putShard(shard);
+      transaction
+          .getCounts()
+          .setSize(shard.build(), DiskShares.estimateBytes(index) / index.getShardCount());
     }
   }
 
@@ -88,7 +109,7 @@ final class Allocator {
     Comparator<String> bySafety =
         Comparator.comparing(topology::getHealth)
             .thenComparingInt(node -> topology.countInZoneOf(node, voters));
-    Comparator<String> byLoad = Comparator.comparingInt(counts::getCopyCount);
+    Comparator<String> byLoad = Comparator.comparingLong(counts::getBytes);
     String best = Collections.min(candidates, bySafety.thenComparing(byLoad));
     if (voters.isEmpty()) {
       return best;
@@ -98,7 +119,8 @@ final class Allocator {
         .filter(node -> topology.getCopyset(node) == copyset && bySafety.compare(node, best) == 0)
         .filter(
             node ->
-                counts.getCopyCount(node) <= counts.getCopyCount(best) * MAX_COPYSET_IMBALANCE + 1)
+                (double) (counts.getBytes(node) - ShardCounts.BASE_COPY_BYTES)
+                    <= (double) counts.getBytes(best) * MAX_COPYSET_IMBALANCE)
         .min(byLoad)
         .orElse(best);
   }
@@ -110,6 +132,28 @@ final class Allocator {
         voters,
         Comparator.comparing(topology::getHealth)
             .thenComparingInt(transaction.getCounts()::getPrimaryCount));
+  }
+
+  /**
+   * Returns the next primary of {@code shard}. All write shards of a replica set get the same one.
+   * A hash spreads the successors, because primary counts change only after a handover.
+   */
+  static String selectSuccessor(
+      Transaction transaction, ShardPlacementOrBuilder shard, List<String> candidates) {
+    Topology topology = transaction.getTopology();
+    IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+    boolean takesWrites = !RunningTime.isRolledOver(index);
+    Comparator<String> byPreference =
+        Comparator.comparing(topology::getHealth)
+            .thenComparing(node -> takesWrites && topology.isBusyController(node));
+    String best = Collections.min(candidates, byPreference);
+    List<String> equals =
+        candidates.stream().filter(node -> byPreference.compare(node, best) == 0).sorted().toList();
+    long hash =
+        takesWrites && index.getPlacementGroup() != 0
+            ? new SplittableRandom(index.getPlacementGroup()).nextInt()
+            : index.getUuid() >> Integer.SIZE;
+    return equals.get(Math.floorMod(hash + shard.getKey().getShard(), equals.size()));
   }
 
   /** Adds and removes search replicas to match the setting. A node holds one copy of a shard. */
@@ -139,7 +183,7 @@ final class Allocator {
                           && !replicas.contains(node))
               .min(
                   Comparator.<String>comparingInt(node -> topology.countInZoneOf(node, replicas))
-                      .thenComparingInt(transaction.getCounts()::getCopyCount));
+                      .thenComparingLong(transaction.getCounts()::getBytes));
       if (next.isEmpty()) {
         break;
       }
@@ -148,10 +192,34 @@ final class Allocator {
     shard.clearSearchReplicas().addAllSearchReplicas(replicas);
   }
 
-  private static void inheritNodes(
-      Topology topology, ShardPlacement previous, ShardPlacement.Builder shard, int voterCount) {
-    for (String node : previous.getVotersList()) {
+  private static void addMissingVoters(
+      Transaction transaction, ShardPlacement.Builder shard, int voterCount) {
+    while (shard.getVotersCount() < voterCount) {
+      String node = selectVoter(transaction, shard.getVotersList(), voterCount, _ -> true);
+      if (node == null) {
+        return;
+      }
+      shard.addVoters(node);
+    }
+  }
+
+  /** Adds the healthy voters of {@code previous}, and its primary if they are the first. */
+  private static void inheritVoters(
+      Topology topology,
+      @Nullable ShardPlacement previous,
+      ShardPlacement.Builder shard,
+      int voterCount) {
+    if (previous == null) {
+      return;
+    }
+    boolean isFirstSource = shard.getVotersCount() == 0;
+    List<String> voters =
+        previous.getVotersCount() > voterCount
+            ? Lists.computeUnion(List.of(previous.getPrimary()), previous.getVotersList())
+            : previous.getVotersList();
+    for (String node : voters) {
       if (topology.isAvailable(node)
+          && !shard.getVotersList().contains(node)
           && !node.equals(previous.getLeavingVoter())
           && shard.getVotersCount() < voterCount
           && topology.countInZoneOf(node, shard.getVotersList())
@@ -159,11 +227,8 @@ final class Allocator {
         shard.addVoters(node);
       }
     }
-    if (shard.getVotersList().contains(previous.getPrimary())) {
+    if (isFirstSource && shard.getVotersList().contains(previous.getPrimary())) {
       shard.setPrimary(previous.getPrimary());
     }
-    previous.getSearchReplicasList().stream()
-        .filter(topology::isAvailable)
-        .forEach(shard::addSearchReplicas);
   }
 }

@@ -83,7 +83,12 @@ public final class CatalogMirror {
         .filter(index -> index.getStream().isEmpty() && isNew(index.getUuid()))
         .sorted(Comparator.comparing(index -> !ClusterState.isVisible(index)))
         .forEach(this::addPlainIndex);
-    update.getStreamsList().forEach(this::mirrorStream);
+    DiskShares.runWithExpectedIndices(
+        transaction,
+        updatedIndices.values().stream()
+            .filter(index -> isNew(index.getUuid()) && isSelected.test(index.getStream()))
+            .toList(),
+        () -> update.getStreamsList().forEach(this::mirrorStream));
     update.getShardsList().forEach(this::mirrorPrimary);
     // An origin without its value would later make this cluster ignore that value in a merge.
     transaction.removeChanges(

@@ -93,7 +93,7 @@ public final class ClusterSettings {
   }
 
   static int getTargetShardRate(ClusterInfo cluster) {
-    return Integer.parseInt(cluster.getSettingsOrDefault(TARGET_SHARD_RATE, "10000"));
+    return Integer.parseInt(cluster.getSettingsOrDefault(TARGET_SHARD_RATE, "30000"));
   }
 
   static int getMaxShardCount(ClusterInfo cluster) {

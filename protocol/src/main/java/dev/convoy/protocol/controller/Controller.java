@@ -11,6 +11,7 @@ import dev.convoy.model.proto.ShardSample;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -104,9 +105,12 @@ public final class Controller {
 
   /** Takes the sizes that primaries measured, for lifecycle policies and load balancing. */
   public void recordSamples(Collection<ShardSample> samples, long nowMillis) {
-    update(
-        nowMillis,
-        _ -> transaction.getSamples().record(getState(), samples, transaction.getRunningMillis()));
+    update(nowMillis, _ -> transaction.getSamples().record(transaction, samples));
+  }
+
+  /** Takes the searches that one node has run since its last report, for load balancing. */
+  public void recordSearches(Map<Long, Long> countsByIndexUuid) {
+    transaction.getSamples().recordSearches(countsByIndexUuid);
   }
 
   /** Returns whether some followed shard is stale, paused or skipped. Scans all indices. */

@@ -76,6 +76,11 @@ public final class IndexSettings {
     return (int) Math.max(0, dataNodeCount - 1);
   }
 
+  /** Returns whether the rate of its placement group decided the shard count of {@code index}. */
+  public static boolean hasAutomaticShardCount(IndexInfo index) {
+    return !index.getStream().isEmpty() && !index.containsSettings(SHARD_COUNT);
+  }
+
   public static int getSearchReplicaCount(IndexInfo index) {
     return Integer.parseInt(index.getSettingsOrDefault(SEARCH_REPLICA_COUNT, "0"));
   }

@@ -8,9 +8,15 @@ import dev.convoy.model.proto.ShardSample;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
-/** Rolls streams over, by their policies or to leave failed nodes. {@link Retention} deletes. */
+/**
+ * Rolls streams over, by their policies, to leave failed nodes, or with their placement group.
+ * {@link Retention} deletes.
+ */
 final class Lifecycle {
   private static final System.Logger LOGGER = System.getLogger(Lifecycle.class.getName());
   private static final long STREAM_INTERVAL_MILLIS = 1_000;
@@ -18,6 +24,10 @@ final class Lifecycle {
   /** A bulk waits for each new shard that it writes to, so hundreds at once hold all writes. */
   static final int MAX_ROLLOVERS_PER_TICK = 32;
 
+  /** Bounds the generations that a stream gets because of its placement group. */
+  private static final long MIN_REGROUP_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+  private final Map<String, Long> nextRegroupMillis = new HashMap<>();
   private final Interval streamInterval = new Interval(STREAM_INTERVAL_MILLIS);
 
   /** The first stream of the next tick, or empty if the last pass over the streams is complete. */
@@ -35,6 +45,7 @@ final class Lifecycle {
         transaction.getState().streams().tailMap(resumeStream).values();
     resumeStream = "";
     rolloverCount = 0;
+    nextRegroupMillis.values().removeIf(millis -> millis <= transaction.getRunningMillis());
     for (StreamInfo stream : streams) {
       if (rolloverCount == MAX_ROLLOVERS_PER_TICK) {
         resumeStream = stream.getName();
@@ -69,7 +80,22 @@ final class Lifecycle {
             transaction.getRunningMillis() - RunningTime.getCreatedMillis(writeIndex), samples)) {
       Streams.appendWriteIndex(transaction, stream);
       rolloverCount++;
+    } else if (needsRegrouping(transaction, writeIndex)) {
+      nextRegroupMillis.put(
+          stream.getName(), transaction.getRunningMillis() + MIN_REGROUP_INTERVAL_MILLIS);
+      Streams.appendWriteIndex(transaction, stream);
+      Indices.checkShardLimit(transaction);
+      rolloverCount++;
     }
+  }
+
+  /** A stream that takes no writes costs bulks nothing, wherever it is. */
+  private boolean needsRegrouping(Transaction transaction, IndexInfo writeIndex) {
+    ShardSamples samples = transaction.getSamples();
+    return samples.getRates().isWritten(writeIndex.getStream())
+        && !nextRegroupMillis.containsKey(writeIndex.getStream())
+        && (transaction.getReplicaSets().isApartFromGroup(transaction, writeIndex)
+            || samples.getGroups(transaction).isOverloaded(writeIndex));
   }
 
   /** Returns whether a write shard has lost its majority while a new shard would have one. */

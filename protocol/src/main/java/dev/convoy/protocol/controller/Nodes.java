@@ -103,7 +103,7 @@ public final class Nodes {
           String primary =
               candidates.isEmpty()
                   ? restartedNode
-                  : Allocator.selectPrimary(transaction, candidates);
+                  : Allocator.selectSuccessor(transaction, shard, candidates);
           transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), primary));
         }
       }

@@ -7,18 +7,44 @@ import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Totals over all shard placements, maintained incrementally. */
 final class ShardCounts {
-  private final Map<String, Integer> copiesByNode = new HashMap<>();
+  /** Stands for the fixed cost of a copy, so that empty and unmeasured shards are spread too. */
+  static final long BASE_COPY_BYTES = 1 << 20;
+
+  private final Map<ShardId, Long> sizesByShard = new HashMap<>();
+  private final Map<String, Long> bytesByNode = new HashMap<>();
   private final Map<String, Integer> primariesByNode = new HashMap<>();
   private final Map<String, Integer> learnersByNode = new HashMap<>();
   private final Map<String, Integer> tailSourcesByCluster = new HashMap<>();
+  private long expectedNodeBytes;
 
-  int getCopyCount(String node) {
-    return copiesByNode.getOrDefault(node, 0);
+  /** Returns the sum of {@link #getCopyBytes} over the copies of {@code node}. */
+  long getBytes(String node) {
+    return bytesByNode.getOrDefault(node, 0L);
+  }
+
+  long getCopyBytes(ShardPlacement shard) {
+    return BASE_COPY_BYTES + sizesByShard.getOrDefault(ShardId.fromKey(shard.getKey()), 0L);
+  }
+
+  /** {@code shard} must be the current placement. */
+  void setSize(ShardPlacement shard, long sizeBytes) {
+    Long previous = sizesByShard.put(ShardId.fromKey(shard.getKey()), sizeBytes);
+    addBytes(shard, previous == null ? sizeBytes : sizeBytes - previous);
+  }
+
+  /** Returns the mean bytes of a node once the running catalog update is applied, or 0. */
+  long getExpectedNodeBytes() {
+    return expectedNodeBytes;
+  }
+
+  void setExpectedNodeBytes(long bytes) {
+    expectedNodeBytes = bytes;
   }
 
   int getPrimaryCount(String node) {
@@ -36,6 +62,7 @@ final class ShardCounts {
   void apply(ClusterState base, MetadataDelta delta) {
     for (ShardKey key : delta.getRemovedShardsList()) {
       add(base.shards().get(ShardId.fromKey(key)), -1);
+      sizesByShard.remove(ShardId.fromKey(key));
     }
     for (ShardPlacement shard : delta.getShardsList()) {
       add(base.shards().get(ShardId.fromKey(shard.getKey())), -1);
@@ -48,14 +75,19 @@ final class ShardCounts {
       return;
     }
     primariesByNode.merge(shard.getPrimary(), amount, Integer::sum);
-    shard.getVotersList().forEach(node -> copiesByNode.merge(node, amount, Integer::sum));
-    shard.getSearchReplicasList().forEach(node -> copiesByNode.merge(node, amount, Integer::sum));
+    addBytes(shard, amount * getCopyBytes(shard));
     for (String node : shard.getLearnersList()) {
-      copiesByNode.merge(node, amount, Integer::sum);
       learnersByNode.merge(node, amount, Integer::sum);
     }
     for (RemoteShard source : shard.getTailSourcesList()) {
       tailSourcesByCluster.merge(source.getCluster(), amount, Integer::sum);
+    }
+  }
+
+  private void addBytes(ShardPlacement shard, long bytes) {
+    for (List<String> nodes :
+        List.of(shard.getVotersList(), shard.getLearnersList(), shard.getSearchReplicasList())) {
+      nodes.forEach(node -> bytesByNode.merge(node, bytes, Long::sum));
     }
   }
 }

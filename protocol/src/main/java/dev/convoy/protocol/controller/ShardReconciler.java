@@ -57,10 +57,7 @@ final class ShardReconciler {
     if (!topology.isUsable(shard.getPrimary()) && shard.getPreferredPrimary().isEmpty()) {
       List<String> successors = shard.getVotersList().stream().filter(topology::isUsable).toList();
       if (!successors.isEmpty()) {
-        // Primary counts change only after the handover, so the shard id spreads the successors.
-        shard.setPreferredPrimary(
-            successors.get(
-                Math.floorMod(index.getUuid() + shard.getKey().getShard(), successors.size())));
+        shard.setPreferredPrimary(Allocator.selectSuccessor(transaction, shard, successors));
       }
     }
     Allocator.placeSearchReplicas(transaction, index, shard);
@@ -134,9 +131,12 @@ final class ShardReconciler {
     Predicate<String> hasCapacity =
         isEligible.and(node -> transaction.getCounts().getLearnerCount(node) < maxLearners);
     String learner = Allocator.selectVoter(transaction, staying, voterCount, hasCapacity);
-    if (learner != null) {
-      IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
-      shard.addLearners(WriteBalancer.balanceLearner(transaction, index, learner, hasCapacity));
+    IndexInfo index = transaction.getIndex(shard.getKey().getIndexUuid());
+    if (learner != null && Streams.isWriteIndex(transaction.getState(), index)) {
+      learner = new WriteBalancer(transaction, index).balanceLearner(shard, learner, isEligible);
+    }
+    if (learner != null && hasCapacity.test(learner)) {
+      shard.addLearners(learner);
     } else if (Allocator.selectVoter(transaction, staying, voterCount, isEligible) != null) {
       transaction.getRepairQueue().add(shard.getKey());
     }
@@ -153,20 +153,20 @@ final class ShardReconciler {
                 .thenComparing(node -> !topology.isAlive(node))
                 .thenComparing(node -> node.equals(shard.getLeavingVoter()))
                 .thenComparing(node -> !node.equals(shard.getPrimary()))
-                .thenComparingInt(transaction.getCounts()::getCopyCount));
+                .thenComparingLong(transaction.getCounts()::getBytes));
     List<String> remaining = Lists.copyWithout(voters, removed);
     List<String> successors = remaining.stream().filter(topology::isAvailable).toList();
     if (removed.equals(shard.getPrimary()) && topology.isAlive(removed) && !successors.isEmpty()) {
       // A successor that has not caught up would nominate this voter and so reverse the change.
       shard.setLeavingVoter(removed);
       if (shard.getPreferredPrimary().isEmpty()) {
-        shard.setPreferredPrimary(Allocator.selectPrimary(transaction, successors));
+        shard.setPreferredPrimary(Allocator.selectSuccessor(transaction, shard, successors));
       }
     } else if (topology.hasLiveMajority(remaining)) {
       String primary =
           remaining.contains(shard.getPrimary())
               ? shard.getPrimary()
-              : Allocator.selectPrimary(transaction, remaining);
+              : Allocator.selectSuccessor(transaction, shard, remaining);
       changeVoters(shard.clearLearners().clearLeavingVoter(), remaining, primary);
     }
   }

@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ShardKey;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardSample;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,25 +13,36 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The latest measurements of each shard. They live in the Raft leader's memory only. */
+/**
+ * The latest measurements of each shard, and what is derived from one window of them. They live in
+ * the Raft leader's memory only.
+ */
 final class ShardSamples {
   private static final long RATE_WINDOW_MILLIS = 30_000;
 
   private final Map<ShardId, ShardSample> latestSamples = new HashMap<>();
   private final Set<ShardId> staleShards = new HashSet<>();
-  private final Map<ShardId, Long> operationsInWindow = new TreeMap<>();
+  private final Map<Long, Long> operationsByIndex = new TreeMap<>();
+  private final Map<Long, Long> searchesByIndex = new TreeMap<>();
+  private final PlacementGroups.PeakRates peaks = new PlacementGroups.PeakRates();
   private @Nullable Long windowStartMillis;
+  private StreamRates rates = new StreamRates(null, ClusterState.EMPTY, Map.of(), Map.of(), 1);
+  private @Nullable PlacementGroups groups;
   private @Nullable WriteLoad writeLoad;
 
-  void record(ClusterState state, Collection<ShardSample> samples, long nowMillis) {
+  void record(Transaction transaction, Collection<ShardSample> samples) {
+    ClusterState state = transaction.getState();
     for (ShardSample sample : samples) {
       ShardId shardId = ShardId.fromKey(sample.getKey());
-      if (!state.shards().containsKey(shardId)) {
+      ShardPlacement shard = state.shards().get(shardId);
+      if (shard == null) {
         continue;
       }
+      transaction.getCounts().setSize(shard, sample.getSizeBytes());
       ShardSample previous = latestSamples.put(shardId, sample);
       if (previous != null && sample.getEnd() > previous.getEnd()) {
-        operationsInWindow.merge(shardId, sample.getEnd() - previous.getEnd(), Long::sum);
+        operationsByIndex.merge(
+            shardId.indexUuid(), sample.getEnd() - previous.getEnd(), Long::sum);
       }
       if (sample.getStale()) {
         staleShards.add(shardId);
@@ -38,12 +50,25 @@ final class ShardSamples {
         staleShards.remove(shardId);
       }
     }
+    long nowMillis = transaction.getRunningMillis();
     if (windowStartMillis == null || nowMillis < windowStartMillis) {
       startWindow(nowMillis);
     } else if (nowMillis - windowStartMillis >= RATE_WINDOW_MILLIS) {
-      writeLoad = new WriteLoad(state, operationsInWindow, (nowMillis - windowStartMillis) / 1e3);
+      rates =
+          new StreamRates(
+              rates,
+              state,
+              operationsByIndex,
+              searchesByIndex,
+              (nowMillis - windowStartMillis) / 1e3);
+      groups = null;
+      writeLoad = null;
       startWindow(nowMillis);
     }
+  }
+
+  void recordSearches(Map<Long, Long> countsByIndexUuid) {
+    countsByIndexUuid.forEach((uuid, count) -> searchesByIndex.merge(uuid, count, Long::sum));
   }
 
   void remove(ShardId shardId) {
@@ -60,15 +85,27 @@ final class ShardSamples {
     return !staleShards.isEmpty();
   }
 
-  WriteLoad getWriteLoad(ClusterState state) {
+  StreamRates getRates() {
+    return rates;
+  }
+
+  PlacementGroups getGroups(Transaction transaction) {
+    if (groups == null) {
+      groups = new PlacementGroups(transaction, rates, peaks);
+    }
+    return groups;
+  }
+
+  WriteLoad getWriteLoad(Transaction transaction) {
     if (writeLoad == null) {
-      writeLoad = new WriteLoad(state, Map.of(), 1);
+      writeLoad = new WriteLoad(transaction, rates, getGroups(transaction));
     }
     return writeLoad;
   }
 
   private void startWindow(long nowMillis) {
     windowStartMillis = nowMillis;
-    operationsInWindow.clear();
+    operationsByIndex.clear();
+    searchesByIndex.clear();
   }
 }

@@ -8,6 +8,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Creates, rolls over and deletes data streams. */
 public final class Streams {
@@ -72,7 +73,9 @@ public final class Streams {
   static IndexInfo appendWriteIndex(Transaction transaction, StreamInfo stream) {
     IndexInfo previous =
         stream.getIndexUuidsCount() == 0 ? null : transaction.getWriteIndex(stream);
-    int shardCount = previous == null ? 1 : selectShardCount(transaction, previous);
+    PlacementGroups groups = transaction.getSamples().getGroups(transaction);
+    int group = groups.selectGroup(stream.getName());
+    int shardCount = groups.getSetCount(group);
     IndexTemplate template = IndexTemplate.findMatching(transaction.getState(), stream.getName());
     StreamInfo.Builder updated = stream.toBuilder();
     IndexInfo.Builder index;
@@ -99,17 +102,28 @@ public final class Streams {
     } while (Names.isUsed(transaction.getState(), index.getName()));
     if (previous != null) {
       LocalSettings.inherit(index, previous);
-      WriteLoad load = transaction.getSamples().getWriteLoad(transaction.getState());
-      index.setExpectedWriteRate((int) Math.ceil(load.getStreamRate(stream.getName())));
+      double rate = transaction.getSamples().getRates().getWriteRate(previous);
+      index.setExpectedWriteRate((int) Math.ceil(rate));
       PendingDeletions.inheritStreamOrigin(transaction.getState(), index, previous);
     }
-    IndexInfo created = index.setStream(stream.getName()).build();
+    IndexInfo created = index.setStream(stream.getName()).setPlacementGroup(group).build();
     Indices.add(transaction, created, previous);
     if (previous != null) {
       transaction.putIndex(IndexAges.markRolledOver(transaction, previous.toBuilder()).build());
     }
     transaction.putStream(updated.addIndexUuids(created.getUuid()).build());
     return Generations.recordWindow(transaction, stream.getName());
+  }
+
+  /** Omits a write index that a mirrored update has removed before it updates the stream. */
+  static List<IndexInfo> listWriteIndices(ClusterState state) {
+    return state.streams().values().stream()
+        .flatMap(
+            stream ->
+                Stream.ofNullable(
+                        state.indices().get(stream.getIndexUuids(stream.getIndexUuidsCount() - 1)))
+                    .filter(index -> index.getStream().equals(stream.getName())))
+        .toList();
   }
 
   static boolean isWriteIndex(ClusterState state, IndexInfo index) {
@@ -140,16 +154,6 @@ public final class Streams {
       transaction.putStream(
           stream.toBuilder().clearIndexUuids().addAllIndexUuids(remaining).build());
     }
-  }
-
-  private static int selectShardCount(Transaction transaction, IndexInfo previous) {
-    int count =
-        transaction
-            .getSamples()
-            .getWriteLoad(transaction.getState())
-            .selectShardCount(
-                previous, ClusterSettings.getTargetShardRate(transaction.getCluster()));
-    return Math.max(1, Math.min(count, transaction.getTopology().getDataNodes().size()));
   }
 
   private static StreamInfo getStream(Transaction transaction, String name) {

@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +19,9 @@ import java.util.TreeMap;
 final class Topology {
   private static final int COPYSET_NODES_PER_ZONE = 2;
   private static final int MIN_ZONES_FOR_MAJORITY_RULE = 3;
+
+  /** From this many data nodes on, the others can take the write primaries of the controllers. */
+  private static final int MIN_NODES_FOR_BUSY_CONTROLLERS = 12;
 
   private final Map<String, NodeInfo> dataNodes = new LinkedHashMap<>();
   private final Map<String, List<String>> nodesByZone = new TreeMap<>();
@@ -53,6 +57,22 @@ final class Topology {
 
   Collection<List<String>> listZones() {
     return nodesByZone.values();
+  }
+
+  List<String> listZoneNodes(String zone) {
+    return nodesByZone.getOrDefault(zone, List.of());
+  }
+
+  boolean isBusyController(String name) {
+    return dataNodes.size() >= MIN_NODES_FOR_BUSY_CONTROLLERS
+        && dataNodes.getOrDefault(name, NodeInfo.getDefaultInstance()).getRunsController();
+  }
+
+  /** Returns whether all voters of {@code shard} are available and none is being replaced. */
+  boolean isStable(ShardPlacement shard) {
+    return shard.getLearnersCount() == 0
+        && shard.getOutgoingVotersCount() == 0
+        && shard.getVotersList().stream().allMatch(this::isAvailable);
   }
 
   Collection<List<String>> listCopysets() {

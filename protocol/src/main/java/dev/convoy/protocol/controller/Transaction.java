@@ -35,6 +35,7 @@ public final class Transaction {
   private final RandomGenerator random;
   private final ShardCounts counts = new ShardCounts();
   private final ShardSamples samples = new ShardSamples();
+  private final ReplicaSets replicaSets = new ReplicaSets();
   private final RepairQueue repairQueue = new RepairQueue();
   private final List<MetadataDelta> steps = new ArrayList<>();
   private final Set<String> declaredChanges = new HashSet<>();
@@ -134,6 +135,10 @@ public final class Transaction {
 
   ShardSamples getSamples() {
     return samples;
+  }
+
+  ReplicaSets getReplicaSets() {
+    return replicaSets;
   }
 
   RepairQueue getRepairQueue() {

@@ -4,111 +4,123 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Operations per second by stream, and the load that they put on each node. A shard loads every
- * voter with its rate, and its primary, which also parses and encodes, with twice its rate.
+ * The load that the replica sets and busy plain indices put on each node, in operations per second.
+ * Searches count where their stream is written, because nearly all of them read the newest
+ * generation. An instance serves one window of rates, and follows the placements made meanwhile.
  */
 final class WriteLoad {
-  private final Map<String, Double> rateByStream = new HashMap<>();
-  private final Map<String, List<ShardRate>> shardRatesByStream = new HashMap<>();
+  /** Below this gain, keeping generations together matters more. */
+  static final double MIN_GAIN = 1_000;
+
+  /** A node spends about 100 us on a lookup, and 4 us on an operation of one copy. */
+  private static final double OPERATIONS_PER_SEARCH = 25;
+
+  /** Spreads the sets whose load is unknown. */
+  private static final double MIN_SET_LOAD = 1;
+
+  private final Map<ReplicaSets.Id, Double> loadBySet = new LinkedHashMap<>();
+  private final Map<ReplicaSets.Id, SetNodes> nodesBySet = new HashMap<>();
   private final Map<String, Double> loadByNode = new HashMap<>();
+  private final Map<String, Double> loadByPrimary = new HashMap<>();
+  private final double dataGrowth;
   private double totalLoad;
 
-  private record ShardRate(ShardPlacement shard, double rate) {}
+  private record SetNodes(List<String> voters, String primary) {}
 
-  /**
-   * A stream without a measured rate has the rate that its write index recorded. A followed stream
-   * prefers that record, because pausing and catching up distort what a follower measures.
-   */
-  WriteLoad(ClusterState state, Map<ShardId, Long> operationCounts, double seconds) {
-    operationCounts.forEach(
-        (shardId, count) -> {
-          IndexInfo index = state.indices().get(shardId.indexUuid());
-          if (index == null || index.getStream().isEmpty()) {
-            addShard("", state.shards().get(shardId), count / seconds);
-          } else {
-            rateByStream.merge(index.getStream(), count / seconds, Double::sum);
-          }
-        });
-    for (StreamInfo stream : state.streams().values()) {
-      IndexInfo writeIndex = state.indices().get(stream.getIndexUuidsList().getLast());
-      if (writeIndex != null) {
-        addWriteIndex(state, writeIndex);
+  WriteLoad(Transaction transaction, StreamRates rates, PlacementGroups groups) {
+    ClusterState state = transaction.getState();
+    Map<ReplicaSets.Id, ShardPlacement> ungroupedShards = new HashMap<>();
+    List<IndexInfo> indices = new ArrayList<>(Streams.listWriteIndices(state));
+    rates.listNames().stream()
+        .flatMap(name -> Stream.ofNullable(state.indicesByName().get(name)))
+        .forEach(indices::add);
+    for (IndexInfo index : indices) {
+      int group = groups.getGroup(index.getStream());
+      int setCount =
+          group != 0 && !index.hasFollow() && IndexSettings.hasAutomaticShardCount(index)
+              ? groups.getSetCount(group)
+              : index.getShardCount();
+      double searchLoad =
+          OPERATIONS_PER_SEARCH
+              * rates.getSearchRate(index)
+              / transaction.getTopology().getDesiredVoterCount(index);
+      for (int number = 0; number < setCount; number++) {
+        ReplicaSets.Id set = ReplicaSets.Id.of(group, index, number);
+        loadBySet.merge(set, (rates.getWriteRate(index) + searchLoad) / setCount, Double::sum);
+        ShardPlacement shard = state.shards().get(new ShardId(index.getUuid(), number));
+        if (group == 0 && shard != null) {
+          ungroupedShards.put(set, shard);
+        }
       }
     }
+    for (ReplicaSets.Id set : loadBySet.keySet()) {
+      ShardPlacement shard =
+          set.group() == 0
+              ? ungroupedShards.get(set)
+              : transaction.getReplicaSets().findNewestShard(state, set);
+      if (shard != null) {
+        putSet(
+            set,
+            Lists.computeUnion(shard.getVotersList(), shard.getLearnersList()),
+            shard.getPrimary());
+      }
+    }
+    dataGrowth = DiskShares.forecastGrowth(transaction, rates);
   }
 
-  double getStreamRate(String stream) {
-    return rateByStream.getOrDefault(stream, 0.0);
+  double getSetLoad(ReplicaSets.Id set) {
+    return Math.max(set.group() == 0 ? 0 : MIN_SET_LOAD, loadBySet.getOrDefault(set, 0.0));
+  }
+
+  double getMeanSetLoad() {
+    return Math.max(MIN_SET_LOAD, totalLoad / Math.max(1, nodesBySet.size()));
   }
 
   double getNodeLoad(String node) {
     return loadByNode.getOrDefault(node, 0.0);
   }
 
-  double getTotalLoad() {
-    return totalLoad;
+  double getPrimaryLoad(String node) {
+    return loadByPrimary.getOrDefault(node, 0.0);
   }
 
-  /**
-   * Returns the next generation's shard count. It shrinks only below half of {@code targetRate},
-   * and at most by half, because the rate may have been measured during a shipper's outage.
-   */
-  int selectShardCount(IndexInfo previous, int targetRate) {
-    double requiredCount = getStreamRate(previous.getStream()) / targetRate;
-    int previousCount = previous.getShardCount();
-    if (requiredCount == 0) {
-      return previousCount;
-    }
-    int count =
-        Math.clamp(
-            previousCount, (int) Math.ceil(requiredCount), (int) Math.ceil(2 * requiredCount));
-    return Math.clamp(count, Math.ceilDiv(previousCount, 2), IndexSettings.MAX_SHARD_COUNT);
+  /** See {@link DiskShares#forecastGrowth}. */
+  double getDataGrowth() {
+    return dataGrowth;
   }
 
-  void addShard(String stream, @Nullable ShardPlacement shard, double rate) {
-    if (shard != null && rate > 0) {
-      shardRatesByStream
-          .computeIfAbsent(stream, _ -> new ArrayList<>())
-          .add(new ShardRate(shard, rate));
-      addLoad(shard, rate);
+  List<String> getVoters(ReplicaSets.Id set) {
+    SetNodes nodes = nodesBySet.get(set);
+    return nodes == null ? List.of() : nodes.voters();
+  }
+
+  void putSet(ReplicaSets.Id set, List<String> voters, String primary) {
+    removeSet(set);
+    if (getSetLoad(set) > 0) {
+      var nodes = new SetNodes(List.copyOf(voters), primary);
+      nodesBySet.put(set, nodes);
+      addLoad(nodes, getSetLoad(set));
     }
   }
 
-  void addLearner(String node, double rate) {
-    loadByNode.merge(node, rate, Double::sum);
-  }
-
-  void removeShards(String stream) {
-    shardRatesByStream
-        .getOrDefault(stream, List.of())
-        .forEach(entry -> addLoad(entry.shard(), -entry.rate()));
-    shardRatesByStream.remove(stream);
-  }
-
-  private void addWriteIndex(ClusterState state, IndexInfo index) {
-    String stream = index.getStream();
-    if (index.getExpectedWriteRate() > 0 && (index.hasFollow() || getStreamRate(stream) == 0)) {
-      rateByStream.put(stream, (double) index.getExpectedWriteRate());
-    }
-    for (int number = 0; number < index.getShardCount(); number++) {
-      addShard(
-          stream,
-          state.shards().get(new ShardId(index.getUuid(), number)),
-          getStreamRate(stream) / index.getShardCount());
+  void removeSet(ReplicaSets.Id set) {
+    SetNodes nodes = nodesBySet.remove(set);
+    if (nodes != null) {
+      addLoad(nodes, -getSetLoad(set));
     }
   }
 
-  private void addLoad(ShardPlacement shard, double rate) {
-    loadByNode.merge(shard.getPrimary(), rate, Double::sum);
-    shard.getVotersList().forEach(node -> loadByNode.merge(node, rate, Double::sum));
-    totalLoad += rate * (shard.getVotersCount() + 1);
+  private void addLoad(SetNodes nodes, double load) {
+    loadByPrimary.merge(nodes.primary(), load, Double::sum);
+    nodes.voters().forEach(node -> loadByNode.merge(node, load, Double::sum));
+    totalLoad += load;
   }
 }

@@ -50,6 +50,10 @@ public final class CoordinatorState {
     processedVersion = state.version();
   }
 
+  String getNodeName() {
+    return nodeName;
+  }
+
   RequestId allocateRequestId(ClusterState state) {
     NodeInfo node = state.nodes().get(nodeName);
     if (node == null) {

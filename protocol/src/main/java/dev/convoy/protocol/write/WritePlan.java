@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ final class WritePlan {
   private final WriteHost host;
   private final CoordinatorState coordinator;
   private final WriteAccess access;
-  private final int firstRun;
+  private final ToIntFunction<IndexInfo> selectFirstShard;
   private final Map<String, Route> routesByName = new HashMap<>();
   private final Map<ShardId, ShardBatch> checks = new LinkedHashMap<>();
   private final Map<ShardId, ShardBatch> writes = new LinkedHashMap<>();
@@ -49,7 +50,8 @@ final class WritePlan {
     this.coordinator = coordinator;
     this.access = access;
     this.state = host.getState();
-    this.firstRun = host.drawRandomInt();
+    this.selectFirstShard =
+        new ReplicaSetSelector(state, coordinator.getNodeName(), host.drawRandomInt())::selectShard;
   }
 
   /**
@@ -111,7 +113,7 @@ final class WritePlan {
         addChecks(item, id, route.getGenerations(stream), route, index);
       }
     }
-    getBatch(writes, route.target.selectShard(id, firstRun), index).addItem(item, write);
+    getBatch(writes, route.target.selectShard(id, selectFirstShard), index).addItem(item, write);
     itemCount++;
     byteCount += write.sourceLength();
   }

@@ -13,6 +13,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Following;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -20,10 +21,11 @@ import tools.jackson.core.JsonParser;
 /** What a name in a write request refers to under one cluster state, and which writes it takes. */
 final class WriteTarget {
   /**
-   * Items without an id go to one shard in runs of this length. A shard request costs as much as
-   * several events, and the random first shard balances the load across requests.
+   * Items without an id go to one shard in runs of this length. A request to a further primary
+   * costs as much as hundreds of events, and the random first shard balances the load across
+   * requests.
    */
-  private static final int RUN_LENGTH = 256;
+  private static final int RUN_LENGTH = 1_024;
 
   final @Nullable StreamInfo stream;
 
@@ -33,6 +35,7 @@ final class WriteTarget {
   private final boolean mayChange;
   private final @Nullable IndexInfo index;
   private int generatedIdCount;
+  private int firstShard;
 
   WriteTarget(ClusterState state, String name, WriteAccess access) {
     this.state = state;
@@ -83,13 +86,16 @@ final class WriteTarget {
     return index;
   }
 
-  /** {@code firstRun} is a random number that is constant for this target. */
-  ShardId selectShard(@Nullable String id, int firstRun) {
+  /** {@code selectFirstShard} is called once, for the first item without an id. */
+  ShardId selectShard(@Nullable String id, ToIntFunction<IndexInfo> selectFirstShard) {
     IndexInfo writeIndex = requireNonNull(index);
     if (id != null) {
       return DocumentRouting.selectShard(writeIndex, id);
     }
-    int run = firstRun + generatedIdCount++ / RUN_LENGTH;
+    if (generatedIdCount == 0) {
+      firstShard = selectFirstShard.applyAsInt(writeIndex);
+    }
+    int run = firstShard + generatedIdCount++ / RUN_LENGTH;
     return new ShardId(writeIndex.getUuid(), Math.floorMod(run, writeIndex.getShardCount()));
   }
 

@@ -162,7 +162,7 @@ class CatalogTest {
     home.create("events-0");
     home.recordSample(".ds-events-0-000001", 0);
     home.advance(Duration.ofSeconds(30));
-    home.recordSample(".ds-events-0-000001", 30 * 45_000);
+    home.recordSample(".ds-events-0-000001", 30 * 135_000);
 
     assertThat(home.getIndex(home.rollOver("events-0").getNewIndex()).getShardCount()).isEqualTo(5);
   }

@@ -219,6 +219,11 @@ public final class ControllerFixture {
   }
 
   void advance(Duration duration) {
+    advanceWithoutTick(duration);
+    controller.tick(nowMillis);
+  }
+
+  void advanceWithoutTick(Duration duration) {
     nowMillis += duration.toMillis();
     long endNanos = nowNanos + duration.toNanos();
     controller.advanceTime(nowNanos);
@@ -226,7 +231,6 @@ public final class ControllerFixture {
       nowNanos = Math.min(endNanos, nowNanos + Duration.ofSeconds(5).toNanos());
       controller.advanceTime(nowNanos);
     }
-    controller.tick(nowMillis);
   }
 
   /** Lets every primary that has a majority take one step. */

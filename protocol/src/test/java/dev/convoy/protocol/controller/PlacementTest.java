@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
   @Test
   void spreadsCopiesOverZonesEvenlyAndWithFewPeers() {
-    ControllerFixture home = createCluster(60, 600);
+    ControllerFixture home = createCluster(60, 0);
+    IntStream.range(0, 600).forEach(number -> home.create("plain-" + number));
 
     assertSettled(home);
     assertBalanced(home, ShardPlacement::getVotersList, 60, 4);

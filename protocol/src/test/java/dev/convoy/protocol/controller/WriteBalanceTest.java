@@ -44,7 +44,8 @@ class WriteBalanceTest {
 
     for (ControllerFixture cluster : List.of(home, east)) {
       ClusterState state = cluster.getState();
-      assertThat(computeImbalance(state, rate)).isLessThan(1.3);
+      assertThat(computeExcessLoad(state, rate))
+          .isLessThan(1.5 * ClusterSettings.getTargetShardRate(state.cluster()));
       assertThat(countMaxPeers(state)).isLessThanOrEqualTo(7);
       assertThat(countNodes(state, "events-0"))
           .isEqualTo(Math.min(nodeCount, 3 * listWriteShards(state, "events-0").size()));
@@ -100,11 +101,14 @@ class WriteBalanceTest {
   }
 
   @Test
-  void oneWindowOfLowRateAtMostHalvesTheShardCount() {
+  void lowRateHalvesTheShardCountOnlyAfterAnHour() {
     ControllerFixture home = createCluster(12, 1, "{}");
-    recordWindow(home, 75_000 * ZIPF_SUM);
+    recordWindow(home, 225_000 * ZIPF_SUM);
     assertThat(home.getIndex(home.rollOver("events-0").getNewIndex()).getShardCount()).isEqualTo(8);
 
+    recordWindow(home, 100);
+    assertThat(home.getIndex(home.rollOver("events-0").getNewIndex()).getShardCount()).isEqualTo(8);
+    home.advance(Duration.ofHours(1));
     recordWindow(home, 100);
 
     assertThat(home.getIndex(home.rollOver("events-0").getNewIndex()).getShardCount()).isEqualTo(4);
@@ -113,7 +117,7 @@ class WriteBalanceTest {
   @Test
   void promotionKeepsTheShardCountAlthoughWritesHadStopped() {
     ControllerFixture home = createCluster(12, 1, "{}");
-    recordWindow(home, 75_000 * ZIPF_SUM);
+    recordWindow(home, 225_000 * ZIPF_SUM);
     home.rollOver("events-0");
     var east = new ControllerFixture("east", 12, "home");
     east.follow(home, "*");
@@ -160,8 +164,8 @@ class WriteBalanceTest {
     return rates;
   }
 
-  /** Returns the highest load of a node divided by the mean. A primary counts twice. */
-  private static double computeImbalance(ClusterState state, double totalRate) {
+  /** Returns the highest load of a node minus the mean. A primary counts twice. */
+  private static double computeExcessLoad(ClusterState state, double totalRate) {
     Map<String, Double> loads = new HashMap<>();
     computeShardRates(state, totalRate)
         .forEach(
@@ -169,7 +173,7 @@ class WriteBalanceTest {
               loads.merge(shard.getPrimary(), rate, Double::sum);
               shard.getVotersList().forEach(node -> loads.merge(node, rate, Double::sum));
             });
-    return Collections.max(loads.values()) / (4 * totalRate / state.nodes().size());
+    return Collections.max(loads.values()) - (4 * totalRate / state.nodes().size());
   }
 
   private static int countMaxPeers(ClusterState state) {

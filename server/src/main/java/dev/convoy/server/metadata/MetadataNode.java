@@ -55,6 +55,7 @@ public final class MetadataNode implements MetadataService, Closeable {
   private final LeaderClient client;
   private final StateReplica replica;
   private final Heartbeats heartbeats;
+  private final SearchCounts searchCounts = new SearchCounts();
   private final ControllerAdministration administration;
 
   private MetadataNode(
@@ -99,7 +100,7 @@ public final class MetadataNode implements MetadataService, Closeable {
   /** Lets the controller survey this node's shards, for lifecycle policies and switchovers. */
   public void attachShards(ShardService shards) {
     addListener(new DeletionChecker(config.nodeName(), this, shards, deletionCheckThread));
-    var sampler = new ShardSampler(config.nodeName(), shards, this);
+    var sampler = new ShardSampler(config.nodeName(), shards, this, searchCounts);
     transport.registerRequestHandler(
         Action.SHARD_SURVEY,
         (_, payload) ->
@@ -128,6 +129,7 @@ public final class MetadataNode implements MetadataService, Closeable {
         .setTransportAddress(config.transport().advertisedAddress())
         .setHttpAddress(config.http().advertisedAddress())
         .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
+        .setRunsController(controller != null)
         .setHoldsData(config.holdsData());
     return sendWithRetries(CommandRequest.newBuilder().setCommand(command), REGISTRATION_TIMEOUT)
         .thenCompose(
@@ -156,6 +158,11 @@ public final class MetadataNode implements MetadataService, Closeable {
             CommandRequest.newBuilder().setPromotion(Promotion.newBuilder().setForce(force)),
             ManualPromotion.TIMEOUT.plus(COMMAND_TIMEOUT))
         .thenCompose(result -> waitForState(result, COMMAND_TIMEOUT));
+  }
+
+  @Override
+  public void countSearch(long indexUuid) {
+    searchCounts.countSearch(indexUuid);
   }
 
   @Override

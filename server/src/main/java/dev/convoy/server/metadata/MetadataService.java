@@ -52,6 +52,11 @@ public interface MetadataService {
     return getWriteLeaseRemainingNanos() > 0;
   }
 
+  /**
+   * Counts a search of this node's copies, for the placement of the stream of {@code indexUuid}.
+   */
+  default void countSearch(long indexUuid) {}
+
   /** See {@link NodeLeaseTracker#isWriteLeaseLost}. */
   boolean isWriteLeaseLost();
 

@@ -22,9 +22,12 @@ final class ShardSampler {
   private final String nodeName;
   private final ShardService shards;
   private final MetadataService metadata;
+  private final SearchCounts searchCounts;
   private Map<ShardId, ShardSample> reportedSamples = new HashMap<>();
 
-  ShardSampler(String nodeName, ShardService shards, MetadataService metadata) {
+  ShardSampler(
+      String nodeName, ShardService shards, MetadataService metadata, SearchCounts searchCounts) {
+    this.searchCounts = searchCounts;
     this.nodeName = nodeName;
     this.shards = shards;
     this.metadata = metadata;
@@ -72,6 +75,7 @@ final class ShardSampler {
     }
     if (!request.getEndsOnly()) {
       reportedSamples = samples;
+      survey.putAllSearchCounts(searchCounts.takeCounts());
     }
     return survey.build();
   }

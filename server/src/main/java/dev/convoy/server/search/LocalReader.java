@@ -62,6 +62,9 @@ record LocalReader(
                   .map(target -> new ShardFailure(target, error, true))
                   .toList()));
     }
+    if (request.read() instanceof SearchRead && !request.targets().isEmpty()) {
+      metadata.countSearch(request.targets().getFirst().shardId().indexUuid());
+    }
     Map<ShardTarget, CompletableFuture<?>> waits = new HashMap<>();
     for (ShardTarget target : request.targets()) {
       if (target.minEnd() > 0 || target.requiresPrimary()) {

@@ -20,6 +20,7 @@ import dev.convoy.protocol.write.WriteHost;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
+import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.TransportException;
@@ -38,6 +39,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -61,6 +63,9 @@ public final class WriteCoordinator implements Closeable {
   private final ScheduledExecutorService timer;
   private final Set<RunningWrite> runningWrites = ConcurrentHashMap.newKeySet();
   private final Map<String, CompletableFuture<CommandResult>> creations = new ConcurrentHashMap<>();
+
+  private final LongAdder requestCount = new LongAdder();
+  private final LongAdder primaryRequestCount = new LongAdder();
 
   public WriteCoordinator(
       String nodeName,
@@ -93,12 +98,18 @@ public final class WriteCoordinator implements Closeable {
     timer.shutdownNow();
   }
 
+  void registerMetrics(MonitorRegistry monitor) {
+    monitor.addCounter("convoy.bulk.requests", requestCount::sum);
+    monitor.addCounter("convoy.bulk.primary.requests", primaryRequestCount::sum);
+  }
+
   /** Starts on the calling thread, and continues on {@code executor}. */
   CompletableFuture<CheckpointToken> write(
       List<BulkItem> items, WriteOptions options, Executor executor) {
     Map<String, Boolean> missingTargets =
         BulkWrite.findMissingTargets(metadata.getState(), items, options);
     var write = new RunningWrite(items, options, executor, createTargets(missingTargets));
+    requestCount.increment();
     runningWrites.add(write);
     write.tasks.runSerialized(write::checkProgress);
     if (!write.preconditions.isEmpty()) {
@@ -213,6 +224,7 @@ public final class WriteCoordinator implements Closeable {
         List<ShardWrite> writes,
         Duration timeout,
         Consumer<List<ShardWriteResponse>> callback) {
+      primaryRequestCount.increment();
       var _ =
           sender
               .send(node, writes, timeout)

@@ -53,6 +53,7 @@ public final class WriteModule implements Closeable {
 
   public void registerMetrics(MonitorRegistry monitor) {
     endpoints.registerMetrics(monitor);
+    coordinator.registerMetrics(monitor);
     monitor.addCounter("convoy.write.forwarded.items", forwarder::getForwardedItemCount);
     monitor.addGauge("convoy.unfinished.generations", reporter::getUnfinishedCount);
   }

@@ -1,0 +1,70 @@
+# Placement groups
+
+## Problem
+
+Every stream had its own primary, so a bulk of 1,000 events over 400 streams contacted about 139 of 200 nodes. That was some 870 messages and 330 fsyncs (calculated), and a node took 35% of the
+events that it took in a cluster of 12 (measured). On six nodes, the same pattern of requests cost 161-183 us of CPU per event, and 45 us with 12 requests per 1,000 events. The number of requests
+mattered, and the number of records hardly did.
+
+## Options
+
+All figures of this table are calculated for 200 nodes and 300,000 events/s.
+
+| Option | Primaries per bulk | Outcome |
+|---|---|---|
+| Smaller copysets | 139 | Saves 7% of the append frames |
+| Coordinators wait 10 ms to combine requests | 137 | A coordinator sees 1.5 bulks a second, so there is nothing to combine |
+| A shard of every stream in each zone | 58 | Still grows with the cluster, and triples the shards |
+| A shard of every stream on each coordinator's nodes | 1 | 26,400 write shards |
+| A local log that is distributed later | 1 | Acknowledges before the shard's majority has the event |
+| Streams share physical shards | 12 | Loses following and deletion by index |
+| Only cold streams are packed | 13 | 112 at ten times the rate |
+| Twelve groups whose streams share replica sets | 12 | Chosen. Six groups would need twice the shards |
+
+## Nothing stores a replica set
+
+A table of sets in the cluster state would have to be kept equal to the placement through every election, repair and drain. Instead a set is wherever the group's newest write index is, and an index
+records only its group. Followers mirror that number and apply the same rule. A controller of the first release ignores it, so no feature level is involved.
+
+Streams roll over at different times, so a set that moves would have two primaries for up to an hour, and for good where a stream has no policy. Moving one group at a time is too slow, because all fill
+their nodes in the same hour. Replacing only the backups and handing over afterwards keeps one primary, but leaves the copysets and needs a handover per move. The rest of the group therefore rolls over
+at once. That added under 1% of generations in a week.
+
+## Results
+
+The real controller on synthetic measurements: 400 streams with Zipf rates, 300,000 events/s, 168 hourly rollovers; before / after. Primaries are counted for a bulk that has every stream.
+
+| Nodes | Primaries per bulk | Fullest node / mean | Nodes of a zone per search | Events/s of the busiest node |
+|---|---|---|---|---|
+| 24 | 24 / 12 | 1.15 / 1.16 | 1.9 / 1.9 | 43,000 / 70,000 |
+| 60 | 56 / 12 | 1.28 / 1.11 | 2.2 / 2.5 | 19,000 / 48,000 |
+| 200 | 155 / 12 | 2.03 / 1.12 | 2.2 / 6.2 | 9,000 / 46,000 |
+| Follower of 60 | | 1.37 / 1.11 | 2.1 / 2.4 | 21,000 / 48,000 |
+| Follower of 60 that joins after the week | | 1.43 / 1.02 | 2.7 / 3.4 | 22,000 / 51,000 |
+
+The last two columns are the price. Writes concentrate on 39 nodes, and at times a node has two sets because it is emptier than the idle ones.
+
+## What each rule gains
+
+| Rule | Without it | With it |
+|---|---|---|
+| A node's share is forecast for full retention, instead of being the current mean | 41.3 nodes per search at 200 nodes, and 10.6 at 60 | 6.2 and 2.4, with the same balance after a week |
+| A set that its group needs again returns to its nodes, and a move must gain a whole set's load | 11.7 and 9.5 | 6.3 and 3.7 |
+| Streams change groups by their rates of six hours, and set counts follow the peak of an hour | 12.7 and 10.3, and once 14 primaries | 11.7 and 9.5 |
+
+The last two rows have staggered rollovers, a daily swing of 50% and noise of 25% on each stream. The first guess for their fan-out was that noise moved streams between groups, and averaging the rates gained
+little. Most of the fan-out went with the second row's two rules, which were not measured apart. With that swing most groups have two sets for half of the day, so a week has 106,000 shards instead of 68,000.
+
+Rebalancing by copy count had to go: a group of one hot stream has two shards an hour, and a cold group has forty. After any restart it would have moved terabytes to even out the counts.
+
+## Costs that were checked
+
+| Case | Result |
+|---|---|
+| The hottest stream's searches | Its write index is on 6 nodes instead of 15. At the reference load that is about 320 searches/s on each of a follower's (calculated). A set with 15,000 searches/s has nodes of its own within two rollovers. Automatic search replicas were not built: a lookup reads all generations, so they would have to copy the stream's whole week |
+| A lost replica set | Its group rolls over to one other set in the next lifecycle tick. Nearly every bulk waits for that, as it did for any lost node before |
+| Ids from the client | One primary per set: 13 or 14 at this load, and about 110 at ten times the load (calculated) |
+| A stream's rate jumps tenfold | Its set takes the whole rate until a window of 30 s has measured it. The group then rolls over to more sets |
+| A first start at twice the load | The hottest set takes over 100,000 events/s for one window, and under 60,000 afterwards |
+
+Preferring a primary in the coordinator's zone saves a crossing only in groups with several sets, which hold 15% of the reference events.
