@@ -47,6 +47,19 @@ fields that are no keywords in its shard. The first version took a `term` with `
 A full key takes about 15 B, too much for a unique value. Shortening every single posting at a merge would also shorten each shipment's first hour,
 and every later lookup would open that shard to count it. A key is shortened only once 24 later shards of its stream lack the value.
 
+## The cost of building
+
+The reference job became slower with the first version. It indexed every write index after a flush, and merged after each small batch. SHA-256 was
+the suspect, but took 7% of the thread's time, against 60% for merges. The shards of one rollover now share their runs and one merge, and a
+write index must be idle for two minutes. With 400 shards of 10,000 events and about four postings per event, indexing went from 5.2 to 2.3 us per
+event, in one run each on a busy machine. That includes a cheaper merge heap and the throttling, which were not measured alone. Such young data with
+few repeated values takes 15 B per event, because none of its keys is a fingerprint yet.
+
+## Erasure
+
+Stale hashes first left a large run after 24 hours of uptime, which each restart began again. The erasure of a copy now asks whether any run has an
+outdated summary of its shard, which needs no timer. Deleting the run instead of rewriting it would uncover a week of shards.
+
 ## Gain by itself
 
 One stream had 168 unsealed generations of 50,000 events, all in the page cache. These are the node's CPU times per lookup of the 20 newest events, in

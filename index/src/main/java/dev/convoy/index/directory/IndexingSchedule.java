@@ -1,5 +1,7 @@
 package dev.convoy.index.directory;
 
+import dev.convoy.model.RunningTime;
+import dev.convoy.model.proto.IndexInfo;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
@@ -14,6 +16,9 @@ final class IndexingSchedule {
   private static final long INITIAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** A write index or a plain index is likely to change again after a shorter pause. */
+  private static final long WRITABLE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   /** Indexing an operation takes about a hundredth of this. */
   private static final long REPEAT_DELAY_NANOS_PER_OPERATION = 100_000;
 
@@ -25,14 +30,18 @@ final class IndexingSchedule {
     long delayNanos = INITIAL_DELAY_NANOS;
   }
 
-  boolean isDue(CopyCoverage.Copy copy, long nowNanos) {
+  boolean isDue(CopyCoverage.Copy copy, IndexInfo index, long nowNanos) {
     Timer timer = timers.computeIfAbsent(copy, _ -> new Timer());
     long end = copy.getAnnouncedEnd();
     if (timer.end != end) {
       timer.end = end;
       timer.idleSinceNanos = nowNanos;
     }
-    return copy.index.getFlushedEnd() == end && nowNanos - timer.idleSinceNanos >= timer.delayNanos;
+    return copy.index.getFlushedEnd() == end
+        && nowNanos - timer.idleSinceNanos
+            >= Math.max(
+                timer.delayNanos,
+                end == 0 || RunningTime.isRolledOver(index) ? 0 : WRITABLE_DELAY_NANOS);
   }
 
   void recordAttempt(CopyCoverage.Copy copy) {

@@ -29,12 +29,29 @@ final class Postings {
     elements[size++] = (long) ordinal << Integer.SIZE | count;
   }
 
+  /** Moves the element at {@code order[i]} to index {@code i}. */
+  void reorder(int[] order) {
+    elements = gather(elements, order);
+  }
+
+  /** A loop of its own lets the cache misses overlap. */
+  static long[] gather(long[] values, int[] order) {
+    long[] result = new long[order.length];
+    for (int index = 0; index < order.length; index++) {
+      result[index] = values[order[index]];
+    }
+    return result;
+  }
+
   void clear() {
     size = 0;
   }
 
   /** Leaves one element per ordinal, ascending. Counts add up only where {@code isDisjoint}. */
   void sortAndCombine(IntPredicate isDisjoint) {
+    if (size < 2) {
+      return;
+    }
     Arrays.sort(elements, 0, size);
     int sortedCount = size;
     size = 0;

@@ -19,6 +19,9 @@ final class RunBuilder implements AutoCloseable {
   /** The heap that a buffered posting takes while it is sorted. */
   static final int BYTES_PER_POSTING = 56;
 
+  private static final int MAX_SPILL_COUNT = 64;
+  private static final int POSTINGS_PER_THROTTLE_CHECK = 1024;
+
   private final RunFiles files;
   private final int maxPostingCount;
   private final List<TermRun> spilledRuns = new ArrayList<>();
@@ -39,6 +42,9 @@ final class RunBuilder implements AutoCloseable {
    * Adds documents of the current shard. Throws an {@link UncheckedIOException} if it cannot spill.
    */
   void addPosting(TermKey key, int count) {
+    if (postings.size() % POSTINGS_PER_THROTTLE_CHECK == 0) {
+      files.throttleWork();
+    }
     if (postings.size() == maxPostingCount) {
       try {
         spilledRuns.add(
@@ -65,8 +71,9 @@ final class RunBuilder implements AutoCloseable {
     }
   }
 
-  boolean hasSpilled() {
-    return !spilledRuns.isEmpty();
+  /** Returns whether further shards should go to another run. */
+  boolean isFull() {
+    return spilledRuns.size() >= MAX_SPILL_COUNT;
   }
 
   TermRun writeRun() throws IOException {
@@ -85,6 +92,9 @@ final class RunBuilder implements AutoCloseable {
   private TermCursor sortBuffer() {
     int[] order = IntStream.range(0, postings.size()).toArray();
     var _ = RadixSort.sortByKey(Arrays.copyOf(highs, order.length), order, 0);
+    highs = Postings.gather(highs, order);
+    lows = Postings.gather(lows, order);
+    postings.reorder(order);
     return new TermCursor() {
       private int position = -1;
 
@@ -95,14 +105,14 @@ final class RunBuilder implements AutoCloseable {
 
       @Override
       public TermKey getKey() {
-        return new TermKey(highs[order[position]], lows[order[position]]);
+        return new TermKey(highs[position], lows[position]);
       }
 
       @Override
       public void readPostings(IntUnaryOperator ordinalMap, Postings output) {
-        int ordinal = ordinalMap.applyAsInt(postings.getOrdinal(order[position]));
+        int ordinal = ordinalMap.applyAsInt(postings.getOrdinal(position));
         if (ordinal >= 0) {
-          output.add(ordinal, postings.getCount(order[position]));
+          output.add(ordinal, postings.getCount(position));
         }
       }
     };

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,7 +25,10 @@ final class RunFiles {
   /** Derived data must not take the space that writes need. */
   private static final long MIN_FREE_BYTES = 256 << 20;
 
+  private static final long SLICE_NANOS = 1_000_000;
+
   private final Path directory;
+  private long sliceStartNanos = System.nanoTime();
   private long lastFileNumber;
   private volatile boolean isCancelled;
 
@@ -61,10 +65,7 @@ final class RunFiles {
   TermRun writeRun(List<ShardSummary> summaries, List<RunWriter.Source> sources)
       throws IOException {
     return RunWriter.writeRun(
-        directory.resolve(++lastFileNumber + ".terms"),
-        summaries,
-        sources,
-        this::checkNotCancelled);
+        directory.resolve(++lastFileNumber + ".terms"), summaries, sources, this::throttleWork);
   }
 
   /** Writes one run with the summaries of {@code runs} that are {@code isLive}. */
@@ -90,6 +91,15 @@ final class RunFiles {
   /** Ends the current and every later write. Any thread may call it. */
   void cancelWrites() {
     isCancelled = true;
+  }
+
+  /** Limits the calling thread to half a core, in slices that delay no request for long. */
+  void throttleWork() {
+    checkNotCancelled();
+    if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) {
+      LockSupport.parkNanos(SLICE_NANOS);
+      sliceStartNanos = System.nanoTime();
+    }
   }
 
   void checkNotCancelled() {

@@ -7,10 +7,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.util.PriorityQueue;
 
 /** Merges sorted entries into the file of a {@link TermRun}, in constant memory per page. */
 final class RunWriter {
@@ -22,7 +21,7 @@ final class RunWriter {
 
   private final OutputStream output;
   private final List<ShardSummary> summaries;
-  private final Runnable cancellationCheck;
+  private final Runnable throttle;
   private final ByteWriter page = new ByteWriter(2 * PAGE_BYTES);
   private final ByteWriter pageIndex = new ByteWriter(PAGE_BYTES);
   private final ByteWriter scratch = new ByteWriter(PAGE_BYTES);
@@ -33,21 +32,37 @@ final class RunWriter {
   /** {@code ordinalMap} gives a negative ordinal for the postings to drop. */
   record Source(TermCursor cursor, IntUnaryOperator ordinalMap) {}
 
-  private record Head(TermKey key, Source source) {}
+  /** A source and its current key. */
+  private static final class Head {
+    final Source source;
+    long high;
 
-  private RunWriter(OutputStream output, List<ShardSummary> summaries, Runnable cancellationCheck) {
+    Head(Source source) {
+      this.source = source;
+    }
+
+    boolean advance() throws IOException {
+      boolean hasEntry = source.cursor.next();
+      if (hasEntry) {
+        high = source.cursor.getKey().high();
+      }
+      return hasEntry;
+    }
+  }
+
+  private RunWriter(OutputStream output, List<ShardSummary> summaries, Runnable throttle) {
     this.output = output;
     this.summaries = summaries;
-    this.cancellationCheck = cancellationCheck;
+    this.throttle = throttle;
   }
 
   /** Writes and opens a run, without an fsync. Leaves no file if it fails. */
   static TermRun writeRun(
-      Path path, List<ShardSummary> summaries, List<Source> sources, Runnable cancellationCheck)
+      Path path, List<ShardSummary> summaries, List<Source> sources, Runnable throttle)
       throws IOException {
     try {
       try (var output = new BufferedOutputStream(Files.newOutputStream(path), 1 << 16)) {
-        var writer = new RunWriter(output, summaries, cancellationCheck);
+        var writer = new RunWriter(output, summaries, throttle);
         writer.mergeSources(sources);
         writer.writeTrailer();
       }
@@ -60,32 +75,39 @@ final class RunWriter {
 
   private void mergeSources(List<Source> sources) throws IOException {
     var heads =
-        new PriorityQueue<Head>(
-            (first, second) -> Long.compare(first.key.high(), second.key.high()));
+        new PriorityQueue<Head>(sources.size()) {
+          @Override
+          protected boolean lessThan(Head first, Head second) {
+            return first.high < second.high;
+          }
+        };
     for (Source source : sources) {
-      advanceSource(source, heads);
+      var head = new Head(source);
+      if (head.advance()) {
+        heads.add(head);
+      }
     }
     var postings = new Postings();
-    while (!heads.isEmpty()) {
-      TermKey key = heads.element().key;
+    while (heads.size() > 0) {
+      TermKey key = heads.top().source.cursor.getKey();
       postings.clear();
-      while (!heads.isEmpty() && heads.element().key.equals(key)) {
-        Source source = heads.remove().source;
+      do {
+        Source source = heads.top().source;
         source.cursor.readPostings(source.ordinalMap, postings);
-        advanceSource(source, heads);
-      }
+        if (heads.top().advance()) {
+          heads.updateTop();
+        } else {
+          heads.pop();
+        }
+      } while (heads.size() > 0
+          && heads.top().high == key.high()
+          && heads.top().source.cursor.getKey().equals(key));
       if (postings.size() > 0) {
         postings.sortAndCombine(_ -> true);
         writeEntry(key, postings);
       }
     }
     finishPage();
-  }
-
-  private static void advanceSource(Source source, Queue<Head> heads) throws IOException {
-    if (source.cursor.next()) {
-      heads.add(new Head(source.cursor.getKey(), source));
-    }
   }
 
   /** The entries of one prefix share a page, and its fingerprint is the first of them. */
@@ -117,7 +139,7 @@ final class RunWriter {
   }
 
   private void finishPage() throws IOException {
-    cancellationCheck.run();
+    throttle.run();
     if (page.length() > 0) {
       pageIndex.writeVarLong((long) page.length() + TermRun.CHECKSUM_BYTES);
       pageCount++;

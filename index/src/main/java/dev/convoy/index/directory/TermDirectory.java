@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -46,6 +47,16 @@ public final class TermDirectory implements Closeable {
   /** Each run is at least this many times as large as all newer ones together. */
   private static final int LEVEL_SIZE_RATIO = 8;
 
+  /** The shards of one rollover become idle within this time, and then share one merge. */
+  private static final long MERGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final int MAX_RUN_COUNT = 16;
+
+  /**
+   * Erasures rewrite large runs, so each is followed by a pause of this many times its duration.
+   */
+  private static final int ERASURE_PAUSE_FACTOR = 10;
+
   private static final int MAX_SHARDS_PER_NEW_RUN = 4096;
   private static final long GARBAGE_CHECK_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
@@ -58,10 +69,21 @@ public final class TermDirectory implements Closeable {
   private final int maxBufferedPostingCount;
   private final Function<ShardId, @Nullable IndexInfo> catalog;
   private final LongAdder pageReadCount = new LongAdder();
+  private final Set<ShardId> shardsToErase = ConcurrentHashMap.newKeySet();
+
+  /** The shards whose terms may be in a file that the view does not have yet. */
+  private final Set<ShardId> shardsBeingIndexed = ConcurrentHashMap.newKeySet();
+
   private volatile View view;
 
   // Confined to the maintenance thread.
   private long lastSequence;
+  private long lastIndexedAtNanos;
+  private long nextErasureAtNanos = System.nanoTime();
+
+  /** The age of their garbage is unknown, so the first check removes it. */
+  private List<TermRun> inheritedRuns;
+
   private final Map<TermRun, Long> garbageSinceNanos = new HashMap<>();
   private @Nullable Long garbageCheckedAtNanos;
 
@@ -97,6 +119,7 @@ public final class TermDirectory implements Closeable {
         lastSequence = Math.max(lastSequence, summary.getSequence());
       }
     }
+    inheritedRuns = runs;
     view = new View(runs, lastSequence);
   }
 
@@ -162,6 +185,19 @@ public final class TermDirectory implements Closeable {
         || matches.getCount(summary) != 0;
   }
 
+  /**
+   * Returns whether the files hold no hash of a document that the shard has replaced or deleted,
+   * and otherwise starts to remove them.
+   */
+  public boolean advanceErasure(ShardId shardId) {
+    if (!shardsBeingIndexed.contains(shardId)
+        && view.runs.stream().noneMatch(run -> hasGarbage(run, shardId))) {
+      return true;
+    }
+    shardsToErase.add(shardId);
+    return false;
+  }
+
   /** Indexes the copies that are due and merges runs. Blocks. Call it about once a second. */
   public synchronized void runMaintenance(long nowNanos) throws IOException {
     files.checkNotCancelled();
@@ -176,8 +212,15 @@ public final class TermDirectory implements Closeable {
     var dueCopies = new ArrayDeque<>(listDueCopies(nowNanos));
     while (!dueCopies.isEmpty() && files.hasSpace(0)) {
       indexCopies(dueCopies);
+      lastIndexedAtNanos = nowNanos;
+      if (view.runs.size() > MAX_RUN_COUNT) {
+        mergeRunsFrom(findFirstUnleveledRun());
+      }
+    }
+    if (nowNanos - lastIndexedAtNanos >= MERGE_DELAY_NANOS) {
       mergeRunsFrom(findFirstUnleveledRun());
     }
+    eraseRequestedShards();
     removeGarbageIfDue(nowNanos);
   }
 
@@ -212,8 +255,8 @@ public final class TermDirectory implements Closeable {
   private List<DueCopy> listDueCopies(long nowNanos) {
     var dueCopies = new ArrayList<DueCopy>();
     for (CopyCoverage.Copy copy : coverage.listUncoveredCopies()) {
-      IndexInfo index = schedule.isDue(copy, nowNanos) ? catalog.apply(copy.shardId) : null;
-      if (index != null) {
+      IndexInfo index = catalog.apply(copy.shardId);
+      if (index != null && schedule.isDue(copy, index, nowNanos)) {
         dueCopies.add(
             new DueCopy(copy, ClusterState.getAccessName(index), index.getCreatedMillis()));
       }
@@ -228,7 +271,7 @@ public final class TermDirectory implements Closeable {
   private void indexCopies(Queue<DueCopy> dueCopies) throws IOException {
     try (var builder = new RunBuilder(files, maxBufferedPostingCount)) {
       for (int count = 0;
-          count < MAX_SHARDS_PER_NEW_RUN && !dueCopies.isEmpty() && !builder.hasSpilled();
+          count < MAX_SHARDS_PER_NEW_RUN && !dueCopies.isEmpty() && !builder.isFull();
           count++) {
         files.checkNotCancelled();
         builder.finishShard(scanCopy(dueCopies.remove(), builder));
@@ -236,12 +279,15 @@ public final class TermDirectory implements Closeable {
       TermRun run = builder.writeRun();
       publishRun(List.of(), run);
       run.summaries.forEach(coverage::coverCopy);
+    } finally {
+      shardsBeingIndexed.clear();
     }
   }
 
   /** Returns null if it fails. The searches that then open the copy report any damage. */
   private @Nullable ShardSummary scanCopy(DueCopy due, RunBuilder builder) {
     schedule.recordAttempt(due.copy);
+    shardsBeingIndexed.add(due.copy.shardId);
     try (ShardSnapshot snapshot = due.copy.index.acquireSnapshot()) {
       return ShardTerms.scanShard(
           snapshot, ShardSummary.createKey(due.stream, ++lastSequence), due.copy.copyId, builder);
@@ -277,12 +323,40 @@ public final class TermDirectory implements Closeable {
       if (!run.summaries.stream().allMatch(coverage::isLive)) {
         long ageNanos = nowNanos - garbageSinceNanos.computeIfAbsent(run, _ -> nowNanos);
         if (run.sizeBytes <= SMALL_RUN_BYTES
+            || inheritedRuns.contains(run)
             || ageNanos + 2 * GARBAGE_CHECK_INTERVAL_NANOS >= MAX_GARBAGE_AGE.toNanos()) {
           mergeRunsFrom(view.runs.indexOf(run));
-          return;
+          break;
         }
       }
     }
+    inheritedRuns = List.of();
+  }
+
+  private void eraseRequestedShards() throws IOException {
+    long startNanos = System.nanoTime();
+    if (shardsToErase.isEmpty() || startNanos - nextErasureAtNanos < 0) {
+      return;
+    }
+    Set<ShardId> requested = Set.copyOf(shardsToErase);
+    shardsToErase.removeAll(requested);
+    try {
+      mergeRunsFrom(
+          (int)
+              view.runs.stream()
+                  .takeWhile(
+                      run -> requested.stream().noneMatch(shardId -> hasGarbage(run, shardId)))
+                  .count());
+    } finally {
+      // The merge may have failed, or lacked the disk space.
+      requested.forEach(this::advanceErasure);
+      nextErasureAtNanos =
+          startNanos + (ERASURE_PAUSE_FACTOR + 1) * (System.nanoTime() - startNanos);
+    }
+  }
+
+  private boolean hasGarbage(TermRun run, ShardId shardId) {
+    return !run.listSummaries(shardId).stream().allMatch(coverage::isLive);
   }
 
   private void mergeRunsFrom(int firstIndex) throws IOException {

@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of entries in key order, in which a lookup reads one page. Thread-safe. See
@@ -42,6 +44,7 @@ final class TermRun implements Closeable {
   private final long[] pageOffsets;
 
   private volatile boolean isDamaged;
+  private @Nullable Map<ShardId, List<ShardSummary>> summariesByShard;
 
   /** Throws a {@link CorruptDataException} for a damaged trailer or another format version. */
   TermRun(Path path) throws IOException {
@@ -132,6 +135,13 @@ final class TermRun implements Closeable {
         page.readPostings(ordinalMap, output);
       }
     };
+  }
+
+  synchronized List<ShardSummary> listSummaries(ShardId shardId) {
+    if (summariesByShard == null) {
+      summariesByShard = summaries.stream().collect(Collectors.groupingBy(ShardSummary::shardId));
+    }
+    return summariesByShard.getOrDefault(shardId, List.of());
   }
 
   /** Returns whether a page could not be read. */

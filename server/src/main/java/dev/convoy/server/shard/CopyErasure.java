@@ -35,9 +35,12 @@ final class CopyErasure {
                   .getRetention()
                   .requestErasure(() -> trimmedEnd.accumulateAndGet(historyStart, Math::max)));
     }
-    long end = trimmedEnd.get();
+    long end = Math.min(historyStart, trimmedEnd.get());
+    boolean areTermsErased =
+        historyStart <= erasedEnd.get() || context.terms.advanceErasure(shardId);
     boolean advances =
-        end > erasedEnd.get()
+        areTermsErased
+            && end > erasedEnd.get()
             && !index.hasCompactedSources()
             && !context.directory.getDamageDirectory().mayHoldRecords(shardId);
     return erasedEnd.accumulateAndGet(advances ? end : 0, Math::max);

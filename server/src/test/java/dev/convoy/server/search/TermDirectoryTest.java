@@ -267,6 +267,21 @@ class TermDirectoryTest {
   }
 
   @Test
+  void erasureIsPendingAcrossARestartUntilTheHashOfADeletedValueIsGone() throws IOException {
+    var shardId = new ShardId(4, 0);
+    assertThat(directory.advanceErasure(shardId)).isTrue();
+    writeItems(4, List.of(createItem(WriteItem.Type.DELETE, "id-164", "")));
+    reopenDirectory();
+    assertThat(findMatches("unique-164").countCandidates()).isOne();
+
+    assertThat(directory.advanceErasure(shardId)).isFalse();
+    directory.runMaintenance(nowNanos);
+
+    assertThat(directory.advanceErasure(shardId)).isTrue();
+    assertThat(findMatches("unique-164").countCandidates()).isZero();
+  }
+
+  @Test
   void hashesOfRemovedCopiesLeaveTheFiles() throws IOException {
     copies.values().forEach(CopyCoverage.Copy::unregister);
 
