@@ -2,6 +2,7 @@ package dev.convoy.index.directory;
 
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,6 +71,10 @@ public record ShardSummary(
     var summaries = new ArrayList<ShardSummary>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       int fieldSetIndex = input.readVarInt();
+      if (fieldSetIndex > fieldSets.size()) {
+        throw new CorruptDataException(
+            "field set index " + fieldSetIndex + " exceeds " + fieldSets.size());
+      }
       if (fieldSetIndex == fieldSets.size()) {
         fieldSets.add(new FieldSets(readNames(input), readNames(input)));
       }
