@@ -39,12 +39,14 @@ final class PackingModel {
 
   final FrequencyTable operationCountTable = new FrequencyTable();
   final FrequencyTable headerLengthTable = new FrequencyTable();
-  final FrequencyTable sectionLengthTable = new FrequencyTable();
   final FrequencyTable referenceTable = new FrequencyTable();
   final FrequencyTable remainderTable = new FrequencyTable();
+  final VariableModel sectionLength = VariableModel.createRepeatingNumber();
 
   /** Predict the first bytes of an operation's sections, such as its flags and its id's length. */
-  final FrequencyTable[] sectionByteTables = {new FrequencyTable(), new FrequencyTable()};
+  final VariableModel[] sectionBytes = {
+    VariableModel.createRepeatingNumber(), VariableModel.createRepeatingNumber()
+  };
 
   /** Precedes a document's first field. */
   final Field start = new Field();

@@ -121,10 +121,11 @@ public final class RecordPacker {
   }
 
   private void addSections(byte[] bytes, int start, int end) {
-    output.writeNumber(model.sectionLengthTable, end - start);
-    int predictedCount = Math.min(end - start, model.sectionByteTables.length);
+    model.sectionLength.writePacked(output, end - start, VariableModel.NO_REFERENCE);
+    int predictedCount = Math.min(end - start, model.sectionBytes.length);
     for (int index = 0; index < predictedCount; index++) {
-      output.writeNumber(model.sectionByteTables[index], bytes[start + index] & 0xFF);
+      model.sectionBytes[index].writePacked(
+          output, bytes[start + index] & 0xFF, VariableModel.NO_REFERENCE);
     }
     output.bytes.writeBytes(bytes, start + predictedCount, end - start - predictedCount);
   }

@@ -82,9 +82,11 @@ public final class RecordUnpacker {
 
   private void readSections(SymbolReader input) {
     sections.truncate(0);
-    int length = input.readNumber(model.sectionLengthTable);
-    while (sections.length() < Math.min(length, model.sectionByteTables.length)) {
-      sections.writeByte(input.readNumber(model.sectionByteTables[sections.length()]));
+    int length = (int) model.sectionLength.readPacked(input, VariableModel.NO_REFERENCE);
+    while (sections.length() < Math.min(length, model.sectionBytes.length)) {
+      sections.writeByte(
+          (int)
+              model.sectionBytes[sections.length()].readPacked(input, VariableModel.NO_REFERENCE));
     }
     int restLength = length - sections.length();
     sections.writeBytes(input.bytes.array(), input.bytes.skip(restLength), restLength);

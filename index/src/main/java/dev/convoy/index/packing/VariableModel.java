@@ -46,6 +46,11 @@ final class VariableModel {
     referenceTable = usesReference() ? new FrequencyTable() : plainTable;
   }
 
+  /** Returns the model of a number that mostly equals its previous value. */
+  static VariableModel createRepeatingNumber() {
+    return new VariableModel(GAMMA, /* isLast= */ false);
+  }
+
   boolean usesReference() {
     return width >= MIN_REFERENCE_WIDTH && width != GAMMA;
   }
