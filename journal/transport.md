@@ -47,7 +47,7 @@ to 1.7 ns per byte, about 0.1 us per replicated event, so a native TLS library w
 With one connection per node pair, a follower's catch-up or a large forwarded bulk would queue ahead of heartbeats and
 searches, unless frames were split and prioritized. Separate connections leave that to TCP. They also let a node count
 bytes at the socket, with framing and TLS, and still know their purpose: in `NettyTransportTest` the count equals a
-proxy's exactly. The cost is up to six sockets per peer and direction, each opened on first use.
+proxy's exactly. The cost is up to six sockets per peer and direction, each opened on first use. A busy follow session [adds more](lossy-links.md).
 
 ## Connections that fail silently
 

@@ -1,0 +1,71 @@
+# Packed frames
+
+The format is in `docs/formats-packing.md`.
+
+## Problem
+
+An event crosses a zone or region boundary eight times as a record of about 35 B, and two thirds of the events are forwarded as JSON first.
+That was 319 B. A record uses fixed-width fields and no other event, because a search reads it at a random position. The network needs
+neither property. An [earlier attempt](write-latency.md) transposed each frame into byte columns for zstd. It reached 28 B on two crossings,
+and was reverted.
+
+## Options
+
+The totals are calculated, with 41 B of forwarding and 35 B for an unpacked crossing. The goal was 260 B.
+
+| Option | Total, B | Verdict |
+|---|---|---|
+| Bit-packed columns within each frame, on six crossings | 273 | Misses the goal, and needs frames of thousands of events |
+| The row blocks of sealed files | | They restore sources, but a copy needs the exact record for its digest |
+| An adaptive coder on each of the eight connections | About 230 | Packs eight times, about 25 us per event, and two of those delay acknowledgements |
+| An adaptive coder per follow session, whose blocks the follower passes on | About 250 | Chosen: packs twice and unpacks six times |
+
+The coder has a context for each variable of each field, which gives the effect of columns without transposing. Its model lasts across frames, so
+small frames gain too. Only the leader needs a dictionary, and only to find the boundaries of variables. The coding is exact for any
+boundaries, so the packer takes whatever dictionary is in memory, and never waits for a lock or a disk.
+
+Passing blocks on conflicts with a lasting model: a backup needs every block since the model began. The leader therefore begins a new model at least
+every 20 s, and the follower's primary sends blocks only while they cost less than the records that they replace. It recognizes records by their
+bytes, so the replication protocol knows nothing of blocks. A checksum of the original frame turns any mistake into a lost frame. The simulator already
+loses frames, and does not run the packing.
+
+## Measurements
+
+`PackingBenchmark` on one session: 33 shards, 83 events per request, 25,000 events/s and 500,000 events. Bytes include record headers. CPU is thread time
+on a busy machine, over two or three passes.
+
+| Freight events | B per event | Pack, us | Unpack, us |
+|---|---|---|---|
+| Records | 34.2 | | |
+| Entropy coding alone | 26.4 | 1.3-1.5 | 0.7-0.8 |
+| With references to 1, 2 or 4 MiB of earlier events | 24.1, 23.4, 22.6 | | |
+| **With 8 MiB** | **21.7** | 2.0-2.1 | 1.1 |
+| With 16 MiB | 20.9 | | |
+
+| Other events | Records, B | Packed, B |
+|---|---|---|
+| HTTP logs, on which nothing was tuned | 43.9 | 34.5 |
+| 2 KB of text, 50,000 events in 16 shards | 443 | 399 |
+
+The gain of references depends on the generator, in which seven fields are constant per shipment. The packer takes the first variable of at least 17 bits as the
+key, and its successor tries the next one if few events repeat it. Words of free text are passed on as raw bits.
+
+Packing costs the whole job about 11 us per event (calculated from the table), or $100 a month at 300,000 events/s. It saves 75 B, or $1,200.
+
+Three regions of three nodes with 400 streams at 40,000 events/s, without a rollover and before placement groups; one run each:
+
+| Ids | Cross-zone, B | Cross-region, B | Total |
+|---|---|---|---|
+| Generated | 205.7 | 45.8 | 251.5 |
+| Random UUIDs | 319.3 | 78.2 | 397.5 |
+| Random UUIDs within the retry window after a rollover, before the last fix below | 338.0 | 79.9 | 417.9 |
+
+At 20,000 events/s, with younger shards and 4 MiB, generated ids took 268 B.
+
+## Wrong guesses
+
+- Record headers and ids first shared one zstd stream, on the guess that a separate one was not worth its overhead. A UUID then added 18.7 B, and
+  17.2 B once they were apart.
+- The lengths of an operation's sections are constant, but were coded as numbers, whose low bits are raw. That was another byte per UUID (calculated).
+- The first version bounded each model but not their number, and a follower that catches up has a session with every node of the leader. A node
+  now has a heap limit, and asks its source to pause.
