@@ -46,3 +46,11 @@ one that does not cover the primary's is not imported. The leader uploads as soo
 The document checker gained three exemptions, each within the documented limits. After a restore or an accepted loss, a write that a later purge had not seen may have no effect.
 The first version of that exemption lacked its condition, and so hid the mutant that purges while tails are outstanding.
 A conflict entry may outlive a delete that was purged in a tail. A copy may lack the record of an id below its horizon, which the final comparison still checks.
+
+## What only real processes found
+
+| Fault | Why the simulator missed it |
+|---|---|
+| A rollback onto sealed files began with an empty batch at position 0, which the engine refused for good | Its replacement ignored positions. It now checks them |
+| The scan of time ranges threw on a sealed prefix with later operations, so tails never merged | It has no engine |
+| A former leader kept its followers' leases, and so erased nothing for 12 hours | No invariant requires a compaction to happen |

@@ -47,9 +47,12 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
     CopyContents[] replacement = {new CopyContents(history.getPrefix(sealed.end()), sealed)};
     Rollback.Replacement target =
         batch -> {
-          if (batch.operationCount() > 0) {
-            replacement[0] = new CopyContents(upstream.history.getPrefix(batch.end()), sealed);
-          }
+          Invariant.GAP_FREE_PREFIX.check(
+              batch.firstSeqNo() == replacement[0].history.getEnd(),
+              () ->
+                  "a rollback applies seqNo %d to %s"
+                      .formatted(batch.firstSeqNo(), replacement[0]));
+          replacement[0] = new CopyContents(upstream.history.getPrefix(batch.end()), sealed);
           return replacement[0];
         };
     try {
@@ -66,7 +69,7 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
       if (rollback == null) {
         return null;
       }
-      rollback.buildReplacement(target);
+      rollback.buildReplacement(sealed.end(), target);
       return replacement[0];
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

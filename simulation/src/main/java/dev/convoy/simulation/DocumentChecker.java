@@ -45,14 +45,11 @@ final class DocumentChecker {
   private final Set<String> removedIds = new HashSet<>();
   private final Map<ShardId, List<History>> purgesByShard = new HashMap<>();
   private final Set<String> rejectedIds = new HashSet<>();
-  private final Map<Key, List<Write>> writesByKey = new LinkedHashMap<>();
+  private final Map<String, List<Write>> writesById = new LinkedHashMap<>();
 
   /** A client's operation. {@code content} is its flat source or partial document. */
   record Operation(
       WriteItem.Type type, String id, Origin origin, JsonNode content, boolean precedesJoin) {}
-
-  /** {@code target} is the name of a stream or a plain index. */
-  private record Key(String target, String id) {}
 
   /**
    * {@code log} ends with the operation's record. {@code generation} is a backing index's entry at
@@ -70,7 +67,6 @@ final class DocumentChecker {
   }
 
   void recordLogged(ShardId shardId, IndexInfo index, History log, List<Operation> operations) {
-    String target = index.getStream().isEmpty() ? index.getName() : index.getStream();
     if (!index.getStream().isEmpty()) {
       log.changes
           .keySet()
@@ -85,8 +81,8 @@ final class DocumentChecker {
       purgesByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(log);
     }
     for (Operation operation : operations) {
-      writesByKey
-          .computeIfAbsent(new Key(target, operation.id), _ -> new ArrayList<>())
+      writesById
+          .computeIfAbsent(operation.id, _ -> new ArrayList<>())
           .add(
               new Write(
                   shardId,
@@ -141,7 +137,14 @@ final class DocumentChecker {
    * Such a delete reaches the leader without its tombstone, after a restore or an expired lease.
    */
   private boolean isPurgedInTail(Write delete, Function<ShardId, History> contents) {
-    return !contents.apply(delete.shardId).getPrefix(delete.log.getEnd()).equals(delete.log)
+    History log = contents.apply(delete.shardId);
+    // The delete was also a tail if its holder led again, and merged the branch that had lacked it.
+    boolean wasTail =
+        !log.getPrefix(delete.log.getEnd()).equals(delete.log)
+            || log.marks.getEnds().keySet().stream()
+                .filter(branch -> branch.compareTo(delete.log.branch) > 0)
+                .anyMatch(branch -> log.getLineage().getRecordEnds().getEnd(branch) == 0);
+    return wasTail
         && purgesByShard.getOrDefault(delete.shardId, List.of()).stream()
             .anyMatch(purge -> purge.getPrefix(delete.log.getEnd()).equals(delete.log));
   }
@@ -152,11 +155,26 @@ final class DocumentChecker {
         .anyMatch(purge -> precedesHorizon(write.log, purge) && !purge.containsWrites(write.log));
   }
 
+  /** An id's last write, if it is late, is in the index or else in the conflict stream. */
+  private void checkLateWrite(Write write, List<ObjectNode> actual) {
+    for (var field : write.operation.content.properties()) {
+      Invariant.CONFLICTS_ARE_RECORDED.check(
+          actual.stream()
+                  .anyMatch(document -> field.getValue().equals(document.get(field.getKey())))
+              || conflicts.stream()
+                  .anyMatch(
+                      entry ->
+                          entry.documentId().equals(write.operation.id)
+                              && hasValue(entry.source(), field)),
+          () ->
+              "the late write %s of id %s has no conflict entry"
+                  .formatted(write, write.operation.id));
+    }
+  }
+
   /** A leader stores no tombstone of a joiner, so an id that the joiner deleted has no record. */
   private boolean isDeletedBeforeJoin(String id, History contents, History put) {
-    return writesByKey.entrySet().stream()
-        .filter(entry -> entry.getKey().id.equals(id))
-        .flatMap(entry -> entry.getValue().stream())
+    return writesById.getOrDefault(id, List.of()).stream()
         .anyMatch(
             write ->
                 write.isDelete()
@@ -167,8 +185,8 @@ final class DocumentChecker {
 
   /** Call it once all copies are equal. {@code contents} returns a shard of {@code state}. */
   void checkDocuments(World world, ClusterState state, Function<ShardId, History> contents) {
-    writesByKey.forEach(
-        (key, logged) -> {
+    writesById.forEach(
+        (id, logged) -> {
           Map<String, List<Write>> writesByTarget = new TreeMap<>();
           for (Write write : logged) {
             IndexInfo index = findVisibleIndex(state, write.shardId);
@@ -177,18 +195,18 @@ final class DocumentChecker {
             }
             // A write that was lost with its whole generation may have removed an earlier copy.
             if (index != null
-                || (removedIds.contains(key.id) && world.exemptions.isDestroyed(write.log))) {
+                || (removedIds.contains(id) && world.exemptions.isDestroyed(write.log))) {
               writesByTarget
                   .computeIfAbsent(
-                      index == null ? key.target : ClusterState.getAccessName(index),
+                      index == null
+                          ? write.generation.getStream()
+                          : ClusterState.getAccessName(index),
                       _ -> new ArrayList<>())
                   .add(write);
             }
           }
-          if (!rejectedIds.contains(key.id)) {
-            writesByTarget
-                .values()
-                .forEach(writes -> checkId(world, state, contents, key.id, writes));
+          if (!rejectedIds.contains(id)) {
+            writesByTarget.values().forEach(writes -> checkId(world, state, contents, id, writes));
           }
         });
   }
@@ -241,7 +259,13 @@ final class DocumentChecker {
         () -> "id %s has %s, expected one of %s after %s".formatted(id, actual, expected, writes));
     writes.removeIf(hasIndex.negate());
     if (writes.stream().allMatch(isCovered)) {
-      checkConflicts(id, writes, contents);
+      checkConflicts(
+          id,
+          writes,
+          delete -> world.exemptions.mayPurgeTails() && isPurgedInTail(delete, contents));
+    } else if (isLate(writes.getLast())
+        && contents.apply(writes.getLast().shardId).containsWrites(writes.getLast().log)) {
+      checkLateWrite(writes.getLast(), actual);
     }
   }
 
@@ -294,7 +318,7 @@ final class DocumentChecker {
   }
 
   /** A value that a writer overwrote unseen has an entry, unless a delete follows it. */
-  private void checkConflicts(String id, List<Write> writes, Function<ShardId, History> contents) {
+  private void checkConflicts(String id, List<Write> writes, Predicate<Write> mayKeepEntries) {
     int lastDelete = -1;
     for (int position = 0; position < writes.size(); position++) {
       lastDelete = writes.get(position).isDelete() ? position : lastDelete;
@@ -303,7 +327,7 @@ final class DocumentChecker {
         writes.size() == 1
             ? List.of()
             : conflicts.stream().filter(conflict -> conflict.documentId().equals(id)).toList();
-    if (lastDelete >= 0 && !isPurgedInTail(writes.get(lastDelete), contents)) {
+    if (lastDelete >= 0 && !mayKeepEntries.test(writes.get(lastDelete))) {
       Write delete = writes.get(lastDelete);
       Invariant.CONFLICTS_ARE_RECORDED.check(
           entries.stream()

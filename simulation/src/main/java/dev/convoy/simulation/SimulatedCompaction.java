@@ -36,7 +36,8 @@ final class SimulatedCompaction {
       var view =
           new CompactionPlanner.Copy(
               copy.shardId, contents.getCompactionStatus(), contents.getLineage(), () -> demand);
-      runStep(planner.selectStep(node.getState(), node.machine.host.name, view, 0));
+      long forcedEnd = node.world.scheduler.sampleBoolean(0.03) ? copy.getAppliedEnd() : 0;
+      runStep(planner.selectStep(node.getState(), node.machine.host.name, view, forcedEnd));
     }
   }
 

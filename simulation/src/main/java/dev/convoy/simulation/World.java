@@ -58,8 +58,7 @@ final class World {
 
   /** Returns whether indices are compacted within seconds, as in about half of the scenarios. */
   boolean compactsHistory() {
-    return scenario.writeIntervalNanos() % 2 == 1
-        && !scenario.faults().contains(Scenario.Fault.UPGRADE);
+    return scenario.writeIntervalNanos() % 2 == 1;
   }
 
   boolean hasJoined(ClusterInfo cluster) {

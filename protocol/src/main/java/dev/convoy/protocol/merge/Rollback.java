@@ -108,10 +108,13 @@ public final class Rollback {
         : new Rollback(old, upstream, sharedEnd);
   }
 
-  /** Fills {@code replacement} with a prefix of the upstream's log that covers the old copy. */
-  public void buildReplacement(Replacement replacement) throws IOException {
+  /**
+   * Extends {@code replacement}, which ends at {@code prefixEnd}, to a prefix of the upstream's log
+   * that covers the old copy.
+   */
+  public void buildReplacement(long prefixEnd, Replacement replacement) throws IOException {
     HighWaterMarks required = old.getLineage().getMarks();
-    ShardContents built = replacement.applyRecords(RecordBatch.empty(0));
+    ShardContents built = replacement.applyRecords(RecordBatch.empty(prefixEnd));
     if (built.getLineage().getEnd() > sharedEnd) {
       throw ConvoyException.shardUnavailable(
           "the copy was compacted beyond its fork at " + sharedEnd);

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.RetentionLease;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.Map;
  * @param leaseSeqNo for the followers that are connected or have a retention lease
  */
 public record HistoryDemand(boolean isReady, long copySeqNo, long leaseSeqNo) {
-  static HistoryDemand compute(ShardCopy copy) {
+  static HistoryDemand compute(ShardCopy copy, ClusterInfo cluster) {
     long copySeqNo = Long.MAX_VALUE;
     Map<String, Long> followerSeqNos = new HashMap<>();
     for (Feed feed : copy.feeds) {
@@ -25,13 +26,23 @@ public record HistoryDemand(boolean isReady, long copySeqNo, long leaseSeqNo) {
         copySeqNo = Math.min(copySeqNo, feed.getNeededSeqNo());
       }
     }
+    // A former leader still has the leases of clusters that now follow its successor.
     for (RetentionLease lease : copy.getPlacement().getLeasesList()) {
-      followerSeqNos.putIfAbsent(lease.getClusterUuid(), lease.getRetainedFrom());
+      if (!copy.getIndex().hasFollow() && !isReplaced(cluster, lease.getClusterUuid())) {
+        followerSeqNos.putIfAbsent(lease.getClusterUuid(), lease.getRetainedFrom());
+      }
     }
     return new HistoryDemand(
         isReady(copy),
         copySeqNo,
         followerSeqNos.values().stream().reduce(Long.MAX_VALUE, Math::min));
+  }
+
+  /** Returns whether a member has exchanged {@code uuid} for another one, as after a restore. */
+  private static boolean isReplaced(ClusterInfo cluster, String uuid) {
+    return cluster.getLeadership().getMembersMap().values().stream()
+        .filter(member -> member.hasBoot() && member.getFirstUuid().equals(uuid))
+        .anyMatch(member -> !member.getBoot().getClusterUuid().equals(uuid));
   }
 
   /** A rebuilt follower primary stays stale until it is active, which may need its upload. */

@@ -155,7 +155,7 @@ public final class ReplicationNode {
   /** Returns null if this node has no copy of the shard. */
   public @Nullable HistoryDemand findHistoryDemand(ShardId shardId) {
     ShardCopy copy = node.copies.get(shardId);
-    return copy == null ? null : HistoryDemand.compute(copy);
+    return copy == null ? null : HistoryDemand.compute(copy, node.state.cluster());
   }
 
   /** Every log frame up to the one with {@code ticket} has been fsynced. */

@@ -62,8 +62,9 @@ public record PrefixRollback(
     }
     Path directory = Files.createTempDirectory(scratchDirectory, "rollback");
     resources.getScratchEnginePermits().acquireUninterruptibly();
-    try (ShardIndex replacement = openSealedPrefix(index, directory, shardId)) {
-      rollback.buildReplacement(records -> applyRecords(replacement, records));
+    try (ShardIndex replacement = openSealedPrefix(index, directory, shardId, resources)) {
+      rollback.buildReplacement(
+          replacement.getAppliedEnd(), records -> applyRecords(replacement, records));
       replacement.flush();
       replacement.merge();
       store.upload(shardId, request.term(), replacement).join();
@@ -74,7 +75,8 @@ public record PrefixRollback(
     return true;
   }
 
-  private ShardIndex openSealedPrefix(ShardIndex source, Path directory, ShardId shardId)
+  static ShardIndex openSealedPrefix(
+      ShardIndex source, Path directory, ShardId shardId, EngineResources resources)
       throws IOException {
     try (CommitFiles commit = source.acquireCommit()) {
       for (Path file : commit == null ? List.<Path>of() : commit.listFiles()) {

@@ -145,6 +145,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
           // A cancelled download may still be writing its last chunks.
           try (var _ = directoryLocks.lock(shardId)) {
             StoredCommit commit = pin.acquire();
+            if (commit.getManifestKey().isEmpty()) {
+              throw ConvoyException.shardUnavailable(
+                  "shard [" + shardId + "] has no stored commit");
+            }
             downloader.download(commit, filter, directory, recovery);
             return commit;
           }

@@ -5,6 +5,8 @@ import static dev.convoy.model.WriteItem.Type.INDEX;
 import static dev.convoy.model.WriteItem.Type.UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.TimeRanges;
+import dev.convoy.model.proto.TimeRangeSet;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +57,37 @@ class PurgeMergeTest extends ThreeRegionTestCase {
 
     assertThat(east.findSource("deleted")).isNull();
     assertThat(east.listConflicts()).containsExactly("deleted{'v':1}");
+  }
+
+  @Test
+  void holderThatWasCompactedBeforeTheForkRollsBackOntoItsSealedFiles() throws IOException {
+    home.write(DELETE, "deleted", "");
+    home.logPurge();
+    west.follow(home, ALL_RECORDS);
+    home.compactLog();
+    home.write(INDEX, "tail", "{'v':1}");
+    west.startEpoch(2);
+    west.write(INDEX, "later", "{'v':2}");
+
+    west.importTail(home);
+    home.follow(west, ALL_RECORDS);
+
+    assertThat(home.index.getHistoryStart()).isPositive();
+    assertThat(home.readDigest()).isEqualTo(west.readDigest());
+    assertThat(home.index.getStatistics().documentCount()).isEqualTo(3);
+  }
+
+  @Test
+  void timeRangesOfACompactedShardIncludeItsLaterEvents() throws IOException {
+    home.mergeMapping("{\"properties\":{\"@timestamp\":{\"type\":\"date\"}}}");
+    home.write(INDEX, "sealed", "{'@timestamp':1000000}");
+    home.purgeAndCompact();
+    home.write(INDEX, "later", "{'@timestamp':9000000}");
+
+    TimeRangeSet ranges = home.index.scanTimeRanges(TimeRangeSet.getDefaultInstance());
+
+    assertThat(List.of(1_000_000L, 9_000_000L))
+        .allMatch(millis -> TimeRanges.contains(ranges, millis));
   }
 
   @Test

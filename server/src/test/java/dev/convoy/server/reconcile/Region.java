@@ -7,6 +7,7 @@ import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ClusterState;
@@ -137,9 +138,17 @@ final class Region implements MergeHost, Closeable {
   }
 
   void purgeAndCompact() throws IOException {
+    logPurge();
+    compactLog();
+  }
+
+  void logPurge() {
     var reset = new CompactionStep.LogReset(index.getAppliedEnd());
     runTask((taskWriter, entry) -> taskWriter.prepareMerge(reset::planRecord, entry));
     applyPrepared();
+  }
+
+  void compactLog() throws IOException {
     index.compact(
         new CompactionSpec(index.getAppliedEnd(), null, Purges.findPurgeEnd(index.getLineage())));
   }
@@ -162,8 +171,14 @@ final class Region implements MergeHost, Closeable {
               return response;
             });
     if (rollback != null) {
-      ShardIndex replacement = openEmptyIndex();
+      ShardIndex replacement =
+          PrefixRollback.openSealedPrefix(
+              index,
+              Files.createTempDirectory(directory, "copy"),
+              shardId,
+              new EngineResources(Long.MAX_VALUE, Long.MAX_VALUE));
       rollback.buildReplacement(
+          replacement.getAppliedEnd(),
           records -> {
             replacement.apply(records);
             return replacement;

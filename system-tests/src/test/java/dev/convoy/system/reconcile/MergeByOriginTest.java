@@ -82,6 +82,24 @@ class MergeByOriginTest {
   }
 
   @Test
+  void formerLeaderRollsBackOntoItsSealedFilesAndGoesOnErasing() {
+    new Documents(home, "orders")
+        .writeAll("index", "kept=kept", "replaced=initial", "replaced=second");
+    cluster.waitUntilConverged("orders");
+    waitUntilErased(home, "orders");
+    cluster.waitUntilConverged("orders");
+    cluster.getControl().partition("home", "east");
+    new Documents(home, "orders").writeAll("index", "tail=tail");
+    east.post("/_failover/promote", null);
+    new Documents(east, "orders").writeAll("index", "replaced=by east");
+    cluster.getControl().heal();
+
+    new Documents(home, "orders").waitUntilContains("*", "kept", "tail", "by east");
+    waitUntilErased(east, "orders");
+    waitUntilErased(home, "orders");
+  }
+
+  @Test
   void deleteAlsoRemovesTheDocumentFromAHiddenIndex() {
     home.put("/other", null);
     cluster.waitUntilConverged("other");
@@ -100,11 +118,11 @@ class MergeByOriginTest {
     new Documents(home, "orders").waitUntilContains("*", "kept", "own");
   }
 
-  private static void waitUntilErased(RestClient leader, String index) {
+  private static void waitUntilErased(RestClient client, String index) {
     waitUntilAsserted(
         () -> {
-          leader.post("/" + index + "/_forcemerge", null);
-          assertThat(leader.get("/" + index + "/_erasure").required("shards")).isEmpty();
+          client.post("/" + index + "/_forcemerge", null);
+          assertThat(client.get("/" + index + "/_erasure").required("shards")).isEmpty();
         });
   }
 
