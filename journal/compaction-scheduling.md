@@ -29,6 +29,18 @@ A compaction rewrites the live documents. At a garbage count of half the live co
 times its documents (calculated). The erasure delay of 12 hours makes a large shard with a trickle of deletes rewrite itself twice a day.
 A follower keeps the first reset that it has not reached as its target. With the newest one, a follower that is slower than its leader would never arrive.
 
+Twelve million updates of 100,000 five-field documents, at about 54,000 a second on two regions of one node, gave these sizes of the leader's copy (measured once, on a
+shared machine). The follower's were within 5%.
+
+| Moment | MB | Against the first load's 6.1 MB |
+|---|---|---|
+| Median during the updates | 13.5 | 2.2x |
+| Peak of each two million updates | 17 to 19, and 26 while the JVM warmed up | About 3x |
+| Ten seconds after the last update, and after `_forcemerge` | 4.0 | 0.66x |
+
+The peaks were expected to come from pauses of a second between steps. Without the pauses, a run on a busier machine still peaked at 19 to 21 MB, so that
+gained nothing measurable. At this rate every document is replaced within two seconds, so the updates that arrive during one compaction are enough to explain them.
+
 ## Purges
 
 A purge is a high-water mark of a branch in epoch 0. A record type of its own would have needed a place in the lineage, in segments and in three messages,
