@@ -38,7 +38,7 @@ shared machine). The follower's were within 5%.
 | Peak of each two million updates | 17 to 19, and 26 while the JVM warmed up | About 3x |
 | Ten seconds after the last update, and after `_forcemerge` | 4.0 | 0.66x |
 
-The peaks were expected to come from pauses of a second between steps. Without the pauses, a run on a busier machine still peaked at 19 to 21 MB, so that
+The peaks were expected to come from pauses of a second between steps. Without the pauses, a run on a busier machine still peaked at up to 22 MB, with a median of 11.6, so that
 gained nothing measurable. At this rate every document is replaced within two seconds, so the updates that arrive during one compaction are enough to explain them.
 
 ## Purges
