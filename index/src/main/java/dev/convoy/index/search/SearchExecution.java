@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One search over some of a node's shards, on one thread. The shards share a hit queue and a match
@@ -79,7 +80,9 @@ public final class SearchExecution {
             "in index [%s], %s".formatted(index.getName(), rejection.getReason()));
       }
       matchCount += shardMatchCount;
-      aggregations = search.finishAggregations();
+      aggregations =
+          ShardReadException.<byte @Nullable []>attributeFailure(
+              snapshot.getShardId(), search::finishAggregations);
     }
     if (queue.getAddedCount() > countBefore) {
       shards.put(

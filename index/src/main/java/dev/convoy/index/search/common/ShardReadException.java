@@ -5,6 +5,7 @@ import dev.convoy.model.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The data of one copy could not be read. Names the shard, because a read may span many. */
 public final class ShardReadException extends RuntimeException {
@@ -18,7 +19,8 @@ public final class ShardReadException extends RuntimeException {
   }
 
   /** Runs {@code read}, attributing I/O errors and corruption to {@code shardId}. */
-  public static <T> T attributeFailure(ShardId shardId, IOSupplier<T> read) {
+  public static <T extends @Nullable Object> T attributeFailure(
+      ShardId shardId, IOSupplier<T> read) {
     try {
       return read.get();
     } catch (IOException | UncheckedIOException | CorruptDataException failure) {
