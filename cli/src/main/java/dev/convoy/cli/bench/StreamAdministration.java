@@ -72,13 +72,18 @@ record StreamAdministration(LoadClient client, Topology topology, Workload workl
   }
 
   private void postToAllRegions(String action) {
-    combineResponses(
-            topology.regions().stream()
-                .map(
-                    region ->
-                        send(region.selectUrl(0), HttpMethod.POST, getWildcardPath() + action, ""))
-                .toList())
-        .join();
+    List<CompletableFuture<JsonNode>> responses =
+        topology.regions().stream()
+            .map(
+                region ->
+                    send(region.selectUrl(0), HttpMethod.POST, getWildcardPath() + action, ""))
+            .toList();
+    for (CompletableFuture<JsonNode> response : responses) {
+      JsonNode shards = response.join().path("_shards");
+      if (shards.path("failed").asInt(0) > 0) {
+        throw new IllegalStateException("%s failed: %.500s".formatted(action, shards));
+      }
+    }
   }
 
   /** Waits until every region counts the expected events, and returns the streams that never do. */

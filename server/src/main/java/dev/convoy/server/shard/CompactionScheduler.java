@@ -54,7 +54,11 @@ final class CompactionScheduler implements AutoCloseable {
   private final ExecutorService workers;
   private final Semaphore copyPermits = new Semaphore(MAX_RUNNING_COPIES, true);
 
-  /** Leaves half of the merge threads to the merges of active shards. */
+  /** A user waits for a forced compaction, so it may use every thread of the pool. */
+  private final Semaphore forcedCompactionPermits =
+      new Semaphore(Runtime.getRuntime().availableProcessors(), true);
+
+  /** Keeps background compactions from delaying writes and searches. */
   private final Semaphore compactionPermits =
       new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 16), true);
 
@@ -99,7 +103,7 @@ final class CompactionScheduler implements AutoCloseable {
             for (long pollCount = FORCED_WAIT_TIMEOUT.dividedBy(QUICK_POLL_INTERVAL);
                 pollCount > 0; ) {
               CompactionStep step =
-                  copy.compaction.runNextStep(store, compactionPermits, forcedEnd);
+                  copy.compaction.runNextStep(store, forcedCompactionPermits, forcedEnd);
               if (step instanceof CompactionStep.Sleep
                   || (endsCompaction(step) && copy.getIndex().getHistoryStart() >= forcedEnd)) {
                 return;

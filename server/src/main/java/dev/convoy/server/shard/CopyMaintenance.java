@@ -172,7 +172,7 @@ final class CopyMaintenance {
 
   CompletableFuture<?> compact(CompactionSpec spec) {
     return hasSpaceForMerge()
-        ? runAsync(() -> copy.getIndex().compact(spec), context.mergers)
+        ? runAsync(() -> copy.getIndex().compact(spec), context.compactors)
         : refuseOnFullDisk();
   }
 

@@ -265,7 +265,8 @@ public final class DataNode implements ShardService, Closeable {
       for (HostedCopy copy : context.copies.listAll()) {
         copy.closeIndex();
       }
-      List.of(context.workers, context.flushers, context.mergers).forEach(ExecutorService::close);
+      List.of(context.workers, context.flushers, context.mergers, context.compactors)
+          .forEach(ExecutorService::close);
       IOUtils.close(recovery, context.directory);
     }
   }

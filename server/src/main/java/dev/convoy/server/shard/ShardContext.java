@@ -32,6 +32,7 @@ final class ShardContext {
   final ExecutorService workers;
   final ExecutorService flushers;
   final ExecutorService mergers;
+  final ExecutorService compactors;
   final MemoryAccounting memory;
   final ProtocolAccess protocol;
   final FramePacking packing;
@@ -74,6 +75,7 @@ final class ShardContext {
     workers = executors.shardWorkers;
     flushers = executors.flushers;
     mergers = executors.mergers;
+    compactors = executors.compactors;
     memory = new MemoryAccounting(budgets);
     protocol = new ProtocolAccess(loop);
     packing =
