@@ -144,6 +144,7 @@ final class Compactor {
             capture.deletions()::contains,
             (source, document) -> readRow(columns.get(source), document),
             spec.sortField(),
+            spec.keepsAllColumns(),
             blocks.iterator());
     return resources.segmentWriter.writeSealedFile(
         path, content, sources.stream().mapToLong(source -> source.size.maxValueCount()).sum());

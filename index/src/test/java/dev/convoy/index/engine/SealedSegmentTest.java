@@ -194,6 +194,7 @@ final class SealedSegmentTest {
             isDropped,
             rows,
             sortField,
+            false,
             ENGINE_BLOCKS.iterator());
     var name = new SegmentName(0, end, SealedSegmentWriter.writeFile(path, content), end);
     Files.move(path, name.resolvePath(directory), StandardCopyOption.REPLACE_EXISTING);

@@ -21,8 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.NullSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,12 +28,19 @@ import tools.jackson.databind.node.ObjectNode;
 final class SealedSearchTest {
   private static final int DOCUMENT_COUNT = 12_000;
   private static final int TAG_COUNT = 400;
+
+  /** With this many terms, the ordinals are derived instead of stored. */
+  private static final int WIDE_TAG_COUNT = 5_000;
+
+  private static final long INCARNATION = 1L << 50;
   private static final String LOOKUP =
       "{'size':20,'query':{'bool':{'filter':{'term':{'tag':'t0'}}}},'sort':{'@timestamp':'desc'}}";
   private static final List<String> FILTERS =
       List.of(
           "{'match_all':{}}",
           "{'term':{'tag':'t7'}}",
+          "{'geo_bounding_box':{'location':{'top':90,'bottom':-5,'left':-5,'right':100}}}",
+          "{'geo_bounding_box':{'location':{'top':90,'bottom':-5,'left':85,'right':-170}}}",
           "{'prefix':{'tag':'t1'}}",
           "{'term':{'count':70000}}",
           "{'range':{'count':{'gte':-20000,'lt':90000}}}",
@@ -45,6 +50,8 @@ final class SealedSearchTest {
           "{'range':{'@timestamp':{'gte':'now-7s','lt':'now-6s'}}}",
           "{'geo_bounding_box':{'location':{'top':30,'bottom':20,'left':5,'right':20}}}",
           "{'geo_bounding_box':{'location':{'top':90,'bottom':70,'left':170,'right':-175}}}",
+          "{'geo_distance':{'location':[179,-3],'distance':'900km'}}",
+          "{'geo_distance':{'location':[0,88],'distance':'600km'}}",
           "{'geo_distance':{'location':[20,20],'distance':'1500km'}}");
   private static final List<String> OUTPUTS =
       List.of(
@@ -58,13 +65,19 @@ final class SealedSearchTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @NullSource
-  @ValueSource(strings = {"tag", "count", "weight"})
-  void sealedShardAnswersLikeAnUntouchedCopy(String sortField) throws IOException {
+  @CsvSource({",false", "tag,false", "count,false", "weight,false", ",true"})
+  void sealedShardAnswersLikeAnUntouchedCopy(String sortField, boolean keepsAllColumns)
+      throws IOException {
     try (var untouched = SearchableShard.open(directory.resolve("untouched"));
         var sealed = SearchableShard.open(directory.resolve("sealed"))) {
-      sealed.engine().apply(writeDocuments(untouched));
-      sealShard(sealed, sortField);
+      sealed.engine().apply(writeDocuments(untouched, WIDE_TAG_COUNT));
+      sealShard(sealed, sortField, keepsAllColumns);
+      // The second compaction reads the derived columns of the first.
+      untouched.engine().apply(createReset(untouched));
+      sealed
+          .engine()
+          .apply(untouched.writeItems(List.of(generateItem(new Random(2), 0, 1)), INCARNATION));
+      sealShard(sealed, sortField, keepsAllColumns);
       for (String filter : FILTERS) {
         for (String output : OUTPUTS) {
           String body = "{'track_total_hits':true,'query':" + filter + "," + output + "}";
@@ -85,8 +98,8 @@ final class SealedSearchTest {
   void firstLookupReadsOnlyTheBlocksOfItsHits(String sortField, long maxReadCount)
       throws IOException {
     try (var shard = SearchableShard.open(directory)) {
-      writeDocuments(shard);
-      sealShard(shard, sortField);
+      writeDocuments(shard, TAG_COUNT);
+      sealShard(shard, sortField, false);
     }
     try (var shard = SearchableShard.open(directory);
         ShardSnapshot snapshot = shard.engine().acquireSnapshot()) {
@@ -100,26 +113,34 @@ final class SealedSearchTest {
     }
   }
 
-  private static void sealShard(SearchableShard shard, String sortField) throws IOException {
+  private static void sealShard(SearchableShard shard, String sortField, boolean keepsAllColumns)
+      throws IOException {
     ShardIndex engine = shard.engine();
-    var reset =
-        (ShardWriter.Prepared)
-            engine.openWriter(1, 1L << 50).prepareMerge(MergeWriter::putReset, shard.index());
-    engine.apply(reset.record());
-    engine.compact(new CompactionSpec(engine.getAppliedEnd(), sortField, 0));
+    engine.apply(createReset(shard));
+    engine.compact(new CompactionSpec(engine.getAppliedEnd(), sortField, 0, keepsAllColumns));
   }
 
-  private static RecordBatch writeDocuments(SearchableShard shard) throws IOException {
+  private static RecordBatch createReset(SearchableShard shard) throws IOException {
+    ShardWriter writer = shard.engine().openWriter(1, INCARNATION);
+    return ((ShardWriter.Prepared) writer.prepareMerge(MergeWriter::putReset, shard.index()))
+        .record();
+  }
+
+  private static RecordBatch writeDocuments(SearchableShard shard, int tagCount)
+      throws IOException {
     var random = new Random(1);
     return shard.writeItems(
         IntStream.range(0, DOCUMENT_COUNT)
-            .mapToObj(number -> generateItem(random, number))
+            .mapToObj(number -> generateItem(random, number, tagCount))
             .toList());
   }
 
   /** The optional fields have one value each, and are dense enough for a bitmap. */
-  private static WriteItem generateItem(Random random, int number) {
-    ObjectNode document = Json.MAPPER.createObjectNode().put("tag", "t" + number % TAG_COUNT);
+  private static WriteItem generateItem(Random random, int number, int tagCount) {
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    if (number % 9 != 8) {
+      document.put("tag", "t" + number * 2777 % tagCount);
+    }
     document.put(
         "@timestamp", SearchableShard.NOW_MILLIS - DOCUMENT_COUNT + number - random.nextInt(100));
     if (random.nextBoolean()) {

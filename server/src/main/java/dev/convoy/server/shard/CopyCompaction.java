@@ -147,18 +147,19 @@ final class CopyCompaction {
   }
 
   private void compactIndex(CompactionStep.Compact compact, Semaphore permits) throws IOException {
-    String sortField =
+    IndexInfo index =
         context
             .metadata
             .getState()
             .indices()
-            .getOrDefault(copy.getShardId().indexUuid(), IndexInfo.getDefaultInstance())
-            .getSettingsMap()
-            .get(IndexSettings.SORT_FIELD);
+            .getOrDefault(copy.getShardId().indexUuid(), IndexInfo.getDefaultInstance());
+    String sortField = index.getSettingsMap().get(IndexSettings.SORT_FIELD);
     permits.acquireUninterruptibly();
     try {
       copy.maintenance
-          .compact(new CompactionSpec(compact.end(), sortField, compact.purgeEnd()))
+          .compact(
+              new CompactionSpec(
+                  compact.end(), sortField, compact.purgeEnd(), index.getStream().isEmpty()))
           .join();
     } finally {
       permits.release();

@@ -81,7 +81,7 @@ final class BinaryFuzzTest {
 
   @Test
   void segmentFailsCleanlyOrGivesTheSameAnswer() throws IOException {
-    fuzzSegment(fuzzer, true);
+    fuzzSegment(fuzzer, true, false);
   }
 
   /** No damage looks like this, so any answer or exception passes if its cost is bounded. */
@@ -90,13 +90,60 @@ final class BinaryFuzzTest {
     fuzzSegment(
         new Fuzzer(
             error -> !(error instanceof VirtualMachineError), BinaryFuzzTest::mutateBelowChecksums),
+        false,
         false);
   }
 
-  private void fuzzSegment(Fuzzer segmentFuzzer, boolean comparesAnswers) throws IOException {
+  @Test
+  void sealedSegmentFailsCleanlyOrGivesTheSameAnswer() throws IOException {
+    fuzzSegment(fuzzer, true, true);
+  }
+
+  @Test
+  void malformedSealedSegmentWithValidChecksumsHasABoundedCost() throws IOException {
+    fuzzSegment(
+        new Fuzzer(
+            error -> !(error instanceof VirtualMachineError), BinaryFuzzTest::mutateSealedBlock),
+        false,
+        true);
+  }
+
+  /**
+   * Mutates one block or the trailer, and recomputes its checksum. The first block holds the rows,
+   * which end in a second checksum.
+   */
+  private static byte[] mutateSealedBlock(Random random, byte[] segment) {
+    ByteBuffer file = ByteBuffer.wrap(segment.clone()).order(ByteOrder.LITTLE_ENDIAN);
+    int target = random.nextInt(segment.length);
+    var checksum = new CRC32C();
+    int start;
+    int end = -Integer.BYTES;
+    do {
+      start = end + Integer.BYTES;
+      checksum.reset();
+      for (end = start; file.getInt(end) != ((int) checksum.getValue() ^ start); end++) {
+        checksum.update(segment[end]);
+      }
+      end += start == 0 ? Integer.BYTES : 0;
+    } while (end + Integer.BYTES <= target);
+    byte[] content = Fuzzer.mutateBinary(random, Arrays.copyOfRange(segment, start, end));
+    file.put(start, content, 0, Math.min(content.length, end - start));
+    for (int offset : start == 0 ? new int[] {end - Integer.BYTES, end} : new int[] {end}) {
+      checksum.reset();
+      checksum.update(file.array(), start, offset - start);
+      file.putInt(offset, (int) checksum.getValue() ^ start);
+    }
+    return file.array();
+  }
+
+  private void fuzzSegment(Fuzzer segmentFuzzer, boolean comparesAnswers, boolean isSealed)
+      throws IOException {
     String expected;
     try (var shard = FuzzedShard.create(directory)) {
       shard.engine().flush();
+      if (isSealed) {
+        shard.sealDocuments();
+      }
       expected = FuzzedShard.runSearch(shard.engine(), SEARCH);
     }
     Path segment;

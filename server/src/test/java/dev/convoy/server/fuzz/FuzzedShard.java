@@ -3,6 +3,7 @@ package dev.convoy.server.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.ShardEngine;
@@ -18,6 +19,7 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,6 +72,14 @@ record FuzzedShard(ShardEngine engine, RecordBatch records) implements AutoClose
     assertThat(prepared.results()).allMatch(WriteResult.Success.class::isInstance);
     engine.apply(prepared.record());
     return new FuzzedShard(engine, prepared.record());
+  }
+
+  void sealDocuments() throws IOException {
+    var reset =
+        (ShardWriter.Prepared)
+            engine.openWriter(1, 1L << 50).prepareMerge(MergeWriter::putReset, INDEX);
+    engine.apply(reset.record());
+    engine.compact(new CompactionSpec(engine.getAppliedEnd(), "tag", 0));
   }
 
   /** Runs a search and renders its response. */

@@ -37,7 +37,11 @@ public final class BlockArray implements LongArray {
 
   /** Opens an array of a {@link BlockArrayWriter}, without reading a block. */
   public static BlockArray read(BlockFile file, ByteReader header) {
-    int count = header.readVarInt();
+    // Each element belongs to a block of this array or of the rows, which takes at least 4 bytes.
+    int count =
+        (int)
+            Objects.checkIndex(
+                header.readVarInt(), file.getSizeBytes() * (BLOCK_SIZE / Integer.BYTES));
     int encoding = Objects.checkIndex(header.readByte(), GAPS + 1);
     if (encoding == IDENTITY) {
       return new BlockArray(count, null);
@@ -56,6 +60,10 @@ public final class BlockArray implements LongArray {
                   ? decodeGaps(block, length, modulus)
                   : new Decoded<>(IntegerLists.readList(block, length), block.array().length);
             }));
+  }
+
+  public int getLength() {
+    return length;
   }
 
   /** Returns whether the block of element {@code index} is cached, or continues a scan. */

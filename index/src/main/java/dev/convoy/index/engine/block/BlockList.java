@@ -10,7 +10,8 @@ import org.apache.lucene.internal.hppc.LongArrayList;
 /** Adjacent blocks of one section. Their offsets stay encoded in the section's header. */
 public record BlockList(BlockFile file, int blockCount, IntegerColumn offsets) {
   public static BlockList read(BlockFile file, ByteReader header) {
-    int blockCount = header.readVarInt();
+    int blockCount =
+        (int) Objects.checkIndex(header.readVarInt(), file.getSizeBytes() / Integer.BYTES);
     return new BlockList(file, blockCount, IntegerLists.readList(header, blockCount + 1));
   }
 

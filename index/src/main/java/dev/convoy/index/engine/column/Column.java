@@ -1,6 +1,11 @@
 package dev.convoy.index.engine.column;
 
+import java.io.IOException;
+import java.util.Objects;
 import org.apache.lucene.index.PointValues;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.DocIdSetBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,4 +24,23 @@ public record Column(
     @Nullable ValueBounds bounds,
     @Nullable InvertedIndex terms,
     @Nullable PointValues points,
-    @Nullable ValueIndex valueIndex) {}
+    @Nullable ValueIndex valueIndex) {
+
+  /** Returns the documents of the values in {@code leaves} of the value index. */
+  public DocIdSetIterator collectLeafDocuments(IntArrayList leaves, int maxDoc) throws IOException {
+    LongArray order = Objects.requireNonNull(valueIndex).getOrder();
+    LongArray list = documents.list();
+    var builder = new DocIdSetBuilder(maxDoc);
+    DocIdSetBuilder.BulkAdder adder = builder.grow(leaves.size() * ValueIndex.LEAF_SIZE);
+    int[] valueIndexes = new int[ValueIndex.LEAF_SIZE];
+    for (int i = 0; i < leaves.size(); i++) {
+      int from = leaves.get(i) * ValueIndex.LEAF_SIZE;
+      int count = Math.min(ValueIndex.LEAF_SIZE, documents.valueCount() - from);
+      order.copyRange(from, count, valueIndexes);
+      for (int j = 0; j < count; j++) {
+        adder.add(list == null ? valueIndexes[j] : (int) list.get(valueIndexes[j]));
+      }
+    }
+    return builder.build().iterator();
+  }
+}

@@ -4,6 +4,13 @@ package dev.convoy.index.engine.column;
 public interface LongArray {
   long get(int index);
 
+  /**
+   * Returns whether the elements are computed from other data, at microseconds per random access.
+   */
+  default boolean isDerived() {
+    return false;
+  }
+
   /** Copies the first {@code count} elements to {@code target}, starting at {@code offset}. */
   default void copyTo(long[] target, int offset, int count) {
     for (int index = 0; index < count; index++) {

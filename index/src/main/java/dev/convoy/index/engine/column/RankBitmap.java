@@ -37,7 +37,7 @@ public record RankBitmap(ByteBuffer buffer, int offset, int wordCount) {
   }
 
   /** Returns the number of set bits before {@code bit}. */
-  int getRank(int bit) {
+  public int getRank(int bit) {
     int word = bit >>> 6;
     return buffer.getInt(offset + word * ENTRY_BYTES + Long.BYTES)
         + Long.bitCount(getWord(word) & ((1L << bit) - 1));
@@ -55,6 +55,16 @@ public record RankBitmap(ByteBuffer buffer, int offset, int wordCount) {
       setCount += (int) (getWord(bits[i] >>> 6) >>> bits[i]) & 1;
     }
     return setCount;
+  }
+
+  /** Returns the set bit that has {@code rank} set bits before it. */
+  public int selectBit(int rank) {
+    int word = 0;
+    for (int step = Integer.highestOneBit(wordCount); step > 0; step >>>= 1) {
+      word += word + step < wordCount && getRank((word + step) << 6) <= rank ? step : 0;
+    }
+    long bit = Long.expand(1L << (rank - getRank(word << 6)), getWord(word));
+    return (word << 6) + Long.numberOfTrailingZeros(bit);
   }
 
   /** Returns the first set bit at or after {@code bit}, or -1. */

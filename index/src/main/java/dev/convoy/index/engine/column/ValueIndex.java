@@ -11,6 +11,11 @@ public interface ValueIndex {
 
   LongArray getOrder();
 
+  /** Returns true only if every value of {@code leaf} matches. */
+  default boolean matchesWholeLeaf(int leaf, ValuePredicate predicate) {
+    return false;
+  }
+
   /**
    * Adds the leaves that may hold a match to {@code leaves}. Stops once it has more than {@code
    * maxLeafCount}.

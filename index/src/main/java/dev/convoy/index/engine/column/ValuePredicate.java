@@ -14,6 +14,11 @@ public interface ValuePredicate {
   /** Returns false if no value within the bounds matches. Points are bounded per dimension. */
   boolean mayMatchBetween(long minimum, long maximum);
 
+  /** Returns true only if every value within the bounds matches. */
+  default boolean matchesAllBetween(long minimum, long maximum) {
+    return false;
+  }
+
   /** The values from {@code min} to {@code max}, inclusive. */
   record Range(long min, long max) implements ValuePredicate {
     @Override
@@ -92,6 +97,16 @@ public interface ValuePredicate {
     public boolean mayMatchBetween(long minimum, long maximum) {
       return overlaps(latitude, latitudeCount, (int) (minimum >> 32), (int) (maximum >> 32))
           && overlaps(longitude, longitudeCount, (int) minimum, (int) maximum);
+    }
+
+    @Override
+    public boolean matchesAllBetween(long minimum, long maximum) {
+      return covers(latitude, latitudeCount, (int) (minimum >> 32), (int) (maximum >> 32))
+          && covers(longitude, longitudeCount, (int) minimum, (int) maximum);
+    }
+
+    private static boolean covers(int start, long stepCount, int minimum, int maximum) {
+      return countSteps(start, minimum) + countSteps(minimum, maximum) < stepCount;
     }
 
     private static boolean overlaps(int start, long stepCount, int minimum, int maximum) {

@@ -66,4 +66,10 @@ record GeoCells(int valueCount, LongArray order, LongArray minimums, LongArray m
       }
     }
   }
+
+  @Override
+  public boolean matchesWholeLeaf(int leaf, ValuePredicate predicate) {
+    int cell = leaf / (CELL_SIZE / LEAF_SIZE);
+    return predicate.matchesAllBetween(minimums.get(cell), maximums.get(cell));
+  }
 }

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * give the same values, so races on the access statistics affect only the number of reads.
  */
 final class HitValues implements LongArray {
-  /** Reading more values than this from one block of the column counts as a scan. */
+  /** Reading more values than this from nearby blocks of the column counts as a scan. */
   private static final int MAX_LOOKUP_COUNT = 128;
+
+  private static final int MAX_SCAN_STEP_BLOCKS = 4;
 
   /** A larger batch comes from a filter or an aggregation. */
   private static final int MAX_LOOKUP_BATCH_SIZE = 32;
@@ -70,7 +72,7 @@ final class HitValues implements LongArray {
       return false;
     }
     int block = document >>> BlockArray.BLOCK_SHIFT;
-    lookupCount = block == lookupBlock ? lookupCount + 1 : 1;
+    lookupCount = Math.abs(block - lookupBlock) <= MAX_SCAN_STEP_BLOCKS ? lookupCount + 1 : 1;
     lookupBlock = block;
     return lookupCount <= MAX_LOOKUP_COUNT;
   }

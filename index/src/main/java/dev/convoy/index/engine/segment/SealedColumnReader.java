@@ -8,7 +8,6 @@ import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.DocumentIndex;
-import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.RankBitmap;
 import dev.convoy.index.engine.column.ValueBounds;
@@ -21,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the field {@code name} of a sealed segment from its {@code header}. */
 record SealedColumnReader(
-    BlockFile file, SealedRows rows, DocumentHints hints, String name, ByteReader header) {
+    BlockFile file,
+    SealedRows rows,
+    DocumentHints hints,
+    int maxDoc,
+    String name,
+    ByteReader header) {
   private static final int COLUMN_HEAP_BYTES = 1536;
 
   static boolean isReadForEveryHit(String field) {
@@ -36,7 +40,7 @@ record SealedColumnReader(
               .formatted(name, space));
     }
     ColumnType type = ColumnType.valueOf(header.readString());
-    InvertedIndex terms = null;
+    SealedTerms terms = null;
     ValueBounds bounds = null;
     switch (type) {
       case KEYWORD, TEXT -> terms = new SealedTerms(file, header, type == ColumnType.TEXT);
@@ -46,7 +50,16 @@ record SealedColumnReader(
     BlockArray codes = header.readBoolean() ? readArray() : null;
     DecimalScale scale = codes == null ? null : DecimalScale.readFrom(header);
     DocumentIndex documents = readDocumentIndex();
-    LongArray values = openValues(type, codes, scale, documents);
+    if (codes == null
+        ? !documents.isSingleValued() || documents.valueCount() > maxDoc
+        : documents.valueCount() != codes.getLength()) {
+      throw file.createError(
+          "field [" + name + "] does not have " + documents.valueCount() + " values");
+    }
+    LongArray values =
+        codes == null && terms != null
+            ? new DerivedOrdinals(terms, documents, document -> rows.readTerm(name, document))
+            : openValues(type, codes, scale, documents);
     long heapBytes = COLUMN_HEAP_BYTES + (long) header.array().length;
     ValueIndex valueIndex = null;
     if (file.hasSection(SealedSections.VALUE_INDEX, name)) {
@@ -107,6 +120,11 @@ record SealedColumnReader(
     @Override
     public long get(int index) {
       return values.applyAsLong(index);
+    }
+
+    @Override
+    public boolean isDerived() {
+      return true;
     }
   }
 

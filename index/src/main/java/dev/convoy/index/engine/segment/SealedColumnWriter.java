@@ -9,6 +9,7 @@ import dev.convoy.index.engine.column.RankBitmap;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Writes the fields of a sealed segment, which {@link SealedColumnReader} reads. */
@@ -16,8 +17,14 @@ final class SealedColumnWriter {
   /** The document space of every field that is not nested. */
   static final String ROOT_SPACE = "";
 
-  /** A narrower field is always repeated as a column. */
+  /** A narrower number is always repeated as a column. */
   private static final int MAX_NARROW_BITS = 20;
+
+  /** Wider ordinals are rebuilt from the postings. */
+  private static final int MAX_NARROW_ORDINAL_BITS = 12;
+
+  /** Bounds the heap of a rebuilt column at 11 MB. */
+  private static final int MAX_DERIVED_COUNT = 1 << 22;
 
   /** A wide field is repeated too if scanning the rows would read this many times its bytes. */
   private static final int MAX_SCAN_AMPLIFICATION = 8;
@@ -29,17 +36,21 @@ final class SealedColumnWriter {
   private final ByteWriter header;
   private final ValueBuffer buffer;
   private final int maxDoc;
-  private final boolean isSortedByTimestamp;
+  private final boolean keepsAllColumns;
   private final List<String> rowFields = new ArrayList<>();
   private int maxValueCount;
 
   SealedColumnWriter(
-      BlockFileWriter output, ByteWriter header, ValueBuffer buffer, SealedOrder order) {
+      BlockFileWriter output,
+      ByteWriter header,
+      ValueBuffer buffer,
+      int maxDoc,
+      boolean keepsAllColumns) {
     this.arrays = new BlockArrayWriter(output, header);
     this.header = header;
     this.buffer = buffer;
-    this.maxDoc = order.getDocumentCount();
-    this.isSortedByTimestamp = order.hasTimestamps() && order.getSortField() == null;
+    this.maxDoc = maxDoc;
+    this.keepsAllColumns = keepsAllColumns;
   }
 
   /** Returns the largest number of values or tokens in one of the written columns. */
@@ -71,7 +82,7 @@ final class SealedColumnWriter {
       case GEO_POINT -> {}
     }
     boolean hasValues = writeValues(field, rowBytes);
-    writeDocumentIndex(hasValues && !needsValueIndex(type));
+    writeDocumentIndex(type == ColumnType.KEYWORD || (hasValues && !needsValueIndex(type)));
     return true;
   }
 
@@ -88,11 +99,13 @@ final class SealedColumnWriter {
     return true;
   }
 
-  /** In time order, a search's time range bounds the scan of the points instead. */
   private boolean needsValueIndex(ColumnType type) {
-    return type == ColumnType.GEO_POINT
-        ? !isSortedByTimestamp
-        : type == ColumnType.INTEGRAL && SortedValues.hasSpan(buffer, MIN_INDEXED_SPAN);
+    if (type != ColumnType.INTEGRAL) {
+      return type == ColumnType.GEO_POINT;
+    }
+    return keepsAllColumns
+        ? SortedValues.isWorthWriting(buffer)
+        : SortedValues.hasSpan(buffer, MIN_INDEXED_SPAN);
   }
 
   private void writeTerms(FieldSources field, InvertedField inverted) throws IOException {
@@ -100,29 +113,41 @@ final class SealedColumnWriter {
     SealedTermsWriter.writeField(field, inverted, maxDoc, arrays);
   }
 
-  /** Returns false if the values are left to the rows. */
+  /** Returns false if the values are left to the rows or the postings. */
   private boolean writeValues(FieldSources field, long rowBytes) throws IOException {
     DecimalScale scale =
         field.getType() == ColumnType.NUMERIC
             ? DecimalScale.encodeValues(buffer.values, buffer.count, buffer.scratchValues)
             : null;
     long[] codes = scale == null ? buffer.values : buffer.scratchValues;
-    boolean hasValues = !mayReadFromRows(field) || isWorthRepeating(codes, rowBytes);
+    boolean hasValues = keepsAllColumns || !isWorthOmitting(field, codes, rowBytes);
     header.writeBoolean(hasValues);
     if (hasValues) {
       arrays.writeValues(codes, buffer.count);
       DecimalScale.writeTo(header, scale);
-    } else {
+    } else if (field.getType() != ColumnType.KEYWORD) {
       rowFields.add(field.getName());
     }
     return hasValues;
   }
 
-  /** A row has no term ordinals, and the candidates of a value index are scattered. */
-  private boolean mayReadFromRows(FieldSources field) {
-    return (field.getType() == ColumnType.NUMERIC || field.getType() == ColumnType.GEO_POINT)
-        && buffer.count == buffer.documentCount
-        && !field.getName().equals(ColumnSet.TIMESTAMP_FIELD);
+  private boolean isWorthOmitting(FieldSources field, long[] codes, long rowBytes) {
+    if (buffer.count != buffer.documentCount || field.getName().equals(ColumnSet.TIMESTAMP_FIELD)) {
+      return false;
+    }
+    return switch (field.getType()) {
+      case NUMERIC, GEO_POINT -> !isWorthRepeating(codes, rowBytes);
+      case KEYWORD -> !field.getName().equals(ColumnSet.ID_FIELD) && isWorthDeriving(codes);
+      case INTEGRAL, SEQ_NO, TEXT -> false;
+    };
+  }
+
+  /** {@link DerivedOrdinals} reads all terms for a scan, so they must be fewer than the values. */
+  private boolean isWorthDeriving(long[] ordinals) {
+    return buffer.count <= MAX_DERIVED_COUNT
+        && ColumnFormat.prefersBitmap(buffer, maxDoc)
+        && BlockArrayWriter.estimateBitsPerValue(ordinals, buffer.count) > MAX_NARROW_ORDINAL_BITS
+        && Arrays.stream(ordinals, 0, buffer.count).allMatch(ordinal -> ordinal < buffer.count / 2);
   }
 
   private boolean isWorthRepeating(long[] codes, long rowBytes) {

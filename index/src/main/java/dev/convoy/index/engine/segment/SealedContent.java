@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param mapping the mapping at {@code end}, with the field ordinals of the log
  * @param sources hot or sealed
  * @param isDropped tests the sequence number of each document
- * @param rows called twice for each document that is kept, in any order
+ * @param rows called once or twice for each document that is kept, in any order
  * @param sortField ignored unless it is a keyword or numeric field of some document
+ * @param keepsAllColumns whether wide fields get columns too
  * @param engineBlocks opaque. It is consumed after each row has been read once.
  */
 public record SealedContent(
@@ -28,6 +29,7 @@ public record SealedContent(
     LongPredicate isDropped,
     RowSource rows,
     @Nullable String sortField,
+    boolean keepsAllColumns,
     Iterator<byte[]> engineBlocks) {
 
   /** Reads a document of one of the {@code sources}. */

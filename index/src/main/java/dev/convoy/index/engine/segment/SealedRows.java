@@ -22,6 +22,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** The row blocks of a sealed segment. A document's number is the index of its row. Thread-safe. */
 final class SealedRows {
@@ -92,15 +94,24 @@ final class SealedRows {
 
   /** Returns the only value that {@code document} has in the numeric field {@code name}. */
   long readNumber(String name, int document) {
+    return collectValue(name, document).values[0];
+  }
+
+  /** Like {@link #readNumber}, for a keyword field. */
+  BytesRef readTerm(String name, int document) {
+    return collectValue(name, document).term.get();
+  }
+
+  private ValueCollector collectValue(String name, int document) {
     Mapping mapping = readMapping();
     int blockIndex = findBlock(document);
     RowBlock block = cachedBlocks.getBlock(blockIndex);
-    var collector = new NumberCollector(1);
+    var collector = new ValueCollector(1);
     synchronized (block) {
       block.visitField(
           mapping, getField(mapping, name), document - getFirstRow(blockIndex), collector);
     }
-    return collector.values[0];
+    return collector;
   }
 
   /** Like {@link #readNumber} for scans: it decodes and caches the field for a block at a time. */
@@ -113,7 +124,7 @@ final class SealedRows {
             1 + field.ordinal(),
             blockIndex -> {
               RowBlock block = decodeBlock(blockIndex).value();
-              var collector = new NumberCollector(block.getRowCount());
+              var collector = new ValueCollector(block.getRowCount());
               block.visitField(mapping, field, row -> collector.row = row, collector);
               return new Decoded<>(collector.values, (long) Long.BYTES * block.getRowCount());
             });
@@ -173,12 +184,13 @@ final class SealedRows {
         parsed.withOrdinals(names), (long) MAPPING_HEAP_BYTES_PER_FIELD * names.size());
   }
 
-  /** Stores the value of each row as a {@link Column} has it. */
-  private static final class NumberCollector implements FieldVisitor {
+  /** Stores the number of each row as a column has it, or the last keyword. */
+  private static final class ValueCollector implements FieldVisitor {
+    final BytesRefBuilder term = new BytesRefBuilder();
     final long[] values;
     int row;
 
-    NumberCollector(int rowCount) {
+    ValueCollector(int rowCount) {
       values = new long[rowCount];
     }
 
@@ -194,12 +206,12 @@ final class SealedRows {
 
     @Override
     public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {
-      throw new IllegalArgumentException("field [" + field.name() + "] is not numeric");
+      term.copyBytes(bytes, offset, length);
     }
 
     @Override
     public void visitText(MappedField field, byte[] bytes, int offset, int length) {
-      visitKeyword(field, bytes, offset, length);
+      throw new IllegalArgumentException("field [" + field.name() + "] has no values");
     }
   }
 }

@@ -58,6 +58,9 @@ public final class SealedSegment implements ColumnSet {
                   summary.end(),
                   summary.shardId()));
     }
+    if (summary.documentCount() > name.end() - name.firstSeqNo()) {
+      throw file.createError(summary.documentCount() + " documents exceed its sequence numbers");
+    }
     rows = new SealedRows(file);
     hints = new DocumentHints(file.getId());
   }
@@ -73,7 +76,9 @@ public final class SealedSegment implements ColumnSet {
       return new SealedSegment(name, file, shardId);
     } catch (RuntimeException failure) {
       file.close();
-      throw failure;
+      throw failure instanceof IndexOutOfBoundsException
+          ? file.createError("malformed header: " + failure)
+          : failure;
     }
   }
 
@@ -185,7 +190,9 @@ public final class SealedSegment implements ColumnSet {
     return file.decodeHeader(
         SealedSections.FIELD,
         field,
-        header -> new SealedColumnReader(file, rows, hints, field, header).readColumn());
+        header ->
+            new SealedColumnReader(file, rows, hints, getDocumentCount(), field, header)
+                .readColumn());
   }
 
   @Override

@@ -39,6 +39,8 @@ public final class SealedSegmentWriter {
   private final BlockFileWriter output;
   private final ValueBuffer buffer = new ValueBuffer();
   private final ByteWriter header = new ByteWriter(4096);
+  private final RowBlockWriter rows = new RowBlockWriter();
+  private final RowVerifier verifier = new RowVerifier(rows);
   private final SealedOrder order;
   private final SealedColumnWriter columns;
 
@@ -46,12 +48,14 @@ public final class SealedSegmentWriter {
     this.content = content;
     this.output = output;
     order = new SealedOrder(content, buffer);
-    columns = new SealedColumnWriter(output, header, buffer, order);
+    columns =
+        new SealedColumnWriter(
+            output, header, buffer, order.getDocumentCount(), content.keepsAllColumns());
   }
 
   /**
-   * Writes and fsyncs {@code path}, then decodes every row from it and compares it with its source.
-   * Returns the checksum for the file's name. The caller deletes the file after a failure.
+   * Writes and fsyncs {@code path}, and decodes every row and compares it with its source. Returns
+   * the checksum for the file's name. The caller deletes the file after a failure.
    */
   public static int writeFile(Path path, SealedContent content) throws IOException {
     try (var output = new BlockFileWriter(path)) {
@@ -85,15 +89,18 @@ public final class SealedSegmentWriter {
 
   /** Returns the first document of each block, followed by the document count. */
   private long[] writeRows() throws IOException {
-    var rows = new RowBlockWriter();
     var blocks = new BlockList.Writer(output);
     LongStream.Builder boundaries = LongStream.builder().add(0);
     order.visitDocuments(
         (document, sourceIndex, sourceDocument) -> {
-          rows.addRow(content.rows().readRow(sourceIndex, sourceDocument));
-          if (rows.isFull() || document + 1 == order.getDocumentCount()) {
+          Row row = content.rows().readRow(sourceIndex, sourceDocument);
+          rows.addRow(row);
+          verifier.addRow(row);
+          boolean isLast = document + 1 == order.getDocumentCount();
+          if (rows.isFull() || isLast) {
             byte[] block = rows.finishBlock();
             blocks.addBlock(block, block.length);
+            verifier.addBlock(block, isLast);
             boundaries.add(document + 1L);
           }
         });
@@ -167,11 +174,9 @@ public final class SealedSegmentWriter {
   private void verifySegment(SealedSegment segment) throws IOException {
     order.visitDocuments(
         (document, sourceIndex, sourceDocument) -> {
-          Row expected = content.rows().readRow(sourceIndex, sourceDocument);
-          if (!segment.readRow(document).equals(expected)) {
-            throw new IllegalStateException(
-                "the sealed row of seqNo %d in shard %s differs from its source"
-                    .formatted(expected.seqNo(), content.shardId()));
+          if (document < verifier.getUnverifiedCount()) {
+            RowVerifier.checkRow(
+                segment.readRow(document), content.rows().readRow(sourceIndex, sourceDocument));
           }
         });
     for (String field : columns.listRowFields()) {

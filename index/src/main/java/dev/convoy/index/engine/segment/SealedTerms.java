@@ -12,7 +12,10 @@ import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.rows.IntegerColumn;
 import dev.convoy.model.ByteReader;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,7 @@ final class SealedTerms implements InvertedIndex {
   private final byte[] headerBytes;
   private final int separatorsStart;
   private final TermFilter filter;
-  private final LongArray documents;
+  private final BlockArray documents;
   private final @Nullable LongArray positions;
 
   /**
@@ -53,6 +56,10 @@ final class SealedTerms implements InvertedIndex {
     filter = new TermFilter(BlockArray.read(file, header), header.readVarInt());
     documents = BlockArray.read(file, header);
     positions = hasPositions ? BlockArray.read(file, header) : null;
+    if (blocks.blockCount() != Math.ceilDiv(statistics.termCount(), BLOCK_SIZE)
+        || documents.getLength() != statistics.sumTotalTermFreq()) {
+      throw file.createError("the terms or postings of a field contradict its " + statistics);
+    }
     cachedBlocks = new CachedBlocks<>(blocks, 0, this::decodeBlock);
   }
 
@@ -98,7 +105,13 @@ final class SealedTerms implements InvertedIndex {
 
   @Override
   public void visitTokens(int[] documentMap, TokenVisitor visitor) {
-    SegmentInvertedIndex.visitConcatenatedPostings(this, documentMap, visitor);
+    SegmentInvertedIndex.visitConcatenatedPostings(
+        this, document -> documentMap[document], visitor);
+  }
+
+  /** Returns a view whose block 0 is the result of {@code builder}. A field can have one. */
+  <T> CachedBlocks<T> createCacheEntry(Supplier<Decoded<T>> builder) {
+    return new CachedBlocks<>(blocks, 1, _ -> builder.get());
   }
 
   private int getSeparatorOffset(int blockIndex) {
@@ -133,9 +146,9 @@ final class SealedTerms implements InvertedIndex {
   private Decoded<TermBlock> decodeBlock(int blockIndex) {
     ByteReader block = blocks.readBlock(blockIndex);
     int count = Math.min(BLOCK_SIZE, statistics.termCount() - blockIndex * BLOCK_SIZE);
-    int[] postingOffsets = readOffsets(block, block.readVarInt(), count);
+    int[] postingOffsets = readOffsets(block, block.readVarInt(), count, documents.getLength());
     IntegerColumn repeatCounts = IntegerLists.readList(block, count);
-    int[] termOffsets = readOffsets(block, 0, count);
+    int[] termOffsets = readOffsets(block, 0, count, count * IndexWriter.MAX_TERM_LENGTH);
     IntegerColumn prefixLengths = IntegerLists.readList(block, count);
     ByteReader suffixes = CompressedBlock.readFrom(block);
     byte[] terms = new byte[termOffsets[count]];
@@ -160,13 +173,18 @@ final class SealedTerms implements InvertedIndex {
         2L * Integer.BYTES * count + terms.length + block.array().length);
   }
 
-  /** Reads {@code count} lengths, and returns their prefix sums from {@code start}. */
-  private static int[] readOffsets(ByteReader block, int start, int count) {
+  /**
+   * Reads {@code count} lengths, and returns their prefix sums from {@code start} up to {@code
+   * maxEnd}.
+   */
+  private static int[] readOffsets(ByteReader block, int start, int count, int maxEnd) {
     IntegerColumn lengths = IntegerLists.readList(block, count);
     int[] offsets = new int[count + 1];
     offsets[0] = start;
     for (int index = 0; index < count; index++) {
-      offsets[index + 1] = offsets[index] + (int) lengths.getValue(index);
+      offsets[index + 1] =
+          offsets[index]
+              + (int) Objects.checkIndex(lengths.getValue(index), maxEnd + 1L - offsets[index]);
     }
     return offsets;
   }

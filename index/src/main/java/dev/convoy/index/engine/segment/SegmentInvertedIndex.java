@@ -3,7 +3,7 @@ package dev.convoy.index.engine.segment;
 import dev.convoy.index.engine.column.InvertedIndex;
 import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.model.ByteReader;
-import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -65,14 +65,14 @@ record SegmentInvertedIndex(
 
   @Override
   public void visitTokens(int[] documentMap, TokenVisitor visitor) {
-    visitConcatenatedPostings(this, documentMap, visitor);
+    visitConcatenatedPostings(this, document -> documentMap[document], visitor);
   }
 
   /**
    * The postings of {@code terms} must be adjacent ranges of one array, in the order of the ids.
    */
   static void visitConcatenatedPostings(
-      InvertedIndex terms, int[] documentMap, TokenVisitor visitor) {
+      InvertedIndex terms, IntUnaryOperator documentMap, TokenVisitor visitor) {
     Statistics statistics = terms.getStatistics();
     if (statistics.termCount() == 0) {
       return;
@@ -85,12 +85,14 @@ record SegmentInvertedIndex(
     for (int from = 0; from < statistics.sumTotalTermFreq(); from += TOKEN_BATCH_SIZE) {
       int count = Math.min(TOKEN_BATCH_SIZE, statistics.sumTotalTermFreq() - from);
       first.documents().copyRange(from, count, batchDocuments);
-      Objects.requireNonNull(first.positions()).copyRange(from, count, batchPositions);
+      if (first.positions() != null) {
+        first.positions().copyRange(from, count, batchPositions);
+      }
       for (int index = 0; index < count; index++) {
         if (from + index == termEnd) {
           termEnd = terms.getPostings(++id).to();
         }
-        int document = documentMap[batchDocuments[index]];
+        int document = documentMap.applyAsInt(batchDocuments[index]);
         if (document >= 0) {
           visitor.visitToken(id, document, batchPositions[index]);
         }

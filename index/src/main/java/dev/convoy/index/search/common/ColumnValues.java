@@ -44,6 +44,10 @@ public final class ColumnValues {
     return ((ColumnLeafReader) reader).getColumns().findColumn(field);
   }
 
+  public boolean isDerived() {
+    return column != null && column.values().isDerived();
+  }
+
   /** Reads the values of {@code docs}, document by document, and returns their number. */
   public int readBatch(int[] docs, int docCount) {
     int valueCount = 0;

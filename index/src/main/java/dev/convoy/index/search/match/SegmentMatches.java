@@ -4,11 +4,15 @@ import dev.convoy.index.engine.column.LiveBits;
 import dev.convoy.index.search.common.Scores;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The live matches of one segment, in ascending batches. */
 public final class SegmentMatches {
+  private static final Comparator<DocumentFilter> EXPENSIVE_LAST =
+      Comparator.comparing(filter -> filter instanceof DocumentFilter.Expensive);
+
   private final DocumentSource source;
   private final List<DocumentFilter> filters;
   private final @Nullable LiveBits liveDocs;
@@ -22,6 +26,7 @@ public final class SegmentMatches {
       Scores scores) {
     this.source = source;
     this.filters = filters;
+    filters.sort(EXPENSIVE_LAST);
     this.liveDocs = liveDocs;
     this.scores = scores;
   }

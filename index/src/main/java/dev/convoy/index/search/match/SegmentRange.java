@@ -39,6 +39,7 @@ public record SegmentRange(LeafReaderContext leaf, int startDoc, int endDoc, Sea
    */
   DocumentFilter openValueFilter(String field, ValuePredicate predicate) {
     var column = new ColumnValues(leaf.reader(), field, budget);
-    return (docs, count) -> column.retainMatches(docs, count, predicate);
+    DocumentFilter filter = (docs, count) -> column.retainMatches(docs, count, predicate);
+    return column.isDerived() ? new DocumentFilter.Expensive(filter) : filter;
   }
 }

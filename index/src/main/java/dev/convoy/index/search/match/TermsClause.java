@@ -69,7 +69,7 @@ final class TermsClause implements SegmentClause {
 
   @Override
   public DocumentFilter openFilter(long candidateCount) throws IOException {
-    if (column.type() == ColumnType.KEYWORD) {
+    if (column.type() == ColumnType.KEYWORD && !column.values().isDerived()) {
       long[] ids = new long[termIds.length];
       Arrays.setAll(ids, i -> termIds[i]);
       return range.openValueFilter(column.name(), ValuePredicate.AnyOf.create(ids));

@@ -1,7 +1,6 @@
 package dev.convoy.index.search.match;
 
 import dev.convoy.index.engine.column.Column;
-import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.index.engine.column.ValueBounds;
 import dev.convoy.index.engine.column.ValueIndex;
 import dev.convoy.index.engine.column.ValuePredicate;
@@ -12,8 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.ConstantScoreScorer;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.util.DocIdSetBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** A test of column values. It produces candidates only if the column has a {@link ValueIndex}. */
@@ -56,22 +55,13 @@ final class ValueClause implements SegmentClause {
 
   @Override
   public DocumentSource openSource(List<DocumentFilter> filters) throws IOException {
-    LongArray order = Objects.requireNonNull(column.valueIndex()).getOrder();
-    LongArray documents = column.documents().list();
-    var builder = new DocIdSetBuilder(range.leaf().reader().maxDoc());
-    DocIdSetBuilder.BulkAdder adder = builder.grow(leaves.size() * ValueIndex.LEAF_SIZE);
-    int[] valueIndexes = new int[ValueIndex.LEAF_SIZE];
-    for (int i = 0; i < leaves.size(); i++) {
-      int from = leaves.get(i) * ValueIndex.LEAF_SIZE;
-      int count = Math.min(ValueIndex.LEAF_SIZE, column.documents().valueCount() - from);
-      order.copyRange(from, count, valueIndexes);
-      for (int j = 0; j < count; j++) {
-        adder.add(documents == null ? valueIndexes[j] : (int) documents.get(valueIndexes[j]));
-      }
-    }
-    filters.add(range.openValueFilter(column.name(), predicate));
+    DocumentFilter filter = range.openValueFilter(column.name(), predicate);
+    filters.add(column.values().isDerived() ? skipWholeLeaves(filter) : filter);
     return new ScorerCursor(
-        new ConstantScoreScorer(0, ScoreMode.COMPLETE_NO_SCORES, builder.build().iterator()),
+        new ConstantScoreScorer(
+            0,
+            ScoreMode.COMPLETE_NO_SCORES,
+            column.collectLeafDocuments(leaves, range.leaf().reader().maxDoc())),
         range,
         false);
   }
@@ -79,5 +69,30 @@ final class ValueClause implements SegmentClause {
   @Override
   public DocumentFilter openFilter(long candidateCount) {
     return range.openValueFilter(column.name(), predicate);
+  }
+
+  /** Applies {@code filter} only to the candidates from leaves that match in part. */
+  private DocumentFilter skipWholeLeaves(DocumentFilter filter) throws IOException {
+    var partialLeaves = new IntArrayList();
+    for (int i = 0; i < leaves.size(); i++) {
+      if (!Objects.requireNonNull(column.valueIndex()).matchesWholeLeaf(leaves.get(i), predicate)) {
+        partialLeaves.add(leaves.get(i));
+      }
+    }
+    DocIdSetIterator uncertain =
+        column.collectLeafDocuments(partialLeaves, range.leaf().reader().maxDoc());
+    int[] tested = new int[1];
+    return new DocumentFilter.Expensive(
+        (docs, count) -> {
+          int matchCount = 0;
+          for (int i = 0; i < count; i++) {
+            int next = uncertain.docID() < docs[i] ? uncertain.advance(docs[i]) : uncertain.docID();
+            tested[0] = docs[i];
+            if (next != docs[i] || filter.retainMatches(tested, 1) == 1) {
+              docs[matchCount++] = docs[i];
+            }
+          }
+          return matchCount;
+        });
   }
 }

@@ -1,9 +1,11 @@
 package dev.convoy.index.search.query;
 
 import dev.convoy.index.document.GeoPoint;
+import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
+import dev.convoy.index.search.common.ColumnValues;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
@@ -18,6 +20,9 @@ import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.geo.Rectangle;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
@@ -56,7 +61,7 @@ public final class GeoQueries {
         LatLonPoint.newBoxQuery(name, box.minLat, box.maxLat, box.minLon, box.maxLon);
     var query =
         new ValueQuery(
-            name, createBoxPredicate(box), chooseByLayout(name, pointQuery, docValuesQuery));
+            name, createBoxPredicate(box), chooseByLayout(name, box, pointQuery, docValuesQuery));
     return applyClauseOptions(type, clause, lookup, query);
   }
 
@@ -72,15 +77,33 @@ public final class GeoQueries {
             name, center.latitude(), center.longitude(), meters);
     Query pointQuery =
         LatLonPoint.newDistanceQuery(name, center.latitude(), center.longitude(), meters);
-    var query = new DeferredQuery(name, _ -> chooseByLayout(name, pointQuery, docValuesQuery));
+    Rectangle box = Rectangle.fromPointDistance(center.latitude(), center.longitude(), meters);
+    var query = new DeferredQuery(name, _ -> chooseByLayout(name, box, pointQuery, docValuesQuery));
     return applyClauseOptions(type, clause, lookup, query);
   }
 
-  /** The memory tail has doc values but no points. */
+  /**
+   * A hot segment has points, a sealed one a value index, and a memory tail neither. {@code box}
+   * contains all matches.
+   */
   private static DeferredQuery.SegmentResolver chooseByLayout(
-      String name, Query pointQuery, Query docValuesQuery) {
+      String name, Rectangle box, Query pointQuery, Query docValuesQuery) {
     var indexed = new IndexOrDocValuesQuery(pointQuery, docValuesQuery);
-    return reader -> reader.getPointValues(name) == null ? docValuesQuery : indexed;
+    return reader -> {
+      Column column = ColumnValues.findColumn(reader, name);
+      if (column == null || column.valueIndex() == null) {
+        return docValuesQuery;
+      }
+      return column.points() != null
+          ? indexed
+          : new ConstantScoreQuery(
+              new BooleanQuery.Builder()
+                  .add(
+                      new ValueIndexQuery(column, createBoxPredicate(box)),
+                      BooleanClause.Occur.FILTER)
+                  .add(docValuesQuery, BooleanClause.Occur.FILTER)
+                  .build());
+    };
   }
 
   /** Matches by decoded coordinates. Decoding rounds down, as Lucene's box queries assume. */
