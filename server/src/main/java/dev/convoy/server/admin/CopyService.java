@@ -103,11 +103,22 @@ final class CopyService implements Transport.RequestHandler {
           case WAIT_UNTIL_APPLIED -> copy.refresh(target.getArgument(), APPLY_TIMEOUT);
           case FLUSH -> copy.flush();
           case FORCE_MERGE -> copy.forceMerge(Math.toIntExact(target.getArgument()));
-          case FORCE_COMPACTION -> shards.compactCopy(copy.getShardId(), /* isForced= */ true);
-          case FINISH_COMPACTION -> shards.compactCopy(copy.getShardId(), /* isForced= */ false);
+          case FORCE_COMPACTION -> compactCopy(copy, /* isForced= */ true);
+          case FINISH_COMPACTION -> compactCopy(copy, /* isForced= */ false);
           case UNRECOGNIZED -> throw ConvoyException.illegalArgument("unknown copy operation");
         };
     return completion.thenApply(_ -> describeCopy(operation, copy));
+  }
+
+  /** A failure is usually an outage of the store, and the node retries the compaction by itself. */
+  private CompletableFuture<?> compactCopy(LocalCopy copy, boolean isForced) {
+    return shards
+        .compactCopy(copy.getShardId(), isForced)
+        .exceptionally(
+            failure -> {
+              throw ConvoyException.shardUnavailable(
+                  "the compaction failed: " + failure.getMessage());
+            });
   }
 
   private CopyStatus describeCopy(CopyRequest.Operation operation, LocalCopy copy) {
