@@ -37,7 +37,7 @@ design needs six: the term, its postings, the timestamps, the sequence numbers, 
 
 **The sequence numbers are also a column**, at 1.5 B in time order and 2.8 B in shipment order. Ties between hits and live documents read them for every
 match, which would otherwise decode all rows. The inverse map holds a row block instead of a document, which saves 7 bits, and costs 0.6 or 1.9 B.
-The prototypes had neither, nor text positions, which is why they predicted 56 B in time order.
+The prototypes had neither, nor text positions, so the first version was 7 B larger than they predicted.
 
 **Text has no impacts.** No query prunes by score yet, and impacts follow from the postings and norms, so they can become an optional section.
 
@@ -49,36 +49,49 @@ One segment of 2.6 million events of the history workload, in B per event, measu
 |---|---|---|---|
 | First version: gaps in bit-packed groups with exceptions | 63.6 | 37.1 | |
 | Rice codes for gaps where they are smaller | -1.6 | -0.6 | |
-| Cells of points, except in time order | 0 | +1.5 | A bounding box took 7 ms instead of 202 |
-| **Result** | **62.1** | **38.1** | |
-| Rejected: keywords of more than 17 bits read from the rows | -3.6 | Not measured | `terms` on `shipment_id` took 585 ms instead of 40 |
+| Cells of points | +1.9 | +1.5 | In shipment order, a bounding box took 7 ms instead of 202 |
+| Ordinals of more than 12 bits rebuilt from the postings | -7.7 | 0 | `terms` on `shipment_id` takes 58 ms instead of 30 |
+| **Result** | **56.3** | **38.1** | |
+| Rejected: ordinals of more than 17 bits looked up from the rows | -3.6 | Not measured | That aggregation took 585 ms |
 
-The rejected change would meet the 60 B. A row has the text and not the ordinal, so it needs a dictionary lookup per value. The 585 ms had the whole
-dictionary in the cache; a larger one would cost a read per document. Time order therefore misses its goal by 2.1 B.
+A row has a keyword's text and not its ordinal, so the rejected change needs a dictionary lookup per value, and a read per value once the dictionary
+exceeds the cache. `DerivedOrdinals` therefore does that for at most 1,024 values, and then inverts the postings in one pass.
+
+**Plain indices keep every column**, because they are compacted while they are searched. The same events take 71.8 B there.
 
 | Other data, B per event (measured) | Hot | Time order | Sorted |
 |---|---|---|---|
-| History, 200,000 events | 85.7 | 59.6 | 35.3 without cells |
-| Reference freight, by shipment | 94.2 | 63.5 | 46.2 |
-| Logs with unique trace ids, by service | 111.1 | 87.2 | 85.6 |
+| History, 200,000 events | 85.7 | 54.7 | 35.3 before the cells |
+| Reference freight, by shipment | 94.2 | 57.2 | 46.2 before the derived ordinals |
+| Logs with unique trace ids, by service | 111.1 | 84.9 | 83.3 |
 
-The rows are 27.3 of the 62.1 B and 15.3 of the 38.1 B. Sealing takes 8 to 10 us of CPU per event, including the second pass that compares each row with its source.
+The rows are 27.3 of the 56.3 B and 15.3 of the 38.1 B.
+
+## The cost of sealing
+
+Sealing takes 8 to 10 us of CPU per event on an overloaded machine, against 5 us in the prototype. The first version decoded the history twice, to write and
+to verify, which was 34% of its profile. `RowVerifier` compares rows while they are in the heap, which leaves 21%; the gain in time was below the noise.
+The rest is encoding rows (about 30%), decoding and comparing them (19%), columns and postings (15%), and verifying the values that rows repeat (8%).
 
 ## Searches
 
 Thread CPU time in us on the same segment, with a warm page cache on a loaded machine; differences below 1.5x are not resolved. Block reads are
 counted with an empty block cache. Every response equalled the hot segment's.
 
-| Search | Hot | Time order | Shipment order |
-|---|---|---|---|
-| Shipment lookup | 128 | 240, in 18.7 reads | 101, in 2.0 reads |
-| Shipment prefix | 366 | 336, in 29.8 reads | 229, in 11.5 reads |
-| Newest event of a vehicle | 35 | 45, in 5.1 reads | 165, in 8.0 reads |
-| Text match in a time window | 185 | 305 | 2,805 |
-| Bounding box in five minutes | 284 | 3,969 | 6,990 |
-| Newest 20 events | 74 | 93 | 3,464 |
-| `terms` on the status | 17,805 | 12,266 | 12,766 |
-| `date_histogram` | 34,066 | 49,836 | 109,094 |
+| Search | Hot | Time order | Shipment order | Plain index |
+|---|---|---|---|---|
+| Shipment lookup | 143 | 314, in 18.6 reads | 111, in 2.0 reads | 254 |
+| Shipment prefix | 342 | 341, in 29.9 reads | 150, in 11.5 reads | 305 |
+| Newest event of a vehicle | 44 | 44, in 5.1 reads | 225, in 8.0 reads | 36 |
+| Text match in a time window | 165 | 292 | 2,924 | 347 |
+| Bounding box in five minutes | 433 | 3,624 | 4,923 | 1,414 |
+| `geo_distance` of 20 km | 11,203 | 10,617 | 3,164 | 2,927 |
+| Box of four degrees, unsorted | 223 to 3,136 | 11,211 | 38,150 | 6,355 |
+| Newest 20 events | 110 | 137 | 4,827 | 173 |
+| `terms` on the status | 19,485 | 13,578 | 12,399 | 12,577 |
+| `date_histogram` | 36,192 | 45,178 | 116,179 | 46,920 |
 
 Shipment order makes time windows scan the timestamps, which is why a generation is sealed only after those windows have passed it.
-`geo_distance`, and in time order a bounding box too, decode the points of all rows that the other clauses match, at about 80 ns per row.
+
+The large box first took 399 ms in time order. Not testing the points of cells inside the box, and reading nearby sequence numbers from their column,
+together gave 228 ms. The rest came from visiting a segment newest first while ties favor the oldest; it is now finished from its best blocks at a lower density of matches.

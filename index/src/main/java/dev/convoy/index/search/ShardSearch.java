@@ -26,6 +26,9 @@ final class ShardSearch {
   /** Opening a block costs about as much as collecting one in this many of its documents. */
   private static final int MAX_BLOCK_SPARSITY = 32;
 
+  /** The oldest hits of a sorted segment are in its last blocks, so few others are opened. */
+  private static final int MAX_ORDERED_BLOCK_SPARSITY = 256;
+
   private final SearchRequest request;
   private final SearchPlan plan;
   private final TimeBoundedQuery query;
@@ -261,8 +264,12 @@ final class ShardSearch {
   private boolean tryFinishHits(
       SegmentRange range, SegmentTimestamps timestamps, int nextDoc, int collectedCount)
       throws IOException {
+    int maxSparsity =
+        timestamps.isSorted() && request.hits().favorsOldDocuments()
+            ? MAX_ORDERED_BLOCK_SPARSITY
+            : MAX_BLOCK_SPARSITY;
     if (collectedCount < ColumnValues.BATCH_SIZE
-        || collectedCount < (nextDoc - range.startDoc()) / MAX_BLOCK_SPARSITY
+        || collectedCount < (nextDoc - range.startDoc()) / maxSparsity
         || range.endDoc() - nextDoc < ColumnValues.BATCH_SIZE
         || !plan.matches().isSimple()) {
       return false;
