@@ -58,6 +58,11 @@ A one-stream lookup returns 18.6 hits on average with 168 generations and 9.5 wi
 - **Write indices that take writes are not in the directory.** With all 400 of them recently written, the lookup across all streams
   costs 3.0 to 5.6 ms, and up to 8.1 ms in the first seconds; with two generations it costs 2.4 to 3.6 ms. The profile has 36% in searching those shards, 14% in opening them, 16% in
   resolving 400 streams and 10% in the sets. Starting such a read on a search thread gave no measurable gain, but frees the I/O thread.
+- **A table in memory for the newest flushes was not built.** Under 15,000 events a second on one node the lookup cost 3.1 ms, and
+  almost every write shard had only a memory tail, which such a table does not cover. Searching the shards was 26% of the profile, and
+  indexing their new operations, which a flush would otherwise do, 18%. At eight lookups a second that indexing was 64% of the search
+  threads' 12 ms. At full load, with about ten segments per write shard, the table would save at most 6 us per event and cost about 4 us
+  on nine copies (both calculated).
 - **A prefix opens every generation** until it has counted 10,000 matches. Here it also exceeded the limit of mapped files, and unmapping
   cost another 4 ms on other threads.
 - Scrolls, points in time, `preference=_primary`, targets that name backing indices, and the failover of a set still cost time per shard.
@@ -80,6 +85,13 @@ Measured as the median response time on one segment of 2 million documents, thre
 
 A segment with more than 16,384 deletions still tests every match. `exists` and numeric `terms` asked Lucene for one field's description,
 which opened every column; descriptions are now created by name.
+
+## Two other costs that the measurement showed
+
+- The survey of shard sizes sampled every primary to find the changed ones, which took a tenth of a core at 68,000 idle shards. A copy now
+  enters a set when it leaves its idle group, and stays there until a survey finds it idle again.
+- A restarted node declined searches for up to 10 s even where it held the only copy, and each retry added about 10 ms. It now declines
+  only if every shard has a copy on another live node.
 
 ## Cold shards
 

@@ -30,7 +30,23 @@ public final class CopyStatus {
   private @Nullable IdleGroup idleGroup;
   private @Nullable AtomicLong watcher;
 
+  private final Runnable activationListener;
+
   private record UpstreamMatch(long term, long baseIncarnation) {}
+
+  public CopyStatus() {
+    this(() -> {});
+  }
+
+  /** {@code activationListener} runs after the copy has stopped being idle, and must not block. */
+  public CopyStatus(Runnable activationListener) {
+    this.activationListener = activationListener;
+  }
+
+  /** Returns whether nothing but the copy's freshness changes before its next activation. */
+  public synchronized boolean isIdle() {
+    return idleGroup != null;
+  }
 
   /** Returns whether a copy that has applied up to {@code appliedEnd} has caught up once. */
   public boolean isReadable(long appliedEnd) {
@@ -130,6 +146,9 @@ public final class CopyStatus {
     }
     idleGroup = group;
     notifyWatcher();
+    if (group == null) {
+      activationListener.run();
+    }
   }
 
   /** Voids every mark dated before {@code nanos}, including those that have yet to arrive. */

@@ -61,6 +61,17 @@ class IdleWatchTest {
     assertThat(watch.isValid()).isFalse();
   }
 
+  @Test
+  void listenerLearnsOfEachActivation() {
+    var status = new CopyStatus(changeCount::incrementAndGet);
+    status.setIdleGroup(group);
+    assertThat(status.isIdle()).isTrue();
+    assertThat(changeCount).hasValue(0);
+    status.setIdleGroup(null);
+    assertThat(status.isIdle()).isFalse();
+    assertThat(changeCount).hasValue(1);
+  }
+
   private IdleWatch watchCopies(CopyStatus... copies) {
     var watch = new IdleWatch(changeCount);
     assertThat(copies).allMatch(status -> watch.tryAddMember(status::watchIdleState));

@@ -27,6 +27,12 @@ public interface ShardService {
 
   Collection<? extends LocalCopy> listCopies();
 
+  /**
+   * Returns at least the copies that were not idle at some time since the last call. It supports
+   * one caller.
+   */
+  Collection<? extends LocalCopy> pollChangedCopies();
+
   /** Returns whether a write of the node's log has waited so long that it counts as failing. */
   boolean isLogStalled();
 

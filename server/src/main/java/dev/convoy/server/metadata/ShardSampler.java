@@ -10,8 +10,12 @@ import dev.convoy.model.proto.ShardSurveyRequest;
 import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.server.copy.ShardService;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.WeakHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +27,10 @@ final class ShardSampler {
   private final ShardService shards;
   private final MetadataService metadata;
   private final SearchCounts searchCounts;
-  private Map<ShardId, ShardSample> reportedSamples = new HashMap<>();
+  private final Map<ShardService.LocalCopy, ShardSample> reportedSamples = new WeakHashMap<>();
+
+  /** The changed copies that no survey has been able to sample yet. */
+  private final Set<ShardId> pendingShards = new TreeSet<>();
 
   ShardSampler(
       String nodeName, ShardService shards, MetadataService metadata, SearchCounts searchCounts) {
@@ -40,43 +47,59 @@ final class ShardSampler {
           "node [%s] lacks state version %d".formatted(nodeName, request.getMinStateVersion()));
     }
     ShardSurvey.Builder survey = ShardSurvey.newBuilder().setLogStalled(shards.isLogStalled());
-    Map<ShardId, ShardSample> samples = new HashMap<>();
-    for (ShardService.LocalCopy copy : shards.listCopies()) {
-      ShardSample end =
-          copy.isActivePrimary()
-              ? EndSurvey.sampleEnd(
-                  state, copy.getShardId(), copy.getStatus(), copy.getIndex().getAppliedEnd())
-              : null;
-      if (end == null) {
-        continue;
-      }
-      if (request.getEndsOnly()) {
-        survey.addSamples(end);
-        continue;
-      }
-      ShardSample.Builder sample = end.toBuilder();
-      ShardSample position =
-          sample
-              .setEnd(copy.getIndex().getAppliedEnd())
-              .setStale(copy.getState() == ShardService.State.STALE)
-              .build();
-      try {
-        if (request.getAllShards() || !position.equals(reportedSamples.get(copy.getShardId()))) {
-          ShardStatistics statistics = copy.getIndex().getStatistics();
-          survey.addSamples(
-              sample
-                  .setDocumentCount(statistics.documentCount())
-                  .setSizeBytes(statistics.sizeBytes()));
-        }
-        samples.put(copy.getShardId(), position);
-      } catch (IOException | IllegalStateException failure) {
-        LOGGER.debug("shard {} is left to the next survey", copy.getShardId(), failure);
-      }
+    if (request.getEndsOnly()) {
+      shards.listCopies().stream()
+          .flatMap(copy -> Stream.ofNullable(sampleEnd(state, copy)))
+          .forEach(survey::addSamples);
+      return survey.build();
     }
-    if (!request.getEndsOnly()) {
-      reportedSamples = samples;
-      survey.putAllSearchCounts(searchCounts.takeCounts());
+    if (request.getAllShards()) {
+      reportedSamples.clear();
+      shards.listCopies().forEach(copy -> pendingShards.add(copy.getShardId()));
     }
+    shards.pollChangedCopies().forEach(copy -> pendingShards.add(copy.getShardId()));
+    // Read after the poll, because a copy that is idle again may have processed a newer state.
+    ClusterState newestState = metadata.getState();
+    pendingShards.removeIf(shardId -> tryAddSample(newestState, shardId, survey));
+    survey.putAllSearchCounts(searchCounts.takeCounts());
     return survey.build();
+  }
+
+  /**
+   * Adds a primary's sample unless it was reported already. Returns false if it cannot be read now.
+   */
+  private boolean tryAddSample(ClusterState state, ShardId shardId, ShardSurvey.Builder survey) {
+    ShardService.LocalCopy copy = shards.findCopy(shardId);
+    ShardSample end = copy == null ? null : sampleEnd(state, copy);
+    if (copy == null || end == null) {
+      reportedSamples.remove(copy);
+      return true;
+    }
+    ShardSample position =
+        end.toBuilder()
+            .setEnd(copy.getIndex().getAppliedEnd())
+            .setStale(copy.getState() == ShardService.State.STALE)
+            .build();
+    try {
+      if (!position.equals(reportedSamples.get(copy))) {
+        ShardStatistics statistics = copy.getIndex().getStatistics();
+        survey.addSamples(
+            position.toBuilder()
+                .setDocumentCount(statistics.documentCount())
+                .setSizeBytes(statistics.sizeBytes()));
+        reportedSamples.put(copy, position);
+      }
+      return true;
+    } catch (IOException | IllegalStateException failure) {
+      LOGGER.debug("shard {} is left to the next survey", shardId, failure);
+      return false;
+    }
+  }
+
+  private static @Nullable ShardSample sampleEnd(ClusterState state, ShardService.LocalCopy copy) {
+    return copy.isActivePrimary()
+        ? EndSurvey.sampleEnd(
+            state, copy.getShardId(), copy.getStatus(), copy.getIndex().getAppliedEnd())
+        : null;
   }
 }

@@ -6,10 +6,12 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.MinCheckpoint;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs reads on this node's copies, after checking that each copy may answer. */
@@ -54,7 +57,7 @@ record LocalReader(
     if (request.mayBeDeclined()
         && !slowStart.isFinished()
         && request.read() instanceof SearchRead
-        && slowStart.tryDecline(countInitialOperations(request), () -> replaySearch(request))) {
+        && tryDecline(request)) {
       var error = new ConvoyException(ErrorCode.STALE_COPY, describeCopy("is warming up"));
       return CompletableFuture.completedFuture(
           ReadOutcome.ofFailures(
@@ -98,6 +101,26 @@ record LocalReader(
   boolean hasStartedCopy(ShardId shardId) {
     LocalCopy copy = shards.findCopy(shardId);
     return copy != null && copy.getState() == ShardService.State.STARTED;
+  }
+
+  /** Declining a shard that no other live node holds would only make the coordinator start over. */
+  private boolean tryDecline(NodeRequest<?> request) {
+    ClusterState state = metadata.getState();
+    if (Stream.concat(
+            request.targets().stream(), request.sets().stream().map(set -> set.targets.getFirst()))
+        .allMatch(target -> hasOtherCopy(state, target.shardId()))) {
+      return slowStart.tryDecline(countInitialOperations(request), () -> replaySearch(request));
+    }
+    slowStart.recordSearch();
+    return false;
+  }
+
+  private boolean hasOtherCopy(ClusterState state, ShardId shardId) {
+    ShardPlacement placement = state.shards().get(shardId);
+    return placement != null
+        && Preference.listCopies(placement).stream()
+            .flatMap(name -> Stream.ofNullable(state.nodes().get(name)))
+            .anyMatch(node -> node.getAlive() && !node.getName().equals(nodeName));
   }
 
   /** A copy that started empty here started with its peers, which are no warmer. It counts as 1. */

@@ -65,6 +65,13 @@ final class SlowStart implements AutoCloseable {
     return true;
   }
 
+  /** Counts a search that could not be declined toward the warm-up. */
+  void recordSearch() {
+    if (searchCount.incrementAndGet() >= WARM_SEARCH_COUNT) {
+      close();
+    }
+  }
+
   /** An interrupt would close the file channels that a search shares with the shard's writer. */
   @Override
   public void close() {

@@ -201,6 +201,11 @@ public final class DataNode implements ShardService, Closeable {
   }
 
   @Override
+  public Collection<? extends LocalCopy> pollChangedCopies() {
+    return context.copies.pollChanged();
+  }
+
+  @Override
   public TermDirectory getTermDirectory() {
     return context.terms;
   }

@@ -38,7 +38,7 @@ final class HostedCopy implements ShardService.LocalCopy {
   private static final long MAX_SETTLING_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   final long copyId;
-  final CopyStatus status = new CopyStatus();
+  final CopyStatus status;
   final CopyFailureReporter failures;
   final RecordApplier applier;
   final CopyCompaction compaction;
@@ -68,6 +68,7 @@ final class HostedCopy implements ShardService.LocalCopy {
     this.context = context;
     this.shardId = shardId;
     this.copyId = copyId;
+    this.status = new CopyStatus(() -> context.copies.markChanged(shardId));
     this.index = index;
     this.initialEnd = index.getAppliedEnd();
     this.failures = new CopyFailureReporter(context, shardId, copyId);

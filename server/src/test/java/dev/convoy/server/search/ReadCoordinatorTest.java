@@ -198,6 +198,17 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   }
 
   @Test
+  void coldNodeAnswersIfOneShardHasNoOtherCopy() throws IOException {
+    cluster.indexDocument(1, "second", 1, List.of("a"));
+    cluster.getCopy("a", 1).initialEnd = SlowStart.MIN_OPERATION_COUNT;
+    cluster.rollOver(2);
+    cluster.metadata.setPrimary(2, 1, "a");
+
+    assertThat(cluster.sendRequest("a", "GET /events/_search", "").listHitIds()).hasSize(2);
+    assertThat(List.of("b", "c")).allMatch(node -> cluster.getCopy(node, 1).accessCount.get() == 0);
+  }
+
+  @Test
   void slowStartEndsAfterEnoughSearchesOfSmallShards() {
     try (var slowStart = new SlowStart(TestRuntime.createExecutors())) {
       for (int count = 0; count < SlowStart.WARM_SEARCH_COUNT; count++) {
