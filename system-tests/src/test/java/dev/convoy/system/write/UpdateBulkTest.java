@@ -24,13 +24,14 @@ class UpdateBulkTest {
         "{\"mappings\":{\"dynamic\":false,\"properties\":{\"step\":{\"type\":\"long\"}}}}");
     String source = "{\"manifest\":\"" + "pallet ".repeat(20_000) + "\"}";
     for (int first = 0; first < DOCUMENT_COUNT; first += DOCUMENTS_PER_BULK) {
-      assertThat(
-              client
-                  .post("/manifests/_bulk", formatBulk("index", first, DOCUMENTS_PER_BULK, source))
-                  .required("errors")
-                  .asBoolean())
-          .isFalse();
+      String bulk = formatBulk("index", first, DOCUMENTS_PER_BULK, source);
+      // Loading can outrun the flushes of so small a heap, and then correctly gets 429.
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThat(client.post("/manifests/_bulk", bulk).required("errors").asBoolean())
+                  .isFalse());
     }
+    client.post("/manifests/_flush", null);
 
     String updates =
         formatBulk("update", 0, DOCUMENT_COUNT, "{\"doc\":{\"step\":1}}")
