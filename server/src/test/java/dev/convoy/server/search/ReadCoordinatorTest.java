@@ -169,6 +169,32 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
   }
 
   @Test
+  void warmUpWithoutSamplesDerivesSearchesFromTheEventsOfALargeCluster() {
+    cluster.updateIndex(1, index -> index.setName(".ds-events-000001"));
+    var placement = cluster.metadata.getState().shards().get(new ShardId(1, 0)).toBuilder();
+    for (long operationCount : List.of(1_000_000L, 10_000_000L)) {
+      placement.getCommitBuilder().setEnd(operationCount);
+      cluster.metadata.applyDelta(MetadataDelta.newBuilder().addShards(placement));
+      // A busy machine can exceed the warm-up's time limit.
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> cluster.warmUpNode("a") == (operationCount == 10_000_000L));
+    }
+  }
+
+  @Test
+  void searchesDerivedFromAKeywordFindTheirEvent() {
+    var response = cluster.sendRequest("a", "POST /events/_search", DerivedSearches.EVENT_SEARCH);
+    assertThat(DerivedSearches.listBodies(response.body().at("/hits/hits/0/_source")))
+        .filteredOn(body -> body.contains("tag"))
+        .hasSize(2)
+        .allSatisfy(
+            body ->
+                assertThat(cluster.sendRequest("a", "POST /events/_search", body).listHitIds())
+                    .contains(response.listHitIds().getFirst()));
+  }
+
+  @Test
   void settlingCopyAnswersOnlyIfNoOtherDoes() {
     Copy local = cluster.getCopy("a", 1);
     local.isSettling = true;
