@@ -59,6 +59,10 @@ The document checker gained three exemptions, each within the documented limits.
 The first version of that exemption lacked its condition, and so hid the mutant that purges while tails are outstanding.
 A conflict entry may outlive a delete that was purged in a tail. A copy may lack the record of an id below its horizon, which the final comparison still checks.
 
+Two more faults appeared in a larger run. A version went from one index into another of its name, was deleted and purged in the first, and came back when a
+third leader merged the two the other way round. A join from another index now drops what the target's marks and horizon cover. And ignoring a former leader's
+leases, the first fix of the last row below, let it purge its own tail before the merge. A follower now compacts only once its log has matched its leader's.
+
 ## What only real processes found
 
 | Fault | Why the simulator missed it |

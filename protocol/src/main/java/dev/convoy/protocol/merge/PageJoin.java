@@ -2,6 +2,7 @@ package dev.convoy.protocol.merge;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.MergeWriter;
@@ -59,6 +60,7 @@ final class PageJoin {
   private long planStep(MergeWriter writer, List<@Nullable Conflict> conflicts) {
     HighWaterMarks ownMarks = writer.getLineage().getMarks();
     long storedEnd = progress == null ? 0 : progress.findStoredEnd(ownMarks);
+    Origin holderHorizon = task.isFromOtherIndex() ? Origin.NONE : Purges.findHorizon(holderMarks);
     long sourceBytes = 0;
     for (var entry : records.entrySet()) {
       if (sourceBytes >= TailExport.PAGE_SOURCE_BYTES) {
@@ -73,8 +75,8 @@ final class PageJoin {
       if (progress == null) {
         planJoin(
             writer,
-            applyHorizon(own, ownMarks),
-            applyHorizon(offered, holderMarks),
+            Purges.applyHorizon(own, findOwnHorizon(offered, ownMarks)),
+            Purges.applyHorizon(offered, holderHorizon),
             ownMarks,
             conflicts);
       } else if (offered.isLive() && entry.getKey() >= storedEnd) {
@@ -87,11 +89,19 @@ final class PageJoin {
     return Long.MAX_VALUE;
   }
 
-  /** Two indices of one name ignore each other's purges. */
-  private DocumentRecord applyHorizon(DocumentRecord record, HighWaterMarks marks) {
+  /**
+   * Two indices of one name ignore each other's purges. But the other index can offer a version
+   * that an earlier merge took from this one, and whose later delete this one has purged.
+   */
+  private Origin findOwnHorizon(DocumentRecord offered, HighWaterMarks ownMarks) {
+    Origin horizon = Purges.findHorizon(ownMarks);
     return task.isFromOtherIndex()
-        ? record
-        : Purges.applyHorizon(record, Purges.findHorizon(marks));
+        ? offered
+            .origins()
+            .streamOrigins()
+            .filter(origin -> ownMarks.covers(origin) && !origin.isAfter(horizon))
+            .reduce(Origin.NONE, Origin::max)
+        : horizon;
   }
 
   private void planJoin(

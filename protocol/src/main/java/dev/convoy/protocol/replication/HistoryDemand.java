@@ -32,6 +32,11 @@ public record HistoryDemand(boolean isReady, long copySeqNo, long leaseSeqNo) {
         followerSeqNos.putIfAbsent(lease.getClusterUuid(), lease.getRetainedFrom());
       }
     }
+    if (copy.getIndex().hasFollow()
+        && !copy.status.isPrefixOfUpstream(copy.getPlacement().getTerm(), cluster)) {
+      // The log may have a tail, whose tombstones the leader needs to erase conflict entries.
+      followerSeqNos.put(cluster.getUuid(), 0L);
+    }
     return new HistoryDemand(
         isReady(copy),
         copySeqNo,

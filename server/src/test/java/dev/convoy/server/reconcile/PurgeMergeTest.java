@@ -5,6 +5,7 @@ import static dev.convoy.model.WriteItem.Type.INDEX;
 import static dev.convoy.model.WriteItem.Type.UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.ShardId;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.proto.TimeRangeSet;
 import java.io.IOException;
@@ -88,6 +89,22 @@ class PurgeMergeTest extends ThreeRegionTestCase {
 
     assertThat(List.of(1_000_000L, 9_000_000L))
         .allMatch(millis -> TimeRanges.contains(ranges, millis));
+  }
+
+  @Test
+  void otherIndexDoesNotReturnAVersionWhoseDeleteIsPurged() throws IOException {
+    try (var other = new Region(directory, new ShardId(77, 0))) {
+      other.startEpoch(2);
+      other.importTail(home);
+      home.write(DELETE, "deleted", "");
+      home.purgeAndCompact();
+      home.startEpoch(3);
+
+      home.importTail(other);
+
+      assertThat(home.findSource("deleted")).isNull();
+      assertThat(home.conflicts).isEmpty();
+    }
   }
 
   @Test
