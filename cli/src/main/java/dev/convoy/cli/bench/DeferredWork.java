@@ -10,6 +10,10 @@ import dev.convoy.cli.bench.load.RequestScheduler;
 record DeferredWork(
     StreamAdministration streams, ResourceProbes resources, int copiesPerRegion, RunReport report) {
   private static final int MAX_SETTLING_SECONDS = 60;
+  private static final int MAX_INDEXING_SECONDS = 900;
+
+  /** A term directory merges its new runs five seconds after the last one. */
+  private static final int MERGE_START_SECONDS = 7;
 
   /** Returns the CPU microseconds per event. */
   double measureFlush(double eventCount) {
@@ -26,10 +30,21 @@ record DeferredWork(
     if (streams.rollOverStreams() > 0) {
       throw new IllegalStateException("a rollover failed before sealing");
     }
-    double cpuMicros = measureCpuMicros(streams::sealStreams) / unsealedEventCount;
+    double cpuMicros = measureCpuMicros(this::sealAndIndexStreams) / unsealedEventCount;
     report.putFigure("seal_cpu_us_per_event", cpuMicros);
     reportDisk("sealed_", eventCount);
     return cpuMicros;
+  }
+
+  private void sealAndIndexStreams() {
+    streams.sealStreams();
+    for (int seconds = 0; resources.hasUnindexedCopies(); seconds += 2) {
+      if (seconds >= MAX_INDEXING_SECONDS) {
+        throw new IllegalStateException("the term directories lack copies after " + seconds + " s");
+      }
+      RequestScheduler.sleepUntil(System.nanoTime() + SECONDS.toNanos(2));
+    }
+    RequestScheduler.sleepUntil(System.nanoTime() + SECONDS.toNanos(MERGE_START_SECONDS));
   }
 
   /** Includes the merges, uploads and deletions that follow, until the files' size is stable. */

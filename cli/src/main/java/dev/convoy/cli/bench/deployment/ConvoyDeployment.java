@@ -124,6 +124,11 @@ public final class ConvoyDeployment implements Deployment {
   }
 
   @Override
+  public boolean hasUnindexedCopies() {
+    return sumMetric(readMetrics(), "convoy_term_directory_uncovered_copies") > 0;
+  }
+
+  @Override
   public void close() {
     cluster.close();
   }

@@ -65,6 +65,11 @@ public interface Deployment extends AutoCloseable {
     return List.of();
   }
 
+  /** Returns whether some copy has yet to enter its node's term directory. */
+  default boolean hasUnindexedCopies() {
+    return false;
+  }
+
   default NetworkCounters readNetworkCounters() {
     return NetworkCounters.UNKNOWN;
   }

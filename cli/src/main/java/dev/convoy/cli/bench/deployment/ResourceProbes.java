@@ -40,6 +40,10 @@ public final class ResourceProbes {
     return cpuMicrosByProcess.getOrDefault(process, Double.NaN);
   }
 
+  public boolean hasUnindexedCopies() {
+    return deployment.hasUnindexedCopies();
+  }
+
   public double measureDiskBytes(ProcessClass processClass) {
     return deployment.listDataDirectories(processClass).stream()
         .mapToDouble(directory -> sumFileBytes(directory.toFile()))
