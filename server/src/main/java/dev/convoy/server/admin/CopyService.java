@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers {@link CopyClient} for the copies on this node. */
 final class CopyService implements Transport.RequestHandler {
   static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
 
   private final MetadataService metadata;
   private final ShardService shards;
@@ -45,8 +46,7 @@ final class CopyService implements Transport.RequestHandler {
   public CompletableFuture<byte[]> handle(Peer sender, byte[] payload) {
     return CompletableFuture.completedFuture(NodeClient.parse(CopyRequest.parser(), payload))
         .thenCompose(this::waitForNewCopies)
-        .thenCompose(this::waitForStoredCommits)
-        .thenComposeAsync(this::runOnCopies, blockingExecutor)
+        .thenComposeAsync(this::runRequest, blockingExecutor)
         .thenApply(copies -> CopyResponse.newBuilder().addAllCopies(copies).build().toByteArray());
   }
 
@@ -66,13 +66,41 @@ final class CopyService implements Transport.RequestHandler {
         .handle((_, _) -> request);
   }
 
-  /** A copy takes sealed files only once its node knows the commit that the primary has stored. */
-  private CompletableFuture<CopyRequest> waitForStoredCommits(CopyRequest request) {
-    Command readBarrier =
-        Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()).build();
-    return request.getOperation() == CopyRequest.Operation.FINISH_COMPACTION
-        ? metadata.submit(readBarrier).thenApply(_ -> request)
-        : CompletableFuture.completedFuture(request);
+  private CompletableFuture<List<CopyStatus>> runRequest(CopyRequest request) {
+    if (request.getOperation() != CopyRequest.Operation.FORCE_COMPACTION
+        && request.getOperation() != CopyRequest.Operation.FINISH_COMPACTION) {
+      return runOnCopies(request);
+    }
+    // A copy takes sealed files only once its node knows the commit that the primary has stored.
+    CompletableFuture<List<CopyStatus>> result =
+        waitForCurrentState().thenComposeAsync(_ -> runOnCopies(request), blockingExecutor);
+    failIfIsolated(result);
+    return result;
+  }
+
+  /** A compaction may take hours, but cannot finish on a node that reaches no controller. */
+  private void failIfIsolated(CompletableFuture<?> result) {
+    CompletableFuture.delayedExecutor(
+            BARRIER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS, blockingExecutor)
+        .execute(
+            () -> {
+              if (!result.isDone()) {
+                var _ = waitForCurrentState().exceptionally(result::completeExceptionally);
+                failIfIsolated(result);
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> waitForCurrentState() {
+    return metadata
+        .submit(Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()).build())
+        .thenApply(_ -> true)
+        .orTimeout(BARRIER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionally(
+            _ -> {
+              throw ConvoyException.shardUnavailable(
+                  "the compaction needs a controller, and none answers");
+            });
   }
 
   private CompletableFuture<List<CopyStatus>> runOnCopies(CopyRequest request) {

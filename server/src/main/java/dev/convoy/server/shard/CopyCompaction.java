@@ -26,13 +26,15 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
 /** Carries out the steps of one copy's {@link CompactionPlanner}. Every method blocks. */
 final class CopyCompaction {
-  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+  /** Bounds each wait for other nodes, which an isolated primary would never end. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final ShardContext context;
   private final HostedCopy copy;
@@ -136,9 +138,9 @@ final class CopyCompaction {
       Reconciler.eraseConflictEntries(context.metadata.getState(), context.transport);
     }
     WriterTask task = (writer, index) -> writer.prepareMerge(reset::planRecord, index);
-    switch (copy.runOnWriter(term, task).join()) {
+    switch (waitForCommit(copy.runOnWriter(term, task))) {
       case ShardWriteResponse.Committed committed ->
-          copy.waitUntilApplied(committed.committedEnd(), APPLY_TIMEOUT).join();
+          copy.waitUntilApplied(committed.committedEnd(), COMMIT_TIMEOUT).join();
       case ShardWriteResponse.Failed failed -> throw failed.error();
       case ShardWriteResponse.Retry _ ->
           throw ConvoyException.shardUnavailable(
@@ -189,9 +191,13 @@ final class CopyCompaction {
   }
 
   private void submitCommand(StoreCommand.Builder command) {
-    context
-        .metadata
-        .submit(Command.newBuilder().setStore(command.setKey(copy.getShardId().toKey())).build())
-        .join();
+    var _ =
+        waitForCommit(
+            context.metadata.submit(
+                Command.newBuilder().setStore(command.setKey(copy.getShardId().toKey())).build()));
+  }
+
+  private static <T> T waitForCommit(CompletableFuture<T> commit) {
+    return commit.copy().orTimeout(COMMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).join();
   }
 }
