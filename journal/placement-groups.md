@@ -44,6 +44,12 @@ The real controller on synthetic measurements: 400 streams with Zipf rates, 300,
 
 The last two columns are the price. Writes concentrate on 39 nodes, and at times a node has two sets because it is emptier than the idle ones.
 
+Whole sets also balance writes less finely than single streams did. With a primary counted twice, the busiest node's multiple of the mean after one rollover rose from 1.05 to 1.20 at 9 nodes
+and 250,000 events/s. It rose from 1.18 to 1.28 at 60 nodes and a million, where the follower has 1.58, and from 1.23 to 1.44 at 200 nodes and three million.
+
+One region of 24 processes on one overloaded machine took 5,000 events/s, in three alternating runs before / after (measured). A bulk made 12.0-12.1 requests with groups, and 1,000 events took 689-750 / 522-527
+messages. CPU per event was equal, because fixed costs dominate at that rate. The p99 of acknowledgements was 115-220 / 70, 85 and 476 ms, which the machine's load decided.
+
 ## What each rule gains
 
 | Rule | Without it | With it |

@@ -30,8 +30,9 @@ class WriteBalanceTest {
   private final Map<ShardId, Long> ends = new HashMap<>();
 
   @ParameterizedTest
-  @CsvSource({"9, 250000", "60, 1000000", "200, 3000000"})
-  void rolloverBalancesTheLeaderAndAPausedFollower(int nodeCount, int rate) {
+  @CsvSource({"9, 250000, 1.3, 1.3", "60, 1000000, 1.3, 1.6", "200, 3000000, 1.5, 1.5"})
+  void rolloverBalancesTheLeaderAndAPausedFollower(
+      int nodeCount, int rate, double leaderLimit, double followerLimit) {
     ControllerFixture home = createCluster(nodeCount, STREAM_COUNT, "{}");
     var east = new ControllerFixture("east", nodeCount, "home");
     east.follow(home, "*");
@@ -44,8 +45,8 @@ class WriteBalanceTest {
 
     for (ControllerFixture cluster : List.of(home, east)) {
       ClusterState state = cluster.getState();
-      assertThat(computeExcessLoad(state, rate))
-          .isLessThan(1.5 * ClusterSettings.getTargetShardRate(state.cluster()));
+      assertThat(computeImbalance(state, rate))
+          .isLessThan(cluster.equals(home) ? leaderLimit : followerLimit);
       assertThat(countMaxPeers(state)).isLessThanOrEqualTo(7);
       assertThat(countNodes(state, "events-0"))
           .isEqualTo(Math.min(nodeCount, 3 * listWriteShards(state, "events-0").size()));
@@ -164,8 +165,8 @@ class WriteBalanceTest {
     return rates;
   }
 
-  /** Returns the highest load of a node minus the mean. A primary counts twice. */
-  private static double computeExcessLoad(ClusterState state, double totalRate) {
+  /** Returns the highest load of a node divided by the mean. A primary counts twice. */
+  private static double computeImbalance(ClusterState state, double totalRate) {
     Map<String, Double> loads = new HashMap<>();
     computeShardRates(state, totalRate)
         .forEach(
@@ -173,7 +174,7 @@ class WriteBalanceTest {
               loads.merge(shard.getPrimary(), rate, Double::sum);
               shard.getVotersList().forEach(node -> loads.merge(node, rate, Double::sum));
             });
-    return Collections.max(loads.values()) - (4 * totalRate / state.nodes().size());
+    return Collections.max(loads.values()) / (4 * totalRate / state.nodes().size());
   }
 
   private static int countMaxPeers(ClusterState state) {
