@@ -81,6 +81,13 @@ A page was verified once per mapping, and every test damaged stopped nodes. With
 | History for other copies, updates, joins | Verifies the records' pages in every read; lookups by id once per second | What they read is logged. A check in every lookup took 2 of 12 stack samples of overwrites |
 | Search | Verifies once; a scrubber repeats that at a bounded rate | A checksum of 64 KiB for each hit would cost more than the hit, and an expiry would make a search verify whole columns |
 
+## A record that no copy can apply
+
+Such a record should end in a quarantine. In eight runs on three nodes that took 8 to 336 terms, and once it did not happen within the test's
+timeout. A backup learns of a commit only with the next append or probe, and the primary had failed by then. The backup was elected, gave the record to
+the emptied copy, committed it and failed in turn. A failing copy now sends its committed end first, so that all copies fail together. All 25 runs then
+ended in the second term. A backup whose apply is slower than an election can still cause another round.
+
 ## Not built
 
 Idle files are not scrubbed. Salvage keeps a prefix: it does not combine the intact pages of several damaged copies, nor keep

@@ -31,6 +31,9 @@ final class CopyFailures {
     if (CopyFailurePolicy.shouldSetAside(
         failure, copy.getPlacement(), copy.getIndex(), node.nodeName, copy.host.getFlushedEnd())) {
       copy.emitEvent(ReplicationEvent.Type.DAMAGE, "setting the copy aside: " + failure.cause());
+      // If the cause is a committed record, the backups must fail on it now. One that had not
+      // applied it would be elected and give it back to this copy, without end.
+      copy.feeds.forEach(Feed::sendCommittedEnd);
       setAside(node, failure, copy.host.getFlushedEnd());
       CopyHost replacement = node.host.createCopy(shardId);
       copy.handleEvent(

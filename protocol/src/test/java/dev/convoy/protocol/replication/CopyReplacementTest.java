@@ -94,6 +94,27 @@ class CopyReplacementTest {
   }
 
   @Test
+  void primaryThatFailsOnACommittedRecordMakesItsBackupApplyIt() {
+    TestNetwork.TestNode primary = network.addNode("primary");
+    TestNetwork.TestNode backup = network.addNode("backup");
+    var placement = ShardPlacement.newBuilder().addVoters("primary").addVoters("backup");
+    primary.joinCluster("home", createIndex(), placement);
+    backup.joinCluster("home", createIndex(), placement);
+    network.advanceTime(Duration.ofSeconds(1));
+    primary.isDiskStalled = true;
+    primary.replication.append(SHARD_ID, createRecord(0));
+    network.advanceTime(Duration.ofSeconds(1));
+    primary.isDiskStalled = false;
+    primary.flushAndSync();
+    assertThat(primary.appliedCount).isOne();
+
+    primary.replication.onCopyFailed(new CopyFailure(SHARD_ID, 0, true, "malformed record"));
+    network.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(backup.appliedCount).isOne();
+  }
+
+  @Test
   void violatedInvariantSetsOnlyThatCopyAside() {
     TestNetwork.TestNode leader = startLeader();
 
