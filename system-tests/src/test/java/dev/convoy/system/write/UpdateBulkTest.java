@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
 import dev.convoy.system.fixture.TestCluster;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,14 +26,22 @@ class UpdateBulkTest {
         "/manifests",
         "{\"mappings\":{\"dynamic\":false,\"properties\":{\"step\":{\"type\":\"long\"}}}}");
     String source = "{\"manifest\":\"" + "pallet ".repeat(20_000) + "\"}";
+    Set<String> loadStatuses = new HashSet<>();
     for (int first = 0; first < DOCUMENT_COUNT; first += DOCUMENTS_PER_BULK) {
       String bulk = formatBulk("index", first, DOCUMENTS_PER_BULK, source);
       // Loading can outrun the flushes of so small a heap, and then correctly gets 429.
       TestCluster.waitUntilAsserted(
-          () ->
-              assertThat(client.post("/manifests/_bulk", bulk).required("errors").asBoolean())
-                  .isFalse());
+          () -> {
+            List<String> statuses =
+                client
+                    .send("POST", "/manifests/_bulk", bulk)
+                    .parseJson()
+                    .findValuesAsString("status");
+            loadStatuses.addAll(statuses);
+            assertThat(statuses).doesNotContain("429");
+          });
     }
+    assertThat(loadStatuses).isSubsetOf("200", "201", "429");
     client.post("/manifests/_flush", null);
 
     String updates =
