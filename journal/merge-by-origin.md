@@ -103,6 +103,11 @@ document, and a put left a second document that no get could reach. The routing 
 
 An index of the first release has no such tag. With several shards it is adopted under a new name, as that release did (`MergedRoutingTest`).
 
+After a restore or `accept_loss`, a leader that does not know of such a merge can purge the index that was hidden. Its deletes then missed the
+documents that the visible index had taken from it, so the merge now asks it for those ids. Its marks can also cover the other index's origins by
+accident, since one branch logged in both, and a purge then dropped a write silently. A version that the other index's purge displaces now
+goes to the conflict stream, unless the hidden index had only merged it.
+
 ## Erasing conflict entries
 
 A hook in the delete path would have to know whether an id has entries, and would lose the erasure in a crash. The primary of the conflict stream

@@ -2,6 +2,7 @@ package dev.convoy.protocol.merge;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.LogLineage;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentRecord;
@@ -19,6 +20,8 @@ final class PageJoin {
   private final ShardId shardId;
   private final SortedMap<Long, DocumentRecord> records;
   private final HighWaterMarks holderMarks;
+  private final LogLineage holder;
+  private final Origin holderHorizon;
   private final HighWaterMarks marksToLog;
   private final @Nullable JoinerProgress progress;
 
@@ -32,6 +35,7 @@ final class PageJoin {
   PageJoin(
       TailTask task,
       SortedMap<Long, DocumentRecord> records,
+      LogLineage holder,
       HighWaterMarks holderMarks,
       HighWaterMarks marksToLog,
       @Nullable JoinerProgress progress) {
@@ -39,6 +43,8 @@ final class PageJoin {
     this.shardId = task.shardId();
     this.records = records;
     this.holderMarks = holderMarks;
+    this.holderHorizon = Purges.findHorizon(holderMarks);
+    this.holder = holder;
     this.marksToLog = marksToLog;
     this.progress = progress;
   }
@@ -60,7 +66,6 @@ final class PageJoin {
   private long planStep(MergeWriter writer, List<@Nullable Conflict> conflicts) {
     HighWaterMarks ownMarks = writer.getLineage().getMarks();
     long storedEnd = progress == null ? 0 : progress.findStoredEnd(ownMarks);
-    Origin holderHorizon = task.isFromOtherIndex() ? Origin.NONE : Purges.findHorizon(holderMarks);
     long sourceBytes = 0;
     for (var entry : records.entrySet()) {
       if (sourceBytes >= TailExport.PAGE_SOURCE_BYTES) {
@@ -73,12 +78,16 @@ final class PageJoin {
       DocumentRecord own = writer.findRecord(offered.id());
       sourceBytes += own.source().size();
       if (progress == null) {
-        planJoin(
-            writer,
-            Purges.applyHorizon(own, findOwnHorizon(offered, ownMarks)),
-            Purges.applyHorizon(offered, holderHorizon),
-            ownMarks,
-            conflicts);
+        DocumentRecord ownAtHorizon = Purges.applyHorizon(own, findOwnHorizon(offered, ownMarks));
+        DocumentRecord offeredAtHorizon =
+            Purges.applyHorizon(offered, findHolderHorizon(own, writer.getLineage()));
+        planJoin(writer, ownAtHorizon, offeredAtHorizon, ownMarks, conflicts);
+        // A version that the holder only merged came from this index, and its source must stay
+        // erased.
+        if (offered.origins().streamOrigins().anyMatch(origin -> mayHaveWritten(holder, origin))) {
+          conflicts.add(findPurgeConflict(offered, own, ownAtHorizon));
+        }
+        conflicts.add(findPurgeConflict(own, offered, offeredAtHorizon));
       } else if (offered.isLive() && entry.getKey() >= storedEnd) {
         conflicts.add(planNewWrite(writer, own, offered));
       }
@@ -102,6 +111,45 @@ final class PageJoin {
             .filter(origin -> ownMarks.covers(origin) && !origin.isAfter(horizon))
             .reduce(Origin.NONE, Origin::max)
         : horizon;
+  }
+
+  /** Like {@link #findOwnHorizon}, for a version that this index took from the other one. */
+  private Origin findHolderHorizon(DocumentRecord own, LogLineage lineage) {
+    return task.isFromOtherIndex()
+        ? own.origins()
+            .streamOrigins()
+            .filter(
+                origin ->
+                    origin.isAfter(Origin.NONE)
+                        && holderMarks.covers(origin)
+                        && !origin.isAfter(holderHorizon))
+            .filter(origin -> !mayHaveWritten(lineage, origin))
+            .reduce(Origin.NONE, Origin::max)
+        : holderHorizon;
+  }
+
+  /**
+   * Two indices of one name can have records of one branch, so the marks of one do not prove that
+   * it has seen a version of the other. A version that its horizon displaces therefore gets an
+   * entry.
+   */
+  private @Nullable Conflict findPurgeConflict(
+      DocumentRecord displaced, DocumentRecord other, DocumentRecord otherAtHorizon) {
+    return task.isFromOtherIndex()
+            && displaced.isLive()
+            && !otherAtHorizon.origins().equals(other.origins())
+        ? Conflict.create(
+            shardId,
+            displaced,
+            displaced.origins(),
+            "another index of this name may have purged the document's deletion")
+        : null;
+  }
+
+  private static boolean mayHaveWritten(LogLineage log, Origin origin) {
+    return log.getRecordEnds().covers(origin)
+        && origin.isAfter(Origin.NONE)
+        && log.getBranch(origin.seqNo()).equals(origin.branch());
   }
 
   private void planJoin(

@@ -44,7 +44,9 @@ final class PurgeScan {
    * The horizon comes first, or another holder could restore a document behind an interrupted scan.
    */
   void startScan(MergeHost.Continuation next) {
-    joinAbsentIds(List.of(), Purges.extractPurges(holderMarks), () -> scanRemainingIds(next));
+    HighWaterMarks purges =
+        task.isFromOtherIndex() ? HighWaterMarks.EMPTY : Purges.extractPurges(holderMarks);
+    joinAbsentIds(List.of(), purges, () -> scanRemainingIds(next));
   }
 
   private void scanRemainingIds(MergeHost.Continuation next) throws IOException {
@@ -92,6 +94,7 @@ final class PurgeScan {
       List<String> ids, HighWaterMarks marksToLog, MergeHost.Continuation next) {
     var records = new TreeMap<Long, DocumentRecord>();
     ids.forEach(id -> records.put((long) records.size(), DocumentRecord.createAbsent(id)));
-    new PageJoin(task, records, holderMarks, marksToLog, null).joinPage(host, next);
+    new PageJoin(task, records, LogLineage.EMPTY, holderMarks, marksToLog, null)
+        .joinPage(host, next);
   }
 }

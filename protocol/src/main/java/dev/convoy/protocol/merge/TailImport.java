@@ -6,6 +6,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.LogLineage;
+import dev.convoy.model.Origin;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
@@ -183,7 +184,7 @@ final class TailImport {
       finish = () -> scan.startScan(() -> finishPage(page, next));
       marksToLog = HighWaterMarks.EMPTY;
     }
-    new PageJoin(task, records, holderMarks, marksToLog, progress).joinPage(host, finish);
+    new PageJoin(task, records, holder, holderMarks, marksToLog, progress).joinPage(host, finish);
   }
 
   /**
@@ -192,10 +193,11 @@ final class TailImport {
   private boolean mayLackTombstones(TailResponse page, HighWaterMarks holderMarks)
       throws IOException {
     HighWaterMarks ownMarks = openPrimary().getLineage().getMarks();
+    List<Origin> purges = Purges.listPurges(holderMarks);
     return !page.getHasMore()
-        && page.getFork().getIsCompacted()
-        && !task.isFromOtherIndex()
-        && !Purges.listPurges(holderMarks).stream().allMatch(ownMarks::covers);
+        && (task.isFromOtherIndex()
+            ? !purges.isEmpty()
+            : page.getFork().getIsCompacted() && !purges.stream().allMatch(ownMarks::covers));
   }
 
   /**
