@@ -23,7 +23,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -140,8 +139,13 @@ final class CompactionScheduler implements AutoCloseable {
   private void trackChanges(MetadataDelta delta) {
     delta.getShardsList().forEach(shard -> markChanged(ShardId.fromKey(shard.getKey())));
     for (IndexInfo index : delta.getIndicesList()) {
-      IntStream.range(0, index.getShardCount())
-          .forEach(shard -> markChanged(new ShardId(index.getUuid(), shard)));
+      for (int shard = 0; shard < index.getShardCount(); shard++) {
+        markChanged(new ShardId(index.getUuid(), shard));
+        // A hidden index obeys the settings of the index that it is merged into.
+        for (long hiddenUuid : index.getMergedUuidsList()) {
+          markChanged(new ShardId(hiddenUuid, shard));
+        }
+      }
     }
   }
 
