@@ -34,6 +34,9 @@ public final class CompactionPlanner {
   /** Less garbage is not worth the store requests of a compaction. */
   private static final long MIN_GARBAGE_COUNT = 1_000;
 
+  /** Less garbage is not worth delaying a write. */
+  private static final long MIN_STALL_GARBAGE_COUNT = 100_000;
+
   /** A sealed generation is sealed again once it has grown by one part in this many. */
   private static final int RESEAL_GROWTH_DIVISOR = 10;
 
@@ -84,6 +87,14 @@ public final class CompactionPlanner {
     }
     return appliedEnd > Math.min(historyStart, Math.min(storedStart, placement.getCollectedStart()))
         || requireNonNull(state.indices().get(shardId.indexUuid())).getStream().isEmpty();
+  }
+
+  /**
+   * Returns whether updates outrun the compactions, so that the shard would grow beyond three times
+   * its live size unless writes wait.
+   */
+  public static boolean isFallingBehind(CompactionStatus status) {
+    return status.garbageCount() >= Math.max(MIN_STALL_GARBAGE_COUNT, status.liveCount() * 7 / 4);
   }
 
   private CompactionStep selectPrimaryStep(

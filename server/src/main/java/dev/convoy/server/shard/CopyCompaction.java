@@ -30,17 +30,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out the steps of one copy's {@link CompactionPlanner}. Every method blocks. */
 final class CopyCompaction {
   /** Bounds each wait for other nodes, which an isolated primary would never end. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Bounds the delay that one compaction imposes on writes, also while the store is slow. */
+  private static final Duration MAX_WRITE_STALL = Duration.ofSeconds(5);
+
   private final ShardContext context;
   private final HostedCopy copy;
   private final CompactionPlanner planner = new CompactionPlanner();
   private final ReentrantLock lock = new ReentrantLock(true);
   private volatile String obstacle = "";
+  private volatile boolean isProgressing;
+  private volatile @Nullable WriteStall stall;
+
+  private record WriteStall(long historyStart, long startNanos) {}
 
   CopyCompaction(ShardContext context, HostedCopy copy) {
     this.context = context;
@@ -62,6 +70,28 @@ final class CopyCompaction {
         copy.getAppliedEnd());
   }
 
+  /**
+   * Returns whether clients' writes should wait for a running compaction. A blocked one delays
+   * none.
+   */
+  boolean shouldStallWrites() {
+    try {
+      CompactionStatus status = isProgressing ? copy.getIndex().getCompactionStatus() : null;
+      if (status == null || !CompactionPlanner.isFallingBehind(status)) {
+        return false;
+      }
+      WriteStall current = stall;
+      if (current == null || current.historyStart != status.historyStart()) {
+        current = new WriteStall(status.historyStart(), System.nanoTime());
+        stall = current;
+      }
+      return System.nanoTime() - current.startNanos < MAX_WRITE_STALL.toNanos();
+    } catch (IOException | RuntimeException unreadable) {
+      // The write meets the same failure and reports it.
+      return false;
+    }
+  }
+
   /** Runs the next step, and returns it. A compaction takes one of {@code compactionPermits}. */
   CompactionStep runNextStep(CommitStore store, Semaphore compactionPermits, long forcedEnd)
       throws IOException {
@@ -74,6 +104,8 @@ final class CopyCompaction {
               .shards()
               .getOrDefault(copy.getShardId(), ShardPlacement.getDefaultInstance())
               .getTerm();
+      isProgressing =
+          !(step instanceof CompactionStep.Sleep || step instanceof CompactionStep.Wait);
       runStep(step, term, store, compactionPermits);
       obstacle =
           step instanceof CompactionStep.Wait(var blocker)
@@ -81,6 +113,7 @@ final class CopyCompaction {
               : "";
       return step;
     } catch (IOException | RuntimeException failure) {
+      isProgressing = false;
       obstacle = failure.toString();
       throw failure;
     } finally {

@@ -140,6 +140,11 @@ final class PrimaryWrites {
                   "node [" + context.nodeName + "] has too many writes in memory")));
       return;
     }
+    // The compaction's own reset has no items.
+    if (!write.items().isEmpty() && copy.compaction.shouldStallWrites()) {
+      responder.accept(new ShardWriteResponse.Retry(false));
+      return;
+    }
     MemoryBudget budget = context.budgets.preparedWrites;
     long reservedBytes = Math.min(estimateValidationBytes(write), budget.getLimitBytes());
     if (reservedBytes > 0 && !tryReserve(budget, reservedBytes)) {
