@@ -31,6 +31,22 @@ public final class DurableFiles {
     }
   }
 
+  /** Creates or truncates {@code path}. */
+  public static FileChannel openForOverwrite(Path path) throws IOException {
+    return FileChannel.open(
+        path,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.WRITE);
+  }
+
+  /** Like {@link #writeFully}, and then makes the file's content durable. */
+  public static void writeAndSync(FileChannel channel, ByteBuffer source, long position)
+      throws IOException {
+    writeFully(channel, source, position);
+    channel.force(false);
+  }
+
   /** Writes all remaining bytes of {@code source} at file offset {@code position}. No fsync. */
   public static void writeFully(FileChannel channel, ByteBuffer source, long position)
       throws IOException {

@@ -12,8 +12,6 @@ import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentContent;
-import dev.convoy.index.engine.segment.SegmentName;
-import dev.convoy.index.engine.segment.SegmentWriter;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.index.write.DocumentLookup;
 import dev.convoy.index.write.PrimaryWriter;
@@ -29,11 +27,8 @@ import dev.convoy.model.merge.RecordSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -55,7 +50,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   private final ShardId shardId;
   private final ShardDirectory directory;
   private final EngineResources resources;
-  private final MergeSelector mergeSelector;
+  private final SegmentRewriter rewriter;
   private final DictionaryAccount dictionaries;
 
   /** Visible so that a test can suspend a merge. */
@@ -100,24 +95,17 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
       CompactionStatus compaction,
       LogLineage lineage) {}
 
-  private record Merge(List<Segment> sources, SegmentWriter.@Nullable Purge purge) {}
-
   private record RetainedHistory(History history, @Nullable Segment segment) {}
-
-  @FunctionalInterface
-  private interface PrefixWriter {
-    void writeFiles(ShardCapture capture, PrefixFiles files) throws IOException;
-  }
 
   private ShardEngine(ShardId shardId, ShardDirectory directory, EngineResources resources) {
     this.shardId = shardId;
     this.directory = directory;
     this.resources = resources;
     this.dictionaries = new DictionaryAccount(resources.dictionaries);
-    this.mergeSelector = resources.mergeSelector;
     this.searchViews = new ViewCache(shardId, TailIndexer.Scope.ALL_FIELDS);
     this.lookupViews = new ViewCache(shardId, TailIndexer.Scope.IDS);
     this.appliedEnd = directory.getEnd();
+    this.rewriter = new SegmentRewriter(this, shardId, directory, resources);
   }
 
   /** Opens an engine outside a node. It shares no limit with another engine. */
@@ -277,63 +265,22 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public void merge() throws IOException {
-    if (directory.listSegments().size() >= MergeSelector.MIN_SOURCE_COUNT) {
-      runMerges(
-          shard ->
-              mergeSelector.selectMerge(
-                  listCandidates(shard, Long.MAX_VALUE, shard.getFlushedDeletions())));
-    }
+    rewriter.merge();
   }
 
   @Override
   public void forceMerge(int maxSegmentCount) throws IOException {
-    flush();
-    // Later segments and deletions are ignored, or continuous writes would never let it finish.
-    long end = getFlushedEnd();
-    SeqNoSet deletions = readShard(LoadedShard::getFlushedDeletions);
-    runMerges(
-        shard ->
-            mergeSelector.selectForcedMerge(
-                listCandidates(shard, end, deletions), maxSegmentCount));
+    rewriter.forceMerge(maxSegmentCount);
   }
 
   @Override
   public void compact(CompactionSpec spec) throws IOException {
-    replacePrefix(
-        spec.end(),
-        (capture, files) -> {
-          Runnable verifySources =
-              () -> capture.segments().forEach(source -> reverifySegment(source, _ -> {}));
-          verifySources.run();
-          new Compactor(shardId, capture, spec, resources, this::checkOpen)
-              .writeFiles(files, verifySources);
-        });
+    rewriter.compact(spec);
   }
 
   @Override
   public void installCompacted(List<Path> paths) throws IOException {
-    Path source = Objects.requireNonNull(paths.getFirst().getParent());
-    List<SegmentName> names =
-        paths.stream()
-            .map(
-                path ->
-                    Objects.requireNonNull(SegmentName.parse(String.valueOf(path.getFileName()))))
-            .sorted(Comparator.comparingLong(SegmentName::end))
-            .toList();
-    replacePrefix(
-        names.getLast().compactionEnd(),
-        (capture, files) -> {
-          CompactedPrefix offered = CompactedPrefix.open(source, names, shardId);
-          offered.release();
-          if (offered.summary.digest() != capture.segments().getLast().getEndDigest()) {
-            throw ConvoyException.shardUnavailable(
-                "the sealed files " + names + " belong to another history of shard " + shardId);
-          }
-          for (SegmentName name : names) {
-            files.linkFile(
-                name.resolvePath(source), name.firstSeqNo(), name.end(), name.checksum());
-          }
-        });
+    rewriter.installCompacted(paths);
   }
 
   @Override
@@ -492,6 +439,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
         });
   }
 
+  /** Returns whether a search view has indexed any applied operation. */
+  boolean hasIndexedTail() {
+    return searchViews.getIndexedCost() > 0;
+  }
+
   /** Returns an upper bound of the indexing cost that the next snapshot pays. */
   long getSearchBacklog() {
     return appliedCost - searchViews.getIndexedCost();
@@ -503,8 +455,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   /** Calls {@code action} under the state lock, after loading the shard if necessary. */
-  private <T extends @Nullable Object> T readShard(Function<LoadedShard, T> action)
-      throws IOException {
+  <T extends @Nullable Object> T readShard(Function<LoadedShard, T> action) throws IOException {
     stateLock.lock();
     try {
       return action.apply(loadShard());
@@ -527,7 +478,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
   }
 
-  private void checkOpen() {
+  void checkOpen() {
     if (isClosed) {
       throw ConvoyException.shardUnavailable("this copy of shard " + shardId + " is closed");
     }
@@ -612,50 +563,11 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
               frozen.tail().copyReplacedSeqNos(),
               frozen.decoderState());
       directory.prepareFirstSegment();
-      commitSegment(List.of(content), null, () -> {}, LoadedShard::addFlushedSegment);
+      rewriter.commitSegment(List.of(content), null, () -> {}, LoadedShard::addFlushedSegment);
     }
   }
 
-  private void runMerges(Function<LoadedShard, MergeSelector.@Nullable Range> selector)
-      throws IOException {
-    synchronized (mergeLock) {
-      List<SegmentName> previousSources = List.of();
-      while (true) {
-        Merge merge =
-            this.<@Nullable Merge>readShard(shard -> startMerge(shard, selector.apply(shard)));
-        if (merge == null) {
-          return;
-        }
-        try {
-          List<SegmentName> sources = merge.sources.stream().map(Segment::getName).toList();
-          if (sources.equals(previousSources)) {
-            throw new CorruptDataException(
-                "a merge cannot purge the deletions of segment " + sources);
-          }
-          previousSources = sources;
-          Runnable verifySources =
-              () -> merge.sources.forEach(source -> reverifySegment(source, _ -> {}));
-          verifySources.run();
-          List<SegmentContent> contents = merge.sources.stream().map(Segment::readContent).toList();
-          commitSegment(contents, merge.purge, verifySources, LoadedShard::addMergedSegment);
-        } finally {
-          merge.sources.forEach(Segment::release);
-        }
-        directory.deleteObsoleteFiles();
-      }
-    }
-  }
-
-  /** Describes the segments that start below {@code end}. */
-  private static List<MergeSelector.Candidate> listCandidates(
-      LoadedShard shard, long end, SeqNoSet deletions) {
-    return shard.listMergeableSegments().stream()
-        .takeWhile(segment -> segment.getName().firstSeqNo() < end)
-        .map(segment -> MergeSelector.Candidate.of(segment, deletions))
-        .toList();
-  }
-
-  private void reverifySegment(Segment segment, IntConsumer pageListener) {
+  void reverifySegment(Segment segment, IntConsumer pageListener) {
     try {
       segment.reverifyUsedPages(pageListener);
     } catch (CorruptDataException corruption) {
@@ -670,77 +582,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
     }
   }
 
-  private static @Nullable Merge startMerge(
-      LoadedShard shard, MergeSelector.@Nullable Range range) {
-    if (range == null) {
-      return null;
-    }
-    // Purging a document whose deletion is not durable would lose it in a crash.
-    SeqNoSet deletions = shard.getFlushedDeletions();
-    List<Segment> sources = shard.listMergeableSegments().subList(range.from(), range.to());
-    boolean hasDeletions =
-        sources.stream()
-            .anyMatch(segment -> MergeSelector.Candidate.of(segment, deletions).hasDeletions());
-    sources.forEach(Segment::retain);
-    return new Merge(
-        sources,
-        hasDeletions ? new SegmentWriter.Purge(deletions::contains, shard.getFlushedEnd()) : null);
-  }
-
-  private void commitSegment(
-      List<SegmentContent> contents,
-      SegmentWriter.@Nullable Purge purge,
-      Runnable verifySources,
-      BiConsumer<LoadedShard, Segment> install)
-      throws IOException {
-    Segment segment =
-        resources.segmentWriter.writeSegment(
-            directory.getPath(), shardId, contents, purge, verifySources);
-    try {
-      if (searchViews.getIndexedCost() > 0) {
-        segment.preloadColumns();
-      }
-      replaceFiles(
-          shard -> {
-            segment.retain();
-            install.accept(shard, segment);
-          });
-    } finally {
-      segment.release();
-    }
-  }
-
-  private void replacePrefix(long end, PrefixWriter writer) throws IOException {
-    if (getFlushedEnd() < end) {
-      flush();
-    }
-    synchronized (mergeLock) {
-      if (end <= getHistoryStart()) {
-        return;
-      }
-      ShardCapture capture =
-          readShard(
-              shard -> {
-                ShardCapture state = shard.captureReset(end);
-                state.retainFiles();
-                return state;
-              });
-      try (var files = new PrefixFiles(directory.getPath(), end)) {
-        writer.writeFiles(capture, files);
-        CompactedPrefix prefix = files.openPrefix(shardId);
-        try {
-          replaceFiles(shard -> shard.replacePrefix(prefix));
-        } finally {
-          prefix.release();
-        }
-      } finally {
-        capture.releaseFiles();
-      }
-      directory.deleteObsoleteFiles();
-    }
-  }
-
-  private void replaceFiles(Consumer<LoadedShard> change) throws IOException {
+  void replaceFiles(Consumer<LoadedShard> change) throws IOException {
     updateLock.lock();
     try {
       updateShard(

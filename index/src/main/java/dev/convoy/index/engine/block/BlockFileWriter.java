@@ -11,7 +11,6 @@ import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -43,12 +42,7 @@ public final class BlockFileWriter implements Closeable {
   private long sectionStart;
 
   public BlockFileWriter(Path path) throws IOException {
-    channel =
-        FileChannel.open(
-            path,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.TRUNCATE_EXISTING,
-            StandardOpenOption.WRITE);
+    channel = DurableFiles.openForOverwrite(path);
     output =
         new BufferedOutputStream(
             new CheckedOutputStream(Channels.newOutputStream(channel), bodyChecksum), BUFFER_BYTES);
@@ -99,8 +93,7 @@ public final class BlockFileWriter implements Closeable {
     trailer.put(directory.array(), 0, directory.length()).putInt((int) bodyChecksum.getValue());
     trailer.putInt(directory.length()).putInt(VERSION).putInt(MAGIC);
     int checksum = computeChecksum(trailer.array(), 0, trailer.position(), position);
-    DurableFiles.writeFully(channel, trailer.putInt(checksum).flip(), position);
-    channel.force(false);
+    DurableFiles.writeAndSync(channel, trailer.putInt(checksum).flip(), position);
     return checksum;
   }
 

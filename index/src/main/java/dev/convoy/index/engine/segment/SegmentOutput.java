@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -42,12 +41,7 @@ final class SegmentOutput implements Closeable {
   private int writtenCount;
 
   SegmentOutput(Path path) throws IOException {
-    channel =
-        FileChannel.open(
-            path,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.TRUNCATE_EXISTING,
-            StandardOpenOption.WRITE);
+    channel = DurableFiles.openForOverwrite(path);
   }
 
   static int computeChecksum(ByteBuffer bytes) {
@@ -102,8 +96,7 @@ final class SegmentOutput implements Closeable {
     }
     trailer.putInt(writtenCount).putInt(VERSION).putInt(MAGIC);
     int checksum = computeChecksum(trailer.slice(0, trailer.position()));
-    DurableFiles.writeFully(channel, trailer.putInt(checksum).flip(), writtenCount);
-    channel.force(false);
+    DurableFiles.writeAndSync(channel, trailer.putInt(checksum).flip(), writtenCount);
     return checksum;
   }
 
