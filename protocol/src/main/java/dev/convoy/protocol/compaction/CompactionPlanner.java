@@ -94,7 +94,7 @@ public final class CompactionPlanner {
    * its live size unless writes wait.
    */
   public static boolean isFallingBehind(CompactionStatus status) {
-    return status.garbageCount() >= Math.max(MIN_STALL_GARBAGE_COUNT, status.liveCount() * 7 / 4);
+    return status.garbageCount() >= Math.max(MIN_STALL_GARBAGE_COUNT, status.liveCount() * 3 / 2);
   }
 
   private CompactionStep selectPrimaryStep(

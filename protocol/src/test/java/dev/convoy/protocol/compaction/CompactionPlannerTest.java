@@ -21,6 +21,7 @@ import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.compaction.CompactionStep.Blocker;
 import dev.convoy.protocol.replication.HistoryDemand;
 import dev.convoy.protocol.store.UploadPlan;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,18 @@ class CompactionPlannerTest {
   void createIndex() {
     snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.BRANCHES.getNumber());
     snapshot.addIndicesBuilder().setUuid(1).setName("orders").setShardCount(1);
+  }
+
+  @Test
+  void onlyLargeGarbageWellAboveTheLiveCountStallsWrites() {
+    assertThat(
+            CompactionPlanner.isFallingBehind(new CompactionStatus(0, 0, 100_000, 150_000, 0, 0)))
+        .isTrue();
+    assertThat(
+            List.of(
+                new CompactionStatus(0, 0, 100_000, 149_999, 0, 0),
+                new CompactionStatus(0, 0, 10, 99_999, 0, 0)))
+        .noneMatch(CompactionPlanner::isFallingBehind);
   }
 
   @Test
