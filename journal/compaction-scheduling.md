@@ -38,6 +38,16 @@ shared machine). The follower's were within 5%.
 | Peak of each two million updates | 17 to 19, and 26 while the JVM warmed up | About 3x |
 | Ten seconds after the last update, and after `_forcemerge` | 4.0 | 0.66x |
 
+The peak held the updates of two compaction cycles, so it followed the update rate, which a lower trigger would not change. Writes now wait for a running
+compaction once the garbage passes a limit. These runs sampled the size eight times as often (each measured once, on a shared machine):
+
+| Limit, as a multiple of the live count | Updates a second | Median MB | Peak MB of each two million updates | Bulk p99 and maximum |
+|---|---|---|---|---|
+| 1.75 | 54,000 | 10.6 | 18.7, 17.8, 16.2, 17.1, 15.7, 25.7 | 0.10 s, 0.8 s |
+| **1.5** | 47,000 | 10.2 | 24.0 while the JVM warmed up, 15.6, 17.4, 17.8, 13.8, 18.2 | 0.18 s, 1.6 s |
+
+Three times the first load is 18.4 MB, so single peaks still exceed it.
+
 The peaks were expected to come from pauses of a second between steps. Without the pauses, a run on a busier machine still peaked at up to 22 MB, with a median of 11.6, so that
 gained nothing measurable. At this rate every document is replaced within two seconds, so the updates that arrive during one compaction are enough to explain them.
 
