@@ -111,6 +111,10 @@ was a slow removal of duplicates.
 | Ignore indices with a pending deletion | A write had already voided the deletion in some of them |
 | The holder records the epoch in which it added the shard from another cluster's catalog | Chosen. Only later epochs count as evidence |
 
+That rule was still too narrow. In one of 100,000 later seeds the old leader had handed a shard over and followed, and then lost all its copies. A
+follower may elect an empty log, so the next report lacked the old epoch again. The same field now also records the last epoch in which the shard had an upstream.
+The report before that has already compared the copy, so a real restore is still detected.
+
 Reading the rule again found its mirror image. A follower that unfollows an index logs its own writes there under the leader's epoch, and
 would blame the leader for lacking them after a promotion. Epochs before the index entered the shared catalog are therefore no evidence either.
 

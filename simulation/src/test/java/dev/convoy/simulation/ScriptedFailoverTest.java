@@ -8,6 +8,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.RepairShards;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.MemberReports;
@@ -53,6 +54,39 @@ class ScriptedFailoverTest extends ScriptedTestCase {
           scheduler.runFor(15 * SECOND);
 
           assertThat(getPrimary(home, shardId).getAppliedEnd()).isZero();
+          assertThat(home.getState().cluster().getUuid()).isEqualTo(homeUuid);
+          home.store.available = true;
+        });
+  }
+
+  @Test
+  void formerLeaderProvesItsEpochAfterLosingAShardThatItHadHandedOver() {
+    hasFailoverGroup = true;
+    runScript(
+        1,
+        () -> {
+          String homeUuid = home.getState().cluster().getUuid();
+          ShardId shardId = ShardId.fromKey(getPlainShard().getKey());
+          scheduler.runFor(5 * SECOND);
+          home.stop();
+          promoteRegion(east);
+          home.boot();
+          waitUntil(
+              () ->
+                  home.getState().shards().values().stream().allMatch(ShardPlacement::hasUpstream));
+
+          // Home cannot rebuild its shards before the report that follows its wait.
+          home.store.available = false;
+          east.store.available = false;
+          Machine machine = home.machines.getFirst();
+          machine.stopProcess(false);
+          machine.disk = new Disk();
+          machine.startProcess();
+          scheduler.runFor(20 * SECOND);
+          assertThat(getPrimary(home, shardId).getAppliedEnd()).isZero();
+          east.store.available = true;
+          scheduler.runFor(20 * SECOND);
+
           assertThat(home.getState().cluster().getUuid()).isEqualTo(homeUuid);
           home.store.available = true;
         });

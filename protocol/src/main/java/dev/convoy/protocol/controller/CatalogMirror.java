@@ -224,7 +224,7 @@ public final class CatalogMirror {
       ShardPlacement.Builder shard =
           transaction.getShard(ShardId.fromKey(remote.getKey())).toBuilder();
       if (remote.hasUpstream()) {
-        shard.setUpstream(remote.getUpstream());
+        shard.setUpstream(remote.getUpstream()).setImportedEpoch(leader.getEpoch());
       } else if (shard.hasUpstream() && remote.getTailSourcesCount() > 0) {
         shard.setUpstream(remote.getTailSources(0));
       } else {

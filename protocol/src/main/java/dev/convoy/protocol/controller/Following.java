@@ -184,7 +184,7 @@ public final class Following {
     for (ShardPlacement shard : transaction.listShards(index)) {
       transaction.putShard(
           shard.toBuilder()
-              .setAddedEpoch(transaction.getCluster().getEpoch())
+              .setImportedEpoch(transaction.getCluster().getEpoch())
               .setTerm(mayHaveBeenDeleted ? transaction.getPendingVersion() : shard.getTerm()));
     }
   }

@@ -58,7 +58,7 @@ public final class TailExport {
     ShardPlacement shard =
         state.shards().getOrDefault(shardId, ShardPlacement.getDefaultInstance());
     var export = new TailExport(host.openPrimary(shardId, shard.getTerm()), request);
-    export.response.setAddedEpoch(shard.getAddedEpoch());
+    export.response.setImportedEpoch(shard.getImportedEpoch());
     return export.readTail();
   }
 

@@ -39,7 +39,7 @@ final class TailImport {
   private final Set<Branch> offeredBranches = new HashSet<>();
   private boolean hasMappingConflict;
   private LogLineage holder = LogLineage.EMPTY;
-  private long holderAddedEpoch;
+  private long holderImportedEpoch;
 
   TailImport(MergeHost host, TailTask task) {
     this.host = host;
@@ -89,7 +89,7 @@ final class TailImport {
 
   private void importPage(TailResponse page, MergeHost.Continuation next) throws IOException {
     holder = LogLineage.parse(page.getLineage().toByteArray());
-    holderAddedEpoch = page.getAddedEpoch();
+    holderImportedEpoch = page.getImportedEpoch();
     MergeHost.Continuation fetchNext = () -> importTail(next);
     long holderIncarnation = findHolderIncarnation();
     if (!page.getCorruption().isEmpty()) {
@@ -238,13 +238,13 @@ final class TailImport {
 
   /**
    * Returns the epochs whose operations the holder has lost, if it led them. That excludes an epoch
-   * in which the index was in no shared catalog, or after whose start the holder added an empty
-   * copy, as it does when an index that it deleted returns.
+   * in which the index was in no shared catalog, or after whose start the holder relied on another
+   * cluster's copy: it added a deleted index again, or followed once its tail was merged.
    */
   List<Long> listLostEpochs() throws IOException {
     long originEpoch = task.getIndex(host.getState()).getOrigin().getEpoch();
     return listLackingEpochs().stream()
-        .filter(epoch -> epoch >= originEpoch && epoch > holderAddedEpoch)
+        .filter(epoch -> epoch >= originEpoch && epoch > holderImportedEpoch)
         .toList();
   }
 
