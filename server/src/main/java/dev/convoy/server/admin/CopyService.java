@@ -164,6 +164,8 @@ final class CopyService implements Transport.RequestHandler {
       if (operation == CopyRequest.Operation.READ_CHECKPOINT) {
         addCheckpoint(copy.getIndex(), status);
       } else if (operation == CopyRequest.Operation.READ_ERASURE) {
+        // Read first, so that the erasure status covers at least this end.
+        status.setAppliedEnd(copy.getIndex().getAppliedEnd());
         addErasure(shards.readErasureStatus(copy.getShardId()), status);
       } else if (operation == CopyRequest.Operation.READ_STATISTICS) {
         ShardStatistics statistics = copy.getIndex().getStatistics();

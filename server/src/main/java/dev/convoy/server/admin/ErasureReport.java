@@ -39,7 +39,7 @@ final class ErasureReport {
                 copy ->
                     !copy.isServing()
                         || copy.status().getIsErasurePending()
-                        || copy.status().getLastGarbageEnd() < garbageEnd)
+                        || copy.status().getAppliedEnd() < garbageEnd)
             .map(CopyReport::node)
             .toList();
     boolean isStorePending = placement.getCollectedStart() < garbageEnd;
