@@ -40,6 +40,9 @@ final class CopyCompaction {
   /** Bounds the delay that one compaction imposes on writes, also while the store is slow. */
   private static final Duration MAX_WRITE_STALL = Duration.ofSeconds(5);
 
+  /** Even the lease of a current follower takes a second or two to pass a reset. */
+  private static final Duration NORMAL_WAIT = Duration.ofSeconds(4);
+
   private final ShardContext context;
   private final HostedCopy copy;
   private final CompactionPlanner planner = new CompactionPlanner();
@@ -47,6 +50,9 @@ final class CopyCompaction {
   private volatile String obstacle = "";
   private volatile boolean isProgressing;
   private volatile @Nullable WriteStall stall;
+
+  /** Guarded by {@link #lock}. */
+  private long lastProgressNanos = System.nanoTime();
 
   private record WriteStall(long historyStart, long startNanos) {}
 
@@ -104,9 +110,15 @@ final class CopyCompaction {
               .shards()
               .getOrDefault(copy.getShardId(), ShardPlacement.getDefaultInstance())
               .getTerm();
+      boolean isWait = step instanceof CompactionStep.Wait;
       isProgressing =
-          !(step instanceof CompactionStep.Sleep || step instanceof CompactionStep.Wait);
+          isWait
+              ? System.nanoTime() - lastProgressNanos < NORMAL_WAIT.toNanos()
+              : !(step instanceof CompactionStep.Sleep);
       runStep(step, term, store, compactionPermits);
+      if (!isWait) {
+        lastProgressNanos = System.nanoTime();
+      }
       obstacle =
           step instanceof CompactionStep.Wait(var blocker)
               ? blocker.name().toLowerCase(Locale.ROOT)
