@@ -74,3 +74,16 @@ Rebalancing by copy count had to go: a group of one hot stream has two shards an
 | A first start at twice the load | The hottest set takes over 100,000 events/s for one window, and under 60,000 afterwards |
 
 Preferring a primary in the coordinator's zone saves a crossing only in groups with several sets, which hold 15% of the reference events.
+
+## On 45 machines
+
+Three regions of 15 nodes ran the whole load for ten minutes, first at e5a97df and then at a548f1b; [the figures](../docs/performance.md#the-whole-load) are from one run each. Both are inside the limits,
+but the goal of being no worse than the release is missed. The p99 rose by about 2 ms to acknowledge, 4 ms to search and 40 ms until searchable.
+
+Groups can gain little at this size, where a bulk contacts 10 primaries instead of at most 15. The runs differ by every change between the two commits, so the cause is not isolated. What is known:
+
+- Machine CPU per event, tunnels included, went from about 63 to 64 us at home, and from 63 to 73 us in each follower region. Followers now also unpack frames, and all nodes build term directories. Neither was profiled.
+- Home nodes were 24-35% busy before and 20-41% afterwards, and follower nodes 23-35% and 32-43%.
+- Hosts stole 2-15% of a node's time in the first run and 2-19% in the second. A difference of 2 ms is within that noise.
+
+Each driver wrote its own 100 streams, so a bulk spanned a quarter of the 400. The gain at 200 nodes has not been measured.
