@@ -44,9 +44,12 @@ compaction once the garbage passes a limit. These runs sampled the size eight ti
 | Limit, as a multiple of the live count | Updates a second | Median MB | Peak MB of each two million updates | Bulk p99 and maximum |
 |---|---|---|---|---|
 | 1.75 | 54,000 | 10.6 | 18.7, 17.8, 16.2, 17.1, 15.7, 25.7 | 0.10 s, 0.8 s |
-| **1.5** | 47,000 | 10.2 | 24.0 while the JVM warmed up, 15.6, 17.4, 17.8, 13.8, 18.2 | 0.18 s, 1.6 s |
+| 1.5 | 47,000 | 10.2 | 24.0 while the JVM warmed up, 15.6, 17.4, 17.8, 13.8, 18.2 | 0.18 s, 1.6 s |
+| **1.5, also for the first 4 s of a wait** (two simultaneous runs) | 45,000 | 9.5 and 9.7 | 15.4 and 15.9 while the JVM warmed up, then 13.7 to 14.0 | 0.17 s, 1.9 s |
 
-Three times the first load is 18.4 MB, so single peaks still exceed it.
+Lowering the limit was a wrong guess. The remaining peaks came while the compaction waited for the retention lease of a follower that was current.
+With that wait included, the peak of either region is 16.0 MB: 2.6 times the first load, or 3.8 times the compacted 4.2 MB. The cost is that a follower
+that stops can delay the writes of such a shard once, for about 4 s.
 
 The peaks were expected to come from pauses of a second between steps. Without the pauses, a run on a busier machine still peaked at up to 22 MB, with a median of 11.6, so that
 gained nothing measurable. At this rate every document is replaced within two seconds, so the updates that arrive during one compaction are enough to explain them.
