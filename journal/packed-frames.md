@@ -62,6 +62,10 @@ Three regions of three nodes with 400 streams at 40,000 events/s, without a roll
 
 At 20,000 events/s, with younger shards and 4 MiB, generated ids took 268 B.
 
+With placement groups, and 30 measured seconds, generated ids took 253.6 B without a rollover. With a rollover halfway they took 275.8 B, which misses the
+goal, and UUIDs took 441.9 B. Of the 22 B that the rollover adds, 21 cross zones. The cause was not isolated: the new shards learn their dictionaries,
+and a follower's backups may get unpacked records until the leader's next model.
+
 ## Wrong guesses
 
 - Record headers and ids first shared one zstd stream, on the guess that a separate one was not worth its overhead. A UUID then added 18.7 B, and
