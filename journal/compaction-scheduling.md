@@ -76,6 +76,21 @@ Two more faults appeared in a larger run. A version went from one index into ano
 third leader merged the two the other way round. A join from another index now drops what the target's marks and horizon cover. And ignoring a former leader's
 leases, the first fix of the last row below, let it purge its own tail before the merge. A follower now compacts only once its log has matched its leader's.
 
+## Purges are off
+
+Three fixes of purges between indices of one name were not enough. At cfa9ef49, 3 of 100,000 new seeds broke `DOCUMENTS_ARE_SEQUENTIAL`,
+and each had one id in two such indices.
+
+| Seed | Result |
+|---|---|
+| 8000165 | An acknowledged document is missing |
+| 8028620 | A field survives a later delete in the other index |
+| 8082030 | An update loses the document's earlier field. It passes without the third fix, 4b263602 |
+
+We did not trace them. Our explanation is that the model has one log per shard, whereas two indices can hold records of one branch, so neither
+marks nor a horizon say which index they describe. `Purges.IS_ENABLED` is therefore false. Keeping every tombstone is at least as strict as the design's rule, and removes
+one of its limits. The price is that the ids of deleted documents stay, so an index with ever new, deleted ids grows. Sources are still erased.
+
 ## What only real processes found
 
 | Fault | Why the simulator missed it |

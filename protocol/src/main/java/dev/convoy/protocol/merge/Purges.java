@@ -28,11 +28,19 @@ public final class Purges {
   /** Added to the incarnation of a purge, for the mark that makes it void. */
   private static final long VOID_OFFSET = 1L << 61;
 
+  /**
+   * Purging saves the id and origins of each deleted document. It is off because a horizon of one
+   * index can displace, or fail to delete, versions of another index of the same name. Turn it on
+   * once purges name their index and the simulator passes (journal/compaction-scheduling.md).
+   */
+  private static final boolean IS_ENABLED = false;
+
   private Purges() {}
 
   /** A hidden index is merged again after each promotion, so its target needs every tombstone. */
   public static boolean isAllowed(ClusterState state, IndexInfo index, ShardPlacement shard) {
-    return index.getStream().isEmpty()
+    return IS_ENABLED
+        && index.getStream().isEmpty()
         && !index.hasFollow()
         && ClusterState.isVisible(index)
         && index.getMergedUuidsCount() == 0
