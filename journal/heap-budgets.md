@@ -76,6 +76,8 @@ only for 30 s after a real exhaustion, so that a wrong guess cannot refuse a val
 
 The second run passed the test. It also refused two small searches, because a wide point in time had taken the headroom; new pins now leave it.
 
+The final design passed ten minutes on a quiet eight-core machine at c6c5d4b. The median 429 took 3 ms, but 80 of 2,009 took over a second, with a p99 of 5.9 s.
+
 ## What remains
 
 - Late refusals, above. They need estimates before execution for aggregations, highlighting and scrolls.
