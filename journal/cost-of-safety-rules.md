@@ -26,3 +26,19 @@ One pair of profiles at 20,000 events/s showed no single cause. These shares of 
 | `ShardCopy.checkInvariants` | | 0.7% |
 | `ColumnSizeEstimator.addDocument` | | 0.6% |
 | `StateHistory.estimateRetainedBytes` | | 0.5% |
+
+## History and placement
+
+The term directory, compaction and packed frames made the reference job much more expensive. These are three alternating runs each, with the same command.
+
+| Commit | CPU per event of the first release, us | Of the commit | Deferred flush, us | What the commit had |
+|---|---|---|---|---|
+| c7e0775 | 93.6, 93.0, 89.3 | 108.7, 120.5, 104.8 | 34-41 against 14-17 | The first term directory |
+| 34b6484 | 103.8, 84.3, 91.7 | Failed, 125.7, 129.1 | 21-22 against 12-16 | A cheaper directory, compaction, placement groups and packed frames |
+
+That is 39% more CPU time, for 22% fewer bytes and, once sealed, 28% less disk. A profile on an overloaded machine attributed 7.5 us to packing, 3.5 us to the directory and 8 us to
+the compiler. Half of the difference is therefore unexplained, and needs a profile on a quiet machine. Sealing adds 42-47 us with 16 streams and 88-94 us with 400, where the prototypes
+predicted 15. The run's generations are small, so the fixed cost of each shard weighs far more than in an hour's generation.
+
+In the failed run, one follower node sent nothing for 5 s while `_forcemerge` sealed 1,568 shards, so its copies were reported as failed. The cause is unknown. A forced
+compaction starts all its shards at once, which is the first thing to check.
