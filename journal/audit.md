@@ -224,3 +224,109 @@ wrong clock. Every dark region returned in the end.
 When a leader's disks were destroyed, its last seconds of writes counted as unknown unless a read had shown them in another region.
 Writes of different leaders in an episode with `force` or a manual promotion could take either order, and an index deletion in such an episode or
 around a restore could be voided by any write to that name.
+
+## Fourth check: large loads, damage, full disks and upgrades
+
+A model that wrote none of the code extended the third check's recorder. No person reviewed this check. The load gained bulks of 250 events,
+scrolls, `_delete_by_query`, updates in backing indices and health probes. The faults gained damaged files on stopped and running nodes, really
+full disks, a region that never returns, and upgrades from e5a97df.
+
+| Commit | Runs | With a violation | Acknowledged events | Replays answered with 409 | Answered reads |
+|---|---|---|---|---|---|
+| 68f96b4 | 22 | 3 | 6,256,482 | 1,469,823 | 75,519 |
+| 27da97b | 13 | 1 | 4,088,855 | 972,504 | 50,696 |
+| be471ac | 4 | 1 | 363,527 | 90,885 | 3,890 |
+
+Only runs with damaged files had violations. The longest write outage after a region went dark was 25.2 s. Separate scripts found the last four faults below.
+
+| Fault | Outcome |
+|---|---|
+| A page that changed after its first read was trusted. A merge copied the damage into a file with valid checksums, and new copies took it | Fixed by 8b49762. A search can still read such a page until the next scrub: 4 wrong answers within 5 s on be471ac. [Damage](../docs/damage.md) states this limit |
+| A get answered 500 while another node was stopping | Seen since only from nodes of e5a97df. It is a race, so that is weak evidence |
+| A sole copy silently lost a damaged last batch of its log | Fixed by 1bf3fe5 |
+| Health stayed green while fsync hung on a majority | Fixed by 6709b82 |
+| Merging large documents exhausted a heap of 1 GiB, in a crash loop | Fixed by 19f8de4 |
+| A merge stalled if the conflict stream could not be created | Fixed by 444ce2e |
+
+One simulator exemption, for the loss of both copies of a retried event, was wider than its limit. d6a2c21 narrowed it.
+
+## Fifth check: sealing, compaction, erasure and the term directory
+
+Another model that wrote none of the code made this check, and no person reviewed it. In its recorded histories, generations are sealed at once and the
+erasure delay is 3 s. Clients in every region call `_forcemerge` and change `index.sort.field` throughout the faults. Some runs have retention leases of 3 s.
+
+### Promises and their checks
+
+| Promise | Check | Result |
+|---|---|---|
+| Every promise of the third check, also over placement groups, packed frames and several connections | The recorded histories | See below |
+| The term directory and the skipping of idle shards change no answer | In the histories, each lookup's total lies between the required and the possible writes, and its page has no gap. At the end it equals a query that bypasses the directory | Held |
+| The same, exactly; a replay into a sealed generation gets 409 | A model of 3 streams with over 36 generations each and changing mappings, through updates, deletes, deleted generations and restarts | 4,956 searches and 2,112 replays were right |
+| Sealed and untouched copies give identical results and the exact `_source`, also during sealing, after updates, and for data of e5a97df | Raw responses of a leader against those of a follower that cannot compact, because its store is down. Random queries, sorts, pages and aggregations over 14 fields with arrays, extreme values and unusual JSON | 27,357 responses were equal, and 495,794 reads of sources returned the bytes that were sent |
+| A tail merges without history | Eight promotions in which the holder had compacted its tail, four of them with purges, against a model of every document | Held |
+| A deleted document is in no file once no region reports it as pending | A scan of every file and zstd frame of all nodes and stores for 41 markers, each of which it found before the delete. The cases include updates, JSON keys, deleted indices, tails, conflict entries, hidden indices, stopped and damaged nodes, and data of e5a97df | Held, at most 72 s after the delay was set to 2 s |
+| Erasure ends | At the end of each history, `/_erasure` is empty in every region within 160 s, except for shards that a pinned commit blocks | Three faults, below |
+| An overwritten index stays within 3x of its live size, and 1.5x after `_forcemerge` | Random overwrites of 100,000 documents, whose files took 7.7 MB when written once | After 4 million on 34b6484: 7.6 MB, and 5.6 MB after `_forcemerge`. Sampled peaks were 21.4 MB on a node and 24.5 MB, or 3.2x, in a store. Before writes waited for compactions, both reached 30 MB |
+| A follower that needs compacted history is `stale`, serves its prefix and rebuilds | An expired lease while the leader's store is down, and restarts of the follower | Held |
+| Damage gives no wrong answer, and heals | Flipped, truncated and deleted sealed files, store objects and term runs, and an outdated directory | No wrong answer; one fault, below |
+| Sealing fits the heap | 512 MiB with documents of 2 MB, 600 fields, keywords of 13 KB and arrays of 20,000 values | No node failed. The search over the arrays got 429 before and after, so it compared nothing |
+
+### Faults
+
+| Fault | Seen in | Fix |
+|---|---|---|
+| A scan of time ranges threw an exception. Tails then never merged, and every region stayed `incomplete` | 4 of the first 9 histories stalled on this or the next fault | 05805b4 |
+| A copy with a tail could not roll back onto its sealed files. The simulator's stand-in accepted an empty batch that the engine refused | As above | 05805b4 |
+| A former leader kept its followers' retention leases, and neither sealed nor erased for 12 hours | The other 4 of them that had several regions | 05805b4 |
+| Damage that an aggregation found gave 500, named another shard and never set the copy aside | The damage script | d9d486c |
+| A hidden index did not notice a shorter erasure delay | 1 history | c6c5d4b |
+| Two successive primaries compacted to one point, and stored a summary that depended on their segments. `/_erasure` then listed erased copies for good | All 4 histories with full disks | cfa9ef4 |
+
+The first guess for the last fault was the term directory's need for free space, but 611 MB were free. Sealed files of equal point and size with different
+checksums showed the cause. Three scripts that killed a compacting primary did not reproduce it.
+
+### Runs
+
+| Commit | Runs | With a report | Acknowledged events | Replays answered with 409 | Answered reads | Lookups |
+|---|---|---|---|---|---|---|
+| 0e62dd8 to 4b26360 | 26 | 16 | 7,032,868 | 1,602,215 | 233,275 | 60,952 |
+| 34b6484 | 6 | 2 | 2,428,350 | 558,312 | 51,611 | 12,971 |
+| e9b0edb, which keeps every tombstone | 5 | 0 | 1,403,205 | 305,018 | 36,408 | 9,739 |
+
+No run lost an acknowledged write outside the manual's limits, or ended with a duplicate or with different copies. Five stalled before their final comparison.
+The runs on e9b0edb had no damaged files, full disks or wrong clocks. Neither fault of 34b6484 was fixed by then.
+
+| Fault | Effect |
+|---|---|
+| `_repair` skips the hidden index of a merge | A sole leader node had lost its log. The hidden shards stayed quarantined, with red health and `incomplete` reads. A script reproduces it on e9b0edb |
+| A search read a hot segment that was zeroed after its first use, as in the fourth check | One answer lacked four documents, 0.8 s after the damage. The next such search, 4.5 s later, was right |
+
+Three checks were narrowed after a report that the manual or the released code explains.
+
+| Report | Now permitted |
+|---|---|
+| An event that two leaders had stored was visible after a delete of one copy | Only in an `incomplete` read |
+| `/_failover/writable` was 200 while one stream's shard was quarantined and health was red | Only after damage to a majority, and if other writes succeed meanwhile |
+| A stopping node of e5a97df caused a 500 | Only that error, before the upgrade has ended |
+
+One report remains unchanged: at a load average of 200, a switchover took 20 s while its successor rebuilt stale shards. It succeeded, and writes continued. At a similar load, 1,300 conflict
+entries of 1 MB outlasted a script's 40 s after their documents' deletion; on a later commit they did not.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The simulator excuses a write that a purge has passed | It excused every such write, and hid a mutant. Since 66c3bcf and 05805b4 an acknowledged one needs a restore or an accepted loss, and an id's last write needs a conflict entry |
+| It excuses a conflict entry whose delete was purged in a tail | It had no condition either. Now it needs a restore, or a run that is longer than the lease period. That is still wider than a lease that did expire |
+| Simulated upgrades never compacted | Fixed by 05805b4 |
+| The mutant that ignores a holder's purged deletes was dropped | `PurgeMergeTest` covers the rule directly |
+| `WriteBalanceTest` allows a node 1.3 to 1.6 times the mean load, instead of 1.3 | Weaker, as the measured cost of placement groups. The first version allowed 1.75 |
+| `PlacementTest` spreads plain indices instead of streams | Follows the design, in which streams share replica sets |
+| `RollingUpgradeTest` sends rollovers to the current leader | As strict |
+| `UpdateBulkTest` retries a 429 while it loads, and then flushes | Its assertions are unchanged, but the updates no longer begin on a full tail |
+| The rest | Additions, new signatures, or expectations that follow a documented change |
+
+### Not checked
+
+Power loss during a compaction, versioned buckets, TLS, shards of more than a few hundred megabytes, the default delays of hours, and the expiry of a dead reader's pin.
+The scan finds text, so it would miss a packed number or a hash in the term directory. No region had more than four nodes, so placement groups had little to choose from.
