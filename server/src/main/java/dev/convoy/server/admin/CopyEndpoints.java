@@ -17,14 +17,12 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -122,7 +120,7 @@ final class CopyEndpoints {
           "[max_num_segments] must be at least 1 but was [" + segmentCount + "]");
     }
     int maxCount = segmentCount == -1 ? Integer.MAX_VALUE : segmentCount;
-    List<IndexInfo> indices = resolveWithHiddenIndices(request);
+    List<IndexInfo> indices = TargetResolver.resolveWithHiddenIndices(metadata.getState(), request);
     List<Operation> operations =
         FeatureLevel.BRANCHES.isActive(metadata.getState().cluster())
             ? List.of(
@@ -153,25 +151,15 @@ final class CopyEndpoints {
       throw ConvoyException.shardUnavailable("erasure starts once every node is upgraded");
     }
     return copies
-        .run(Operation.READ_ERASURE, resolveWithHiddenIndices(request), 0)
+        .run(
+            Operation.READ_ERASURE,
+            TargetResolver.resolveWithHiddenIndices(metadata.getState(), request),
+            0)
         .thenApply(
             reports ->
                 RestResponse.ofJson(
                     summarizeShards(reports)
                         .setAll(ErasureReport.formatReport(metadata.getState(), reports))));
-  }
-
-  private List<IndexInfo> resolveWithHiddenIndices(RestRequest request) {
-    ClusterState state = metadata.getState();
-    List<IndexInfo> indices = new ArrayList<>();
-    for (IndexInfo index : TargetResolver.resolveIndices(state, request)) {
-      indices.add(index);
-      index.getMergedUuidsList().stream()
-          .map(state.indices()::get)
-          .filter(Objects::nonNull)
-          .forEach(indices::add);
-    }
-    return indices;
   }
 
   private CompletableFuture<RestResponse> getStatistics(RestRequest request) {

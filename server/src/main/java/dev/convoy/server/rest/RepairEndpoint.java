@@ -34,7 +34,7 @@ public final class RepairEndpoint {
   private CompletableFuture<RestResponse> repairShards(RestRequest request) {
     RepairShards.Builder repair =
         RepairShards.newBuilder().setAcceptDataLoss(request.getBoolean("accept_data_loss", false));
-    for (IndexInfo index : TargetResolver.resolveIndices(metadata.getState(), request)) {
+    for (IndexInfo index : TargetResolver.resolveWithHiddenIndices(metadata.getState(), request)) {
       IntStream shards =
           request.findParameter("shard") == null
               ? IntStream.range(0, index.getShardCount())

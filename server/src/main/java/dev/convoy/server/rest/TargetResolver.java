@@ -54,6 +54,18 @@ public final class TargetResolver {
     return indices;
   }
 
+  public static List<IndexInfo> resolveWithHiddenIndices(ClusterState state, RestRequest request) {
+    List<IndexInfo> indices = new ArrayList<>();
+    for (IndexInfo index : resolveIndices(state, request)) {
+      indices.add(index);
+      index.getMergedUuidsList().stream()
+          .map(state.indices()::get)
+          .filter(Objects::nonNull)
+          .forEach(indices::add);
+    }
+    return indices;
+  }
+
   /** Returns distinct indices in expression order, with a stream's oldest index first. */
   public static List<IndexInfo> resolveIndices(
       ClusterState state, RestRequest request, String expression) {
