@@ -298,7 +298,7 @@ The runs on e9b0edb had no damaged files, full disks or wrong clocks. Neither fa
 
 | Fault | Effect |
 |---|---|
-| `_repair` skips the hidden index of a merge | A sole leader node had lost its log. The hidden shards stayed quarantined, with red health and `incomplete` reads. A script reproduces it on e9b0edb |
+| `_repair` skips the hidden index of a merge | A sole leader node had lost its log. The hidden shards stayed quarantined, with red health and `incomplete` reads. A script reproduces it on e9b0edb, and passes since `_repair` also resolves hidden indices |
 | A search read a hot segment that was zeroed after its first use, as in the fourth check | One answer lacked four documents, 0.8 s after the damage. The next such search, 4.5 s later, was right |
 
 Three checks were narrowed after a report that the manual or the released code explains.

@@ -42,3 +42,5 @@ predicted 15. The run's generations are small, so the fixed cost of each shard w
 
 In the failed run, one follower node sent nothing for 5 s while `_forcemerge` sealed 1,568 shards, so its copies were reported as failed. The cause is unknown. A forced
 compaction starts all its shards at once, which is the first thing to check.
+
+Creates with ids grew too. Against the first release, live ones cost 1.04 times as much before this work (1.03 inside the retry window) and 1.14 times at e9b0edb. With 15% late events, the ratio went from 1.26 to 1.49.
