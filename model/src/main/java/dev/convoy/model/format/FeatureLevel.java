@@ -10,10 +10,12 @@ public enum FeatureLevel {
   /** The first release, which stores and announces no level. */
   INITIAL(1),
   /** Unique epochs and incarnations, merges by origin, catalog tails and running time. */
-  BRANCHES(2);
+  BRANCHES(2),
+  /** The safety rules that a node of level 2 would misread or ignore. See docs/upgrade.md. */
+  SAFETY_RULES(3);
 
   /** The highest level that this build supports. */
-  public static final FeatureLevel LATEST = BRANCHES;
+  public static final FeatureLevel LATEST = SAFETY_RULES;
 
   private final int number;
 
