@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 public final class Quantities {
   private static final Pattern QUANTITY =
       Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?) ?([a-z]{1,6})");
+  private static final Pattern MONTHS = Pattern.compile("[\\d.]+ ?M");
   private static final Pattern COUNT = Pattern.compile("\\d{1,18}");
   private static final Map<String, Long> NANOS_BY_UNIT =
       Map.of(
@@ -27,8 +28,21 @@ public final class Quantities {
 
   private Quantities() {}
 
-  /** Parses text such as {@code 500ms} or {@code 12h}. Errors cite {@code name}. */
+  /**
+   * Parses text such as {@code 500ms} or {@code 12h}. Errors cite {@code name}. The unit {@code M}
+   * is refused, because date math uses it for months.
+   */
   public static Duration parseDuration(String name, String text) {
+    if (MONTHS.matcher(text.strip()).matches()) {
+      throw ConvoyException.illegalArgument(
+          "[%s] has the ambiguous unit [M] in [%s]; use [m] for minutes or [d] for days"
+              .formatted(name, text));
+    }
+    return parseStoredDuration(name, text);
+  }
+
+  /** Parses the value of a stored setting, in which earlier releases took {@code M} for minutes. */
+  public static Duration parseStoredDuration(String name, String text) {
     return Duration.ofNanos(parse(name, text, NANOS_BY_UNIT, "a duration such as 500ms or 12h"));
   }
 

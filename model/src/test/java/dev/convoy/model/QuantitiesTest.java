@@ -22,7 +22,7 @@ class QuantitiesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "5", "-1s", "1w", "1,5s", "999999999999d"})
+  @ValueSource(strings = {"", "5", "-1s", "1w", "1M", "1.5 M ", "1,5s", "999999999999d"})
   void namesTheParameterOfABadDuration(String text) {
     assertThatThrownBy(() -> Quantities.parseDuration("timeout", text))
         .hasMessageContainingAll("[timeout]", "[" + text + "]");

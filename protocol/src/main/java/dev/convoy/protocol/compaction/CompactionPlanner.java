@@ -208,6 +208,7 @@ public final class CompactionPlanner {
   }
 
   private static long getDelayMillis(IndexInfo index, String key, String defaultValue) {
-    return Quantities.parseDuration(key, index.getSettingsOrDefault(key, defaultValue)).toMillis();
+    return Quantities.parseStoredDuration(key, index.getSettingsOrDefault(key, defaultValue))
+        .toMillis();
   }
 }

@@ -72,7 +72,7 @@ public final class ClusterSettings {
   /** Returns the {@code max_staleness} of reads that name none, or null. */
   public static @Nullable Duration findDefaultMaxStaleness(ClusterInfo cluster) {
     String value = cluster.getSettingsOrDefault(DEFAULT_MAX_STALENESS, "");
-    return value.isEmpty() ? null : Quantities.parseDuration(DEFAULT_MAX_STALENESS, value);
+    return value.isEmpty() ? null : Quantities.parseStoredDuration(DEFAULT_MAX_STALENESS, value);
   }
 
   public static boolean areFollowerWritesForwarded(ClusterInfo cluster) {
@@ -80,7 +80,7 @@ public final class ClusterSettings {
   }
 
   static Duration getNodeLeftDelay(ClusterInfo cluster) {
-    return Quantities.parseDuration(
+    return Quantities.parseStoredDuration(
         NODE_LEFT_DELAY, cluster.getSettingsOrDefault(NODE_LEFT_DELAY, "1m"));
   }
 
@@ -105,19 +105,23 @@ public final class ClusterSettings {
   }
 
   static void update(Transaction transaction, SettingsChange change) {
-    change.getUpdatedMap().forEach(ClusterSettings::validate);
+    change.getUpdatedMap().forEach((key, value) -> getValidator(key).validate(key, value));
+    change.getRemovedList().stream()
+        .filter(key -> !key.contains("*") && !transaction.getCluster().containsSettings(key))
+        .forEach(ClusterSettings::getValidator);
     Map<String, String> settings =
         Settings.applyChange(transaction.getCluster().getSettingsMap(), change);
     transaction.updateCluster(cluster -> cluster.clearSettings().putAllSettings(settings));
   }
 
-  private static void validate(String key, String value) {
+  /** Fails if {@code key} is unknown. */
+  private static Settings.Validator getValidator(String key) {
     Settings.Validator validator =
         SEEDS_KEY.matcher(key).matches() ? ClusterSettings::validateSeeds : VALIDATORS.get(key);
     if (validator == null) {
       throw Settings.createError("persistent setting [%s], not recognized".formatted(key));
     }
-    validator.validate(key, value);
+    return validator;
   }
 
   private static void validateSeeds(String key, String value) {

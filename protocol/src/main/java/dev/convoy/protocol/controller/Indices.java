@@ -46,7 +46,10 @@ final class Indices {
         (template == null ? TemplateContent.EMPTY : template.composeContent(transaction.getState()))
             .overrideWith(
                 new TemplateContent(
-                    request.getSettingsMap(), List.of(request.getMappingJson()), List.of()));
+                    request.getSettingsMap(),
+                    request.getResetSettingsList(),
+                    List.of(request.getMappingJson()),
+                    List.of()));
     String mapping = buildMapping(transaction, content, false);
     IndexInfo.Builder index = describeNewIndex(transaction, content.settings(), 1);
     if (index.getShardCount() > 1 && FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {

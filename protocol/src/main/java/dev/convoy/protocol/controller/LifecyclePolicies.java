@@ -31,6 +31,11 @@ public final class LifecyclePolicies {
     if (!name.isEmpty() && state.findResource(Resource.Kind.LIFECYCLE_POLICY, name) == null) {
       return "lifecycle policy [%s] of index [%s] does not exist".formatted(name, index.getName());
     }
+    String problem = getPolicy(name).problem();
+    if (problem != null) {
+      return "lifecycle policy [%s] of index [%s] is invalid and deletes nothing: %s"
+          .formatted(name, index.getName(), problem);
+    }
     return index.getStream().isEmpty() ? findConflict(name, false, "index", index.getName()) : null;
   }
 

@@ -35,15 +35,21 @@ public final class Resources {
     transaction.putResource(resource.toBuilder().clearFollowed().build());
     checkLimits(transaction.getState(), resource);
     switch (resource.getKind()) {
-      case INDEX_TEMPLATE -> checkTemplate(transaction, IndexTemplate.parse(resource));
+      case INDEX_TEMPLATE -> {
+        IndexTemplate template = IndexTemplate.parse(resource);
+        TemplateContent.validateSettings(resource);
+        checkTemplate(transaction, template);
+      }
       case LIFECYCLE_POLICY -> {
-        LifecyclePolicy.parse(resource.getJson());
+        LifecyclePolicy.validate(resource.getJson());
         new LifecyclePolicies(transaction.getState()).checkUsers(resource.getName());
       }
       case AUTO_FOLLOW_PATTERN ->
           Following.startFollowing(transaction, AutoFollowPattern.parse(resource).remoteCluster());
       case COMPONENT_TEMPLATE -> {
-        Indices.buildMapping(transaction, TemplateContent.parseComponent(resource), false);
+        TemplateContent content = TemplateContent.parseComponent(resource);
+        TemplateContent.validateSettings(resource);
+        Indices.buildMapping(transaction, content, false);
         checkTemplatesComposedOf(transaction, resource);
       }
       case CREDENTIAL, ALIAS -> {}

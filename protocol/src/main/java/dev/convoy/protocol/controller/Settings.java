@@ -4,9 +4,12 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.SettingsChange;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 
@@ -16,15 +19,19 @@ public final class Settings {
 
   private Settings() {}
 
-  /** Flattens nested settings. A null value removes its key. */
+  /** Flattens nested settings. A null value removes its key. A key must have one value. */
   public static SettingsChange flatten(JsonNode settings) {
-    return flattenWithKeys(settings, key -> key);
+    return flattenWithKeys(settings, key -> key, true);
   }
 
   /** As {@link #flatten}, adding the {@code index.} prefix where it is missing. */
   public static SettingsChange flattenIndexSettings(JsonNode settings) {
-    return flattenWithKeys(
-        settings, key -> key.startsWith(INDEX_PREFIX) ? key : INDEX_PREFIX + key);
+    return flattenWithKeys(settings, Settings::addIndexPrefix, true);
+  }
+
+  /** As {@link #flattenIndexSettings}, for a stored template, where a key's last value wins. */
+  public static SettingsChange flattenStoredIndexSettings(JsonNode settings) {
+    return flattenWithKeys(settings, Settings::addIndexPrefix, false);
   }
 
   /** Returns {@code settings} with {@code change} applied. Removed keys may contain wildcards. */
@@ -69,31 +76,45 @@ public final class Settings {
     return new ConvoyException(ErrorCode.INVALID_SETTINGS, reason);
   }
 
+  private static String addIndexPrefix(String key) {
+    return key.startsWith(INDEX_PREFIX) ? key : INDEX_PREFIX + key;
+  }
+
   private static SettingsChange flattenWithKeys(
-      JsonNode settings, UnaryOperator<String> normalizeKey) {
+      JsonNode settings, UnaryOperator<String> normalizeKey, boolean refusesConflicts) {
     if (!settings.isObject() && !settings.isMissingNode() && !settings.isNull()) {
       throw createError("settings must be an object but were " + settings.getNodeType());
     }
     SettingsChange.Builder change = SettingsChange.newBuilder();
-    addFields(settings, "", normalizeKey, change);
+    Map<String, Optional<String>> valuesByKey = new HashMap<>();
+    visitFields(
+        settings,
+        "",
+        (path, value) -> {
+          String key = normalizeKey.apply(path);
+          Optional<String> previous = valuesByKey.put(key, value);
+          if (refusesConflicts && previous != null && !previous.equals(value)) {
+            throw createError(
+                "setting [%s] occurs twice, as [%s] and as [%s]"
+                    .formatted(key, previous.orElse("null"), value.orElse("null")));
+          }
+          value.ifPresentOrElse(text -> change.putUpdated(key, text), () -> change.addRemoved(key));
+        });
     return change.build();
   }
 
-  private static void addFields(
-      JsonNode object,
-      String prefix,
-      UnaryOperator<String> normalizeKey,
-      SettingsChange.Builder change) {
+  /** Passes the dotted path and the value of each leaf to {@code visitor}. A null is empty. */
+  private static void visitFields(
+      JsonNode object, String prefix, BiConsumer<String, Optional<String>> visitor) {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
-      String key = prefix + field.getKey();
+      String path = prefix + field.getKey();
       if (field.getValue().isObject()) {
-        addFields(field.getValue(), key + ".", normalizeKey, change);
+        visitFields(field.getValue(), path + ".", visitor);
       } else if (field.getValue().isNull()) {
-        change.addRemoved(normalizeKey.apply(key));
+        visitor.accept(path, Optional.empty());
       } else {
-        change.putUpdated(
-            normalizeKey.apply(key),
-            String.join(",", JsonFields.getStrings(object, field.getKey())));
+        visitor.accept(
+            path, Optional.of(String.join(",", JsonFields.getStrings(object, field.getKey()))));
       }
     }
   }

@@ -90,6 +90,6 @@ final class ShardExpiry {
             .getSettingsOrDefault(IndexSettings.LEASE_PERIOD, DEFAULT_LEASE_PERIOD);
     return DeadlineQueue.computeDeadline(
         lease.getIdleSinceRunningMillis(),
-        Quantities.parseDuration(IndexSettings.LEASE_PERIOD, period).toMillis());
+        Quantities.parseStoredDuration(IndexSettings.LEASE_PERIOD, period).toMillis());
   }
 }

@@ -1,6 +1,8 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.Json;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.SettingsChange;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,19 +13,33 @@ import tools.jackson.databind.JsonNode;
  * What a template gives a new index.
  *
  * @param settings flat keys with the {@code index.} prefix
+ * @param resetKeys the settings whose value is null, which undoes that of an earlier template
  * @param mappings JSON documents, of which a later one overrides an earlier one
  */
-record TemplateContent(Map<String, String> settings, List<String> mappings, List<String> aliases) {
-  static final TemplateContent EMPTY = new TemplateContent(Map.of(), List.of(), List.of());
+record TemplateContent(
+    Map<String, String> settings,
+    List<String> resetKeys,
+    List<String> mappings,
+    List<String> aliases) {
+  static final TemplateContent EMPTY =
+      new TemplateContent(Map.of(), List.of(), List.of(), List.of());
 
-  /** Parses and validates the field {@code template} of {@code body}, except for its mapping. */
+  /**
+   * Fails with status 400 unless a request may store the settings of {@code template}. Stored
+   * templates are not checked again, so that a stricter release fails no rollover.
+   */
+  static void validateSettings(Resource template) {
+    JsonNode settings = Json.MAPPER.readTree(template.getJson()).at("/template/settings");
+    IndexSettings.validate(Settings.flattenIndexSettings(settings).getUpdatedMap());
+  }
+
+  /** Parses the field {@code template} of {@code body}, and validates its structure. */
   static TemplateContent parse(JsonNode body) {
     JsonNode template = JsonFields.getObject(body, "template", "settings", "mappings", "aliases");
-    Map<String, String> settings =
-        Settings.flattenIndexSettings(template.path("settings")).getUpdatedMap();
-    IndexSettings.validate(settings);
+    SettingsChange settings = Settings.flattenStoredIndexSettings(template.path("settings"));
     return new TemplateContent(
-        settings,
+        settings.getUpdatedMap(),
+        settings.getRemovedList(),
         template.hasNonNull("mappings") ? List.of(template.path("mappings").toString()) : List.of(),
         Aliases.parseNames(template.path("aliases")));
   }
@@ -36,9 +52,11 @@ record TemplateContent(Map<String, String> settings, List<String> mappings, List
 
   TemplateContent overrideWith(TemplateContent later) {
     Map<String, String> mergedSettings = new TreeMap<>(settings);
+    later.resetKeys.forEach(mergedSettings::remove);
     mergedSettings.putAll(later.settings);
     return new TemplateContent(
         mergedSettings,
+        Lists.computeUnion(resetKeys, later.resetKeys),
         Stream.concat(mappings.stream(), later.mappings.stream()).toList(),
         Lists.computeUnion(aliases, later.aliases));
   }

@@ -7,6 +7,7 @@ import dev.convoy.model.NameExpression;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.protocol.controller.Aliases;
 import dev.convoy.protocol.controller.Settings;
 import dev.convoy.server.http.Privilege;
@@ -61,7 +62,10 @@ final class IndexEndpoints {
             .addAllAliases(Aliases.parseNames(body.path("aliases")));
     creation.getAliasesList().forEach(request::checkAccess);
     if (body.hasNonNull("settings")) {
-      creation.putAllSettings(Settings.flattenIndexSettings(body.path("settings")).getUpdatedMap());
+      SettingsChange settings = Settings.flattenIndexSettings(body.path("settings"));
+      creation
+          .putAllSettings(settings.getUpdatedMap())
+          .addAllResetSettings(settings.getRemovedList());
     }
     if (body.hasNonNull("mappings")) {
       creation.setMappingJson(MappingSizeLimit.checkMapping(body.path("mappings")).toString());

@@ -140,7 +140,8 @@ public final class ResourceEndpoints {
         body.putArray("composed_of");
       }
       if (body.path("template") instanceof ObjectNode template && template.has("settings")) {
-        var settings = Settings.flattenIndexSettings(template.path("settings")).getUpdatedMap();
+        var settings =
+            Settings.flattenStoredIndexSettings(template.path("settings")).getUpdatedMap();
         template.set("settings", SettingsFormat.formatSettings(request, settings));
       }
       entries.addObject().put("name", resource.getName()).set(kindName, body);
