@@ -20,7 +20,7 @@ class RejectedRequestDuringUpgradeTest {
 
   @RegisterExtension
   final TestCluster cluster =
-      new TestCluster(1, 3).withInitialClassPath(LastRelease::buildClassPath);
+      new TestCluster(1, 3).withInitialClassPath(Release.FIRST::buildClassPath);
 
   @Test
   void rejectedRequestChangesNothingUnderAControllerOfEitherRelease() {

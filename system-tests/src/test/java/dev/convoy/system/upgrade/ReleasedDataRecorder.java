@@ -42,6 +42,7 @@ class ReleasedDataRecorder {
           "{\"size\": 500, \"sort\": [\"serial\"], \"seq_no_primary_term\": true, \"version\": true}",
           "{\"query\": {\"match\": {\"note\": \"wasn't köln 3.5 倉 🚚\"}}, \"size\": 500, \"_source\": false}",
           "{\"query\": {\"match_phrase\": {\"note\": \"checked the seals\"}}, \"_source\": false}",
+          "{\"query\": {\"term\": {\"status\": \"status-3\"}}, \"_source\": false}",
           "{\"query\": {\"term\": {\"address\": \"10.0.1.0/24\"}}, \"_source\": false}",
           "{\"query\": {\"geo_distance\": {\"distance\": \"200km\", \"position\": [7, 51]}}, \"_source\": false}",
           """
@@ -51,7 +52,7 @@ class ReleasedDataRecorder {
 
   @RegisterExtension
   final TestCluster cluster =
-      new TestCluster(1, 3).withInitialClassPath(LastRelease::buildClassPath);
+      new TestCluster(1, 3).withInitialClassPath(Release.LAST::buildClassPath);
 
   private final List<String> documentPaths = new ArrayList<>();
 
@@ -86,6 +87,14 @@ class ReleasedDataRecorder {
     cluster.getControl().down();
     cluster.getControl().up();
     client.post("/events/_rollover", null);
+    // This seals the first generation and compacts the plain index.
+    client.post("/_forcemerge", null);
+    for (String node : cluster.listNodes("home")) {
+      waitUntilAsserted(
+          () ->
+              assertThat(cluster.getDataDirectory(node))
+                  .isDirectoryRecursivelyContaining("glob:**.terms"));
+    }
     String token = writeDocuments(client, 30);
     cluster.waitUntilConverged("*");
 

@@ -14,10 +14,10 @@ class ReplayAfterUpgradeTest {
 
   @RegisterExtension
   final TestCluster cluster =
-      new TestCluster(1, 1).withInitialClassPath(LastRelease::buildClassPath);
+      new TestCluster(1, 1).withInitialClassPath(Release.FIRST::buildClassPath);
 
   @Test
-  void generationsOfTheLastReleaseGetTheirTimeRanges() {
+  void generationsOfTheFirstReleaseGetTheirTimeRanges() {
     var events = new EventBatches(cluster.getClient("home"), "events");
     events.createStream(2);
     for (int generation = 0; generation < GENERATION_COUNT; generation++) {

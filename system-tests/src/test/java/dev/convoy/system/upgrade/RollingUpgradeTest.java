@@ -27,12 +27,17 @@ import org.junit.jupiter.api.parallel.Execution;
 class RollingUpgradeTest {
   @RegisterExtension
   final TestCluster cluster =
-      new TestCluster(3, 3).withInitialClassPath(LastRelease::buildClassPath);
+      new TestCluster(3, 3).withInitialClassPath(() -> getRelease().buildClassPath());
 
   private final UpgradeLoad load = new UpgradeLoad();
 
   /** Receives the rollovers, because a follower forwards only document writes. */
   private String leaderRegion = "east";
+
+  /** Returns the release that the nodes start from. */
+  Release getRelease() {
+    return Release.LAST;
+  }
 
   @BeforeEach
   void createFlushedDataAndUnmergedTail() {
@@ -58,7 +63,7 @@ class RollingUpgradeTest {
     cluster.getControl().heal();
     upgradeNode("east-0");
     upgradeNode("east-1");
-    assertThat(getFeatureLevel("east-0")).isEqualTo(FeatureLevel.INITIAL.getNumber());
+    assertThat(getFeatureLevel("east-0")).isEqualTo(getRelease().getFeatureLevel().getNumber());
     upgradeNode("east-2");
     finishUpgrade();
   }
@@ -75,8 +80,12 @@ class RollingUpgradeTest {
     finishUpgrade();
 
     cluster.getControl().stop("west-1");
-    cluster.getControl().setNodeClassPath("west-1", LastRelease.buildClassPath());
-    assertThatThrownBy(() -> cluster.getControl().start("west-1")).hasMessageContaining("version");
+    cluster.getControl().setNodeClassPath("west-1", getRelease().buildClassPath());
+    assertThatThrownBy(() -> cluster.getControl().start("west-1"))
+        .hasMessageContaining("west-1 exited");
+    assertThat(cluster.getDataDirectory("west-1").resolveSibling("output.log"))
+        .content()
+        .containsPattern("Exception: .*version");
     upgradeNode("west-1");
     waitUntilAsserted(() -> load.assertDocuments(cluster.getClient("west-1")));
   }

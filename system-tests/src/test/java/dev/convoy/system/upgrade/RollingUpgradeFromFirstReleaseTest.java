@@ -1,0 +1,9 @@
+package dev.convoy.system.upgrade;
+
+/** The same upgrades from the first release, which skip a feature level. */
+class RollingUpgradeFromFirstReleaseTest extends RollingUpgradeTest {
+  @Override
+  Release getRelease() {
+    return Release.FIRST;
+  }
+}
