@@ -1,0 +1,17 @@
+# stalls-4: one hung disk stops fresh reads in every region
+
+Status: open
+
+Found by a model tester at commit 034bf420. Kind: hang. Trigger: ordinary fault.
+
+## How it shows
+
+153 of 153 `max_staleness=2s` counts on healthy nodes got 503, while every bulk succeeded.
+
+## Cause
+
+`CopyStatus` advances freshness only when the primary has applied, which needs its own fsync, and `Feed` passes that value to every copy.
+
+## Test
+
+`system-tests/cases/stalls/stalls_4_slow_disk_stops_fresh_reads.py`

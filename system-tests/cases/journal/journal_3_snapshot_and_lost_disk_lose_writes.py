@@ -1,0 +1,35 @@
+"""An election without a reliable majority loses acknowledged writes, and health is green.
+
+Promise: A shard that may lack an acknowledged write is quarantined, and health is red.
+Steps: three nodes hold 100 documents. Kill home-2, and take a snapshot of home-0. The other two acknowledge 100 more and are killed.
+Home-0 returns from the snapshot, home-1 with an empty disk, and home-2 as it was.
+Expected: health that is not green, or a failed read, until an operator accepts the loss. Actual: 100 of 200, complete and green.
+--control leaves the disk of home-0 as it was.
+"""
+from _journal import IS_CONTROL, index_documents, save_snapshot
+
+from common import count_documents, wait_until
+from faults import get_health, run_fault_scenario
+
+
+def check_election(cluster):
+    port = cluster.get_port("home-0")
+    index_documents(port, "accounts", {serial: {"serial": serial} for serial in range(100)}, "refresh=true")
+    wait_until(lambda: get_health(port) == "green", 30, "green health")
+    cluster.run_command("kill", "home-2")
+    index_documents(port, "accounts", {0: {"serial": 0}})
+    save_snapshot(cluster, "home-0")
+    index_documents(port, "accounts", {serial: {"serial": serial} for serial in range(100, 200)})
+    cluster.run_command("kill", "home")
+    cluster.erase_data("home-1")
+    if not IS_CONTROL:
+        cluster.restore_data("home-0")
+    cluster.run_command("start", "home")
+    wait_until(lambda: count_documents(port, "accounts", "max_staleness=2s")[0] == 200 and get_health(port) == "green", 50)
+    status, document_count, freshness = count_documents(port, "accounts", "max_staleness=2s")
+    health = get_health(port)
+    return status == 200 and document_count < 200 and health == "green", (
+        f"status {status}, {document_count} of 200 acknowledged documents, health {health}, {freshness}")
+
+
+run_fault_scenario(check_election, 1, 3)
