@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * docs/term-directory.md for the format.
  */
 final class TermRun implements Closeable {
-  static final int FORMAT_VERSION = 1;
+  /** Version 1 has the same layout, but can describe other documents than the live ones. */
+  static final int FORMAT_VERSION = 2;
+
   static final int CHECKSUM_BYTES = Long.BYTES;
   private static final int FOOTER_BYTES = Long.BYTES + CHECKSUM_BYTES;
 

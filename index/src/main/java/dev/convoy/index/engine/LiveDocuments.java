@@ -81,10 +81,13 @@ final class LiveDocuments implements LiveBits {
     return listed;
   }
 
-  /** The deletions of a segment only grow, so a shorter list is a subset of this one. */
+  /**
+   * Reuses {@code cached} only if it is a subset of this view's deletions. It may come from another
+   * view of the segment, and a pinned view treats the documents after its end as deleted.
+   */
   private Deletions locateDeletions(@Nullable Deletions cached) {
     Deletions known =
-        cached != null && cached.seqNos.length <= deletionCount
+        cached != null && Arrays.stream(cached.seqNos).allMatch(deletions::contains)
             ? cached
             : new Deletions(new long[0], new int[0]);
     if (known.seqNos.length == deletionCount) {
