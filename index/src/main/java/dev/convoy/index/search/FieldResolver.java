@@ -1,5 +1,6 @@
 package dev.convoy.index.search;
 
+import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
@@ -59,6 +60,8 @@ public final class FieldResolver {
                     .distinct()
                     .map(Mapping::parse)
                     .toList());
+        resolver.resolveDateFormats();
+        request.hits().sort().forEach(key -> resolver.listDefinitions(key.field()));
         resolver.validateRequest(request);
         return request.withTargetFields(resolver.definitions);
       }
@@ -74,6 +77,20 @@ public final class FieldResolver {
         .flatMap(uuid -> Stream.ofNullable(state.indices().get(uuid)))
         .sorted(Comparator.comparing(IndexInfo::getName))
         .toList();
+  }
+
+  /**
+   * Compiling may not reach a date field, because the compiled mappings lack it or are rejected
+   * first. Its generations must still know each other's formats.
+   */
+  private void resolveDateFormats() {
+    for (Mapping mapping : newestFirst) {
+      for (MappedField field : mapping.listFields()) {
+        if (field.type() == FieldType.DATE && !field.dateFormat().equals(DateFormat.DEFAULT)) {
+          var _ = listDefinitions(field.name());
+        }
+      }
+    }
   }
 
   /** Compiles until no mismatch is common to all mappings, which the newest usually settles. */

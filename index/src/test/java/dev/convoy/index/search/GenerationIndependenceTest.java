@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -148,6 +149,26 @@ final class GenerationIndependenceTest {
 
     assertThat(readPages(List.of(generations), "'sort':['v','n']", 5))
         .containsExactly("0", "1", "2", "3", "4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'term':{'v':'2027-01-04'}}",
+        "{'terms':{'v':['04/01/2027']}}",
+        "{'range':{'v':{'gte':'2027-01-04'}}}",
+        "{'multi_match':{'query':'2027-01-04'}}",
+        "{'query_string':{'query':'v:2027-01-04'}}"
+      })
+  void datesMatchInEveryFormatIfTheNewestGenerationLacksTheField(String query) throws IOException {
+    List<SearchableShard> generations =
+        List.of(openShard("date','format':'dd/MM/yyyy"), openShard("date"), openShard("absent"));
+    writeDocument(generations.get(0), 0, "'04/01/2027'");
+    writeDocument(generations.get(1), 1, "'2027-01-04'");
+
+    JsonNode response =
+        SearchableShard.searchNodes(List.of(generations), "{'query':" + query + "}");
+    assertThat(response.findValuesAsString("_id")).containsExactly("0", "1");
   }
 
   @Test
