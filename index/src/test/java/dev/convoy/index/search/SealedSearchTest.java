@@ -113,7 +113,7 @@ final class SealedSearchTest {
     }
   }
 
-  private static void sealShard(SearchableShard shard, String sortField, boolean keepsAllColumns)
+  static void sealShard(SearchableShard shard, String sortField, boolean keepsAllColumns)
       throws IOException {
     ShardIndex engine = shard.engine();
     engine.apply(createReset(shard));

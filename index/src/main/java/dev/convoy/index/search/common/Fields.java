@@ -39,9 +39,9 @@ public final class Fields {
     return field.type() != FieldType.TEXT && field.hasDocValues();
   }
 
-  /** Numbers and points are searched through their doc values, so they need no index. */
+  /** A field with doc values has the same column as an indexed one. */
   public static boolean isSearchable(MappedField field) {
-    return field.indexed() || (hasDocValues(field) && !field.type().isStoredAsTerm());
+    return field.indexed() || hasDocValues(field);
   }
 
   /** Returns a field with default parameters that belongs to no mapping. */

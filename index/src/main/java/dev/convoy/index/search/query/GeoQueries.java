@@ -180,7 +180,7 @@ public final class GeoQueries {
   private static Query applyClauseOptions(
       String type, FieldClause clause, FieldLookup lookup, Query query) {
     String name = clause.field();
-    MappedField field = lookup.getMapping().findField(name);
+    MappedField field = TermQueries.findSearchableField(lookup.getMapping(), name);
     if (field == null) {
       if (!clause.options().getBoolean("ignore_unmapped", false)) {
         lookup.reportMismatch(
@@ -188,9 +188,6 @@ public final class GeoQueries {
             new ConvoyException(ErrorCode.QUERY_SHARD, "failed to find geo field [" + name + "]"));
       }
       return MatchNoDocsQuery.INSTANCE;
-    }
-    if (!Fields.isSearchable(field)) {
-      throw TermQueries.createNotIndexedError(name);
     }
     if (field.type() != FieldType.GEO_POINT) {
       throw Fields.createTypeError(field, type);

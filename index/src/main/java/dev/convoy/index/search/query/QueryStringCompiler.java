@@ -39,6 +39,7 @@ final class QueryStringCompiler extends QueryParser {
   private final Map<String, Float> defaultFields;
   private final boolean searchesAllFields;
   private final MatchMode mode;
+  private final boolean requestsLeniency;
   private final float tieBreaker;
   private final boolean analyzesPrefixes;
   private int leafCount;
@@ -50,7 +51,8 @@ final class QueryStringCompiler extends QueryParser {
         listed.isEmpty() ? List.of(options.getString("default_field", "*")) : listed;
     this.terms = terms;
     this.texts = new TextQueries(terms);
-    this.defaultFields = texts.expandFields(patterns);
+    this.requestsLeniency = options.getBoolean("lenient", false);
+    this.defaultFields = texts.expandFields(patterns, requestsLeniency);
     this.searchesAllFields = patterns.contains("*");
     this.mode = MatchMode.parse(options, "default_operator", searchesAllFields);
     this.tieBreaker = (float) options.getDouble("tie_breaker", 0);
@@ -134,14 +136,17 @@ final class QueryStringCompiler extends QueryParser {
 
   @Override
   protected @Nullable Query getPrefixQuery(String field, String prefix) {
+    String pattern = TermQueries.escapeWildcards(prefix) + "*";
+    TermQueries.checkPatternLength(pattern);
     return analyzesPrefixes
         ? combineLenientFields(field, name -> createAnalyzedPrefix(name, prefix))
-        : getWildcardQuery(field, TermQueries.escapeWildcards(prefix) + "*");
+        : getWildcardQuery(field, pattern);
   }
 
   @Override
   protected @Nullable Query getWildcardQuery(String field, String pattern) {
     if (!pattern.equals("*")) {
+      TermQueries.checkPatternLength(pattern);
       return combineLenientFields(
           field, name -> terms.createWildcard(name, normalizeTerm(name, pattern), false));
     }
@@ -210,14 +215,22 @@ final class QueryStringCompiler extends QueryParser {
         : getRangeQuery(field, null, value, true, inclusive);
   }
 
+  /**
+   * Combines ranges or patterns. One that a field cannot evaluate has unknown matches, so the
+   * default leniency does not apply to a field that the query names.
+   */
   private @Nullable Query combineLenientFields(
       String field, Function<String, @Nullable Query> factory) {
-    return combineFields(field, name -> mode.applyLeniency(() -> factory.apply(name)));
+    boolean isLenient = requestsLeniency || field.equals(DEFAULT_FIELD) || field.contains("*");
+    return combineFields(
+        field, isLenient ? name -> mode.applyLeniency(() -> factory.apply(name)) : factory);
   }
 
   private @Nullable Query combineFields(String field, Function<String, @Nullable Query> factory) {
     Map<String, Float> boosts =
-        field.equals(DEFAULT_FIELD) ? defaultFields : texts.expandFields(List.of(field));
+        field.equals(DEFAULT_FIELD)
+            ? defaultFields
+            : texts.expandFields(List.of(field), requestsLeniency);
     leafCount += boosts.size();
     if (leafCount > SearchLimits.MAX_CLAUSE_COUNT) {
       throw QueryCompiler.createClauseLimitError();

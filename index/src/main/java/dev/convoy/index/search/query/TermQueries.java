@@ -7,6 +7,7 @@ import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.IpAddress;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.mapping.ObjectField;
 import dev.convoy.index.search.common.FieldLookup;
 import dev.convoy.index.search.common.Fields;
 import dev.convoy.index.search.common.Options;
@@ -116,17 +117,33 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
     return QueryCompiler.applyBoost(createWildcard(clause.field(), pattern, ignoreCase), options);
   }
 
-  @Nullable MappedField findSearchableField(String name) {
-    MappedField field = Fields.findField(lookup.getMapping(), name);
-    if (field == null ? Mapping.isMetadataField(name) : !Fields.isSearchable(field)) {
-      throw createNotIndexedError(name);
+  /** Returns null for an unmapped field. Throws if the field's values are not indexed. */
+  static @Nullable MappedField findSearchableField(Mapping mapping, String name) {
+    MappedField field = Fields.findField(mapping, name);
+    if (field == null
+        ? Mapping.isMetadataField(name) || isInDisabledObject(mapping, name)
+        : !Fields.isSearchable(field)) {
+      throw new NotIndexedException(name);
     }
     return field;
   }
 
-  static ConvoyException createNotIndexedError(String name) {
-    return ConvoyException.illegalArgument(
-        "this query cannot search field [" + name + "] because it is not indexed");
+  private @Nullable MappedField findSearchableField(String name) {
+    return findSearchableField(lookup.getMapping(), name);
+  }
+
+  /** Returns whether {@code name} or one of its parents has {@code enabled: false}. */
+  static boolean isInDisabledObject(Mapping mapping, String name) {
+    for (int end = name.indexOf('.'); ; end = name.indexOf('.', end + 1)) {
+      ObjectField object = mapping.findObject(end < 0 ? name : name.substring(0, end));
+      if (object == null || !object.enabled() || end < 0) {
+        return object != null && !object.enabled();
+      }
+    }
+  }
+
+  static void checkPatternLength(String pattern) {
+    SearchLimits.checkLimit("pattern length", pattern.length(), SearchLimits.MAX_PATTERN_LENGTH);
   }
 
   Query createTerm(String name, String text, boolean lenient) {
@@ -178,14 +195,16 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
       return MatchAllDocsQuery.INSTANCE;
     }
     // No document has a routing value.
-    if (Mapping.isMetadataField(pattern) && !pattern.equals("_routing")) {
-      throw createNotIndexedError(pattern);
+    if (pattern.equals("_routing")) {
+      return MatchNoDocsQuery.INSTANCE;
     }
     var builder = new BooleanQuery.Builder();
-    Mapping mapping = lookup.getMapping();
-    boolean isLeaf = mapping.findField(pattern) != null;
-    for (String name : isLeaf ? List.of(pattern) : mapping.listFieldNames()) {
+    boolean isLeaf = findSearchableField(pattern) != null;
+    for (String name : isLeaf ? List.of(pattern) : lookup.getMapping().listFieldNames()) {
       if (Wildcards.matches(pattern, name) || Wildcards.matches(pattern + ".*", name)) {
+        if (!pattern.equals("*")) {
+          var _ = findSearchableField(name);
+        }
         builder.add(new DeferredQuery(name, _ -> _ -> new FieldExistsQuery(name)), Occur.SHOULD);
       }
     }
@@ -193,7 +212,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
   }
 
   Query createWildcard(String name, String pattern, boolean ignoreCase) {
-    SearchLimits.checkLimit("pattern length", pattern.length(), SearchLimits.MAX_PATTERN_LENGTH);
+    checkPatternLength(pattern);
     if (name.equals("_index")) {
       return createIndexFilter(List.of(ignoreCase ? pattern.toLowerCase(Locale.ROOT) : pattern));
     }

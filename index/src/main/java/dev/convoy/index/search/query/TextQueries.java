@@ -63,7 +63,9 @@ record TextQueries(TermQueries terms) {
       try {
         return factory.get();
       } catch (ConvoyException invalidValue) {
-        if (lenient && !invalidValue.hasCode(ErrorCode.TOO_MANY_CLAUSES)) {
+        if (lenient
+            && !(invalidValue instanceof NotIndexedException)
+            && !invalidValue.hasCode(ErrorCode.TOO_MANY_CLAUSES)) {
           return MatchNoDocsQuery.INSTANCE;
         }
         throw invalidValue;
@@ -117,14 +119,14 @@ record TextQueries(TermQueries terms) {
     List<String> patterns = listed.isEmpty() ? List.of("*") : listed;
     var mode = MatchMode.parse(options, "operator", patterns.contains("*"));
     return compileFields(
-        expandFields(patterns),
+        expandFields(patterns, options.getBoolean("lenient", false)),
         options,
         type.equals("phrase") ? mode.toPhrase(options.getCount("slop", 0)) : mode,
         (float) options.getDouble("tie_breaker", type.equals("most_fields") ? 1 : 0));
   }
 
   /** Returns the boost of each field that a pattern such as {@code sensor.*^2} names. */
-  Map<String, Float> expandFields(List<String> patterns) {
+  Map<String, Float> expandFields(List<String> patterns, boolean requestsLeniency) {
     SearchLimits.checkLimit("the number of fields", patterns.size(), SearchLimits.MAX_CLAUSE_COUNT);
     Map<String, Float> boosts = new TreeMap<>();
     for (String boostedPattern : patterns) {
@@ -133,7 +135,7 @@ record TextQueries(TermQueries terms) {
       String pattern = parts[0];
       for (String name :
           pattern.contains("*") ? terms.lookup().getMapping().listFieldNames() : List.of(pattern)) {
-        if (Wildcards.matches(pattern, name) && isSelectable(name, pattern.contains("*"))) {
+        if (Wildcards.matches(pattern, name) && isSelectable(name, pattern, requestsLeniency)) {
           boosts.merge(name, boost, (first, second) -> first * second);
         }
       }
@@ -141,12 +143,22 @@ record TextQueries(TermQueries terms) {
     return boosts;
   }
 
-  /** An unmapped field is omitted, and a wildcard also omits fields that take no term query. */
-  private boolean isSelectable(String name, boolean byWildcard) {
-    MappedField field = terms.lookup().getMapping().findField(name);
-    return field == null
-        ? Mapping.isMetadataField(name) || terms.lookup().getMapping().findObject(name) != null
-        : !byWildcard || (Fields.isSearchable(field) && field.type() != FieldType.GEO_POINT);
+  /**
+   * Omits an unmapped field. A wildcard also omits points, and {@code *} or a lenient pattern
+   * stands for the searchable fields. Any other field that is not indexed stays, so that the query
+   * is refused.
+   */
+  private boolean isSelectable(String name, String pattern, boolean requestsLeniency) {
+    Mapping mapping = terms.lookup().getMapping();
+    MappedField field = mapping.findField(name);
+    if (field == null) {
+      return Mapping.isMetadataField(name)
+          || mapping.findObject(name) != null
+          || TermQueries.isInDisabledObject(mapping, name);
+    }
+    return !pattern.contains("*")
+        || (field.type() != FieldType.GEO_POINT
+            && (Fields.isSearchable(field) || !(requestsLeniency || pattern.equals("*"))));
   }
 
   /** Scores by the best field. Returns null if {@code factory} does so for every field. */

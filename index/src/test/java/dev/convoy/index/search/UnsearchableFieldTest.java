@@ -1,0 +1,110 @@
+package dev.convoy.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.index.write.InMemoryShard;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.proto.IndexInfo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A query whose matches are unknown is refused, because its negation would match everything. */
+final class UnsearchableFieldTest {
+  private static final String MAPPING =
+      """
+      {'properties':{'hold':{'type':'keyword','index':false},'peer':{'type':'ip','index':false},
+      'hidden':{'type':'keyword','index':false,'doc_values':false},'code':{'type':'long'},
+      'due':{'type':'date'},'raw':{'enabled':false},'tag':{'type':'keyword'},
+      'event':{'properties':{'kind':{'type':'keyword'},'body':{'type':'text','index':false}}}}}
+      """;
+
+  @AutoClose private SearchableShard shard;
+
+  @BeforeEach
+  void writeDocuments(@TempDir Path directory) throws IOException {
+    var index = IndexInfo.newBuilder().setUuid(1).setName("parcels").setMappingVersion(1);
+    shard =
+        SearchableShard.open(
+            directory, index.setMappingJson(InMemoryShard.toJson(MAPPING)).build());
+    shard.writeItems(
+        List.of(
+            InMemoryShard.createItem(
+                WriteItem.Type.INDEX, "held", "{'hold':'yes','peer':'10.0.0.1','code':404}"),
+            InMemoryShard.createItem(WriteItem.Type.INDEX, "other", "{'hold':'no'}")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'term':{'hold':'yes'}}",
+        "{'prefix':{'hold':'y'}}",
+        "{'term':{'peer':'10.0.0.0/8'}}",
+        "{'multi_match':{'query':'yes'}}",
+        "{'query_string':{'query':'hold:yes'}}",
+        "{'query_string':{'query':'hold:[x TO z]'}}",
+        "{'query_string':{'query':'ye*'}}",
+        "{'query_string':{'query':'10.0.0.1'}}",
+        "{'query_string':{'query':'code:404 OR code:abc'}}",
+        "{'query_string':{'query':'hold:yes OR code:9*','lenient':true}}",
+        "{'query_string':{'query':'hold:* AND NOT hold:no'}}"
+      })
+  void searchesTheDocValuesOfAnUnindexedField(String query) throws IOException {
+    assertThat(searchIds(query)).containsExactly("held");
+    shard.engine().flush();
+    assertThat(searchIds(query)).containsExactly("held");
+    SealedSearchTest.sealShard(shard, "hold", false);
+    assertThat(searchIds(query)).containsExactly("held");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          hidden     | {'query_string':{'query':'NOT hidden:yes'}}
+          hidden     | {'query_string':{'query':'NOT hidden:y*','lenient':true}}
+          hidden     | {'query_string':{'query':'NOT hidden:[a TO z]','lenient':true}}
+          hidden     | {'query_string':{'query':'NOT hidden:*'}}
+          hidden     | {'query_string':{'query':'NOT _exists_:hidden'}}
+          hidden     | {'match':{'hidden':{'query':'yes','lenient':true}}}
+          hidden     | {'multi_match':{'query':'yes','fields':['hid*']}}
+          hidden     | {'exists':{'field':'hidden'}}
+          hidden     | {'range':{'hidden':{}}}
+          event.body | {'query_string':{'query':'NOT event.body:yes'}}
+          event.body | {'exists':{'field':'event'}}
+          raw.hold   | {'term':{'raw.hold':'yes'}}
+          raw.hold   | {'query_string':{'query':'NOT raw.hold:yes'}}
+          raw        | {'exists':{'field':'raw'}}
+          _id        | {'query_string':{'query':'NOT _id:he*'}}
+          code       | {'query_string':{'query':'NOT code:40*'}}
+          2027-13-01 | {'query_string':{'query':'NOT due:>=2027-13-01'}}
+          """)
+  void refusesAQueryWhoseMatchesAreUnknown(String name, String query) {
+    assertThatThrownBy(() -> searchIds(query))
+        .hasFieldOrPropertyWithValue("status", 400)
+        .hasMessageContaining("[" + name + "]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tag:", ""})
+  void leniencyDoesNotHideALimit(String prefix) {
+    String pattern = prefix + "a".repeat(SearchLimits.MAX_PATTERN_LENGTH) + "*";
+    assertThatThrownBy(
+            () -> searchIds("{'query_string':{'lenient':true,'query':'NOT " + pattern + "'}}"))
+        .hasMessageContaining("pattern length");
+  }
+
+  private List<String> searchIds(String query) throws IOException {
+    return shard.search("{'query':" + query + "}").findValuesAsString("_id");
+  }
+}
