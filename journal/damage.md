@@ -75,6 +75,8 @@ crashes. Checksums now run over 4 KiB copies on the heap.
 A page was verified once per mapping, and every test damaged stopped nodes. With one bit flipped per index on a running node, 6 of
 12 indices gave wrong answers. A merge then wrote the damage under new checksums, and a bootstrap copied it to a second node.
 
+The next table was the first answer. [journal-10](bugs/journal-10-search-reads-damaged-page.md) replaced it by one rule for all readers.
+
 | Reader | Rule | Reason |
 |---|---|---|
 | Merge | Verifies its sources before it starts, and again before its file gets a name | The first check keeps garbage from the writer, and the second closes the interval |
@@ -90,5 +92,5 @@ ended in the second term. A backup whose apply is slower than an election can st
 
 ## Not built
 
-Idle files are not scrubbed. Salvage keeps a prefix: it does not combine the intact pages of several damaged copies, nor keep
+Salvage keeps a prefix: it does not combine the intact pages of several damaged copies, nor keep
 operations after a gap, because records depend on the dictionaries before them.

@@ -38,11 +38,6 @@ None of these is an accepted limit.
 - A suspended machine whose monotonic clock stops keeps its lease.
 - Below feature level 2, a replay outside the retry window is stored twice, as in the first release.
 
-## Reproduced, and still open
-
-A search can read a page of an unsealed segment that was damaged after its first use, until the background check reaches it. Recorded histories showed four wrong
-reads within 5 s of such damage. Verifying on every read, as sealed blocks do, would end this; its cost is unmeasured.
-
 ## Gaps in the checks
 
 - Six mutants were withdrawn because the simulator found them late or never: no reports after a leader's own boot, a new member that

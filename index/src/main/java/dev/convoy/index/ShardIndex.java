@@ -116,10 +116,10 @@ public interface ShardIndex extends ShardContents, Closeable {
   CompactionStatus getCompactionStatus() throws IOException;
 
   /**
-   * Verifies again the mapped pages that searches rely on, and throws if one is damaged. Blocks,
-   * and loads no idle shard. {@code pageListener} gets each page's size, and may block.
+   * Reads every segment file and throws if one is damaged or missing. Blocks, and loads no idle
+   * shard. {@code progressListener} gets the number of bytes of each read, and may block.
    */
-  void reverifyUsedPages(IntConsumer pageListener);
+  void verifyFiles(IntConsumer progressListener) throws IOException;
 
   /** Pins the files of the last durable commit, or returns null before the first flush. */
   @Nullable CommitFiles acquireCommit() throws IOException;

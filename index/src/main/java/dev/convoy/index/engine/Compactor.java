@@ -59,11 +59,7 @@ final class Compactor {
     this.lastSegment = capture.segments().getLast();
   }
 
-  /**
-   * {@code verifySources} runs before the last file is linked, because new checksums would hide any
-   * damage.
-   */
-  void writeFiles(PrefixFiles files, Runnable verifySources) throws IOException {
+  void writeFiles(PrefixFiles files) throws IOException {
     List<Source> sources = listSources();
     List<MergeSelector.Candidate> sizes = sources.stream().map(Source::size).toList();
 
@@ -79,9 +75,6 @@ final class Compactor {
             first.resolvePath(files.getDirectory()), first.firstSeqNo(), end, first.checksum());
       } else {
         int checksum = writeFile(files.getTemporaryPath(), sources.subList(from, to));
-        if (end == spec.end()) {
-          verifySources.run();
-        }
         files.linkFile(files.getTemporaryPath(), first.firstSeqNo(), end, checksum);
         Files.delete(files.getTemporaryPath());
       }

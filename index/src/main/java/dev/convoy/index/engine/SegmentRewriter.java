@@ -53,13 +53,8 @@ record SegmentRewriter(
   void compact(CompactionSpec spec) throws IOException {
     replacePrefix(
         spec.end(),
-        (capture, files) -> {
-          Runnable verifySources =
-              () -> capture.segments().forEach(source -> engine.reverifySegment(source, _ -> {}));
-          verifySources.run();
-          new Compactor(shardId, capture, spec, resources, engine::checkOpen)
-              .writeFiles(files, verifySources);
-        });
+        (capture, files) ->
+            new Compactor(shardId, capture, spec, resources, engine::checkOpen).writeFiles(files));
   }
 
   void installCompacted(List<Path> paths) throws IOException {
@@ -90,12 +85,10 @@ record SegmentRewriter(
   void commitSegment(
       List<SegmentContent> contents,
       SegmentWriter.@Nullable Purge purge,
-      Runnable verifySources,
       BiConsumer<LoadedShard, Segment> install)
       throws IOException {
     Segment segment =
-        resources.segmentWriter.writeSegment(
-            directory.getPath(), shardId, contents, purge, verifySources);
+        resources.segmentWriter.writeSegment(directory.getPath(), shardId, contents, purge);
     try {
       if (engine.hasIndexedTail()) {
         segment.preloadColumns();
@@ -127,11 +120,8 @@ record SegmentRewriter(
                 "a merge cannot purge the deletions of segment " + sources);
           }
           previousSources = sources;
-          Runnable verifySources =
-              () -> merge.sources.forEach(source -> engine.reverifySegment(source, _ -> {}));
-          verifySources.run();
           List<SegmentContent> contents = merge.sources.stream().map(Segment::readContent).toList();
-          commitSegment(contents, merge.purge, verifySources, LoadedShard::addMergedSegment);
+          commitSegment(contents, merge.purge, LoadedShard::addMergedSegment);
         } finally {
           merge.sources.forEach(Segment::release);
         }

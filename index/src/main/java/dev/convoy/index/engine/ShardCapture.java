@@ -36,10 +36,7 @@ record ShardCapture(
   ShardView createView(ShardId shardId, TailIndexer.Scope scope) {
     var leaves = new ArrayList<ShardView.Leaf>(segments.size() + tails.size());
     for (Segment segment : segments) {
-      // Updates and joins log what they look up.
-      History history =
-          scope == TailIndexer.Scope.IDS ? segment.getLookupHistory() : segment.getSearchHistory();
-      leaves.add(new ShardView.Leaf(history, segment, segment.getPurgedCount()));
+      leaves.add(new ShardView.Leaf(segment.getHistory(), segment, segment.getPurgedCount()));
     }
     for (TailView view : tails) {
       leaves.add(

@@ -10,8 +10,10 @@ import dev.convoy.index.ShardWriter;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
+import dev.convoy.index.engine.segment.CommitVerifier;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentContent;
+import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.index.write.DocumentLookup;
 import dev.convoy.index.write.PrimaryWriter;
@@ -300,20 +302,15 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   }
 
   @Override
-  public void reverifyUsedPages(IntConsumer pageListener) {
-    List<Segment> segments;
-    stateLock.lock();
-    try {
-      segments = loadedShard == null ? List.of() : List.copyOf(loadedShard.getSegments());
-    } finally {
-      stateLock.unlock();
-    }
-    for (Segment segment : segments) {
-      if (segment.tryRetain()) {
-        try {
-          reverifySegment(segment, pageListener);
-        } finally {
-          segment.release();
+  public void verifyFiles(IntConsumer progressListener) throws IOException {
+    for (SegmentName name : directory.listSegments()) {
+      try {
+        CommitVerifier.verifyFile(
+            name.resolvePath(directory.getPath()), bytes -> progressListener.accept(bytes.length));
+      } catch (IOException | CorruptDataException failure) {
+        // A file is deleted only after it has left the list.
+        if (!isClosed && directory.listSegments().contains(name)) {
+          throw failure;
         }
       }
     }
@@ -563,22 +560,7 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
               frozen.tail().copyReplacedSeqNos(),
               frozen.decoderState());
       directory.prepareFirstSegment();
-      rewriter.commitSegment(List.of(content), null, () -> {}, LoadedShard::addFlushedSegment);
-    }
-  }
-
-  void reverifySegment(Segment segment, IntConsumer pageListener) {
-    try {
-      segment.reverifyUsedPages(pageListener);
-    } catch (CorruptDataException corruption) {
-      // The cached views hold columns of the damaged pages.
-      stateLock.lock();
-      try {
-        invalidateViews();
-      } finally {
-        stateLock.unlock();
-      }
-      throw corruption;
+      rewriter.commitSegment(List.of(content), null, LoadedShard::addFlushedSegment);
     }
   }
 

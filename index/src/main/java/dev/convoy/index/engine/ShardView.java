@@ -114,7 +114,7 @@ final class ShardView {
     }
     try {
       List<Leaf> newLeaves = new ArrayList<>(leaves);
-      newLeaves.set(capture.segments().size(), new Leaf(segment.getSearchHistory(), segment, 0));
+      newLeaves.set(capture.segments().size(), new Leaf(segment.getHistory(), segment, 0));
       ShardCapture newCapture = capture.replaceOldestTail(segment);
       newCapture.retainFiles();
       return new ShardView(shardId, newLeaves, newCapture, end);

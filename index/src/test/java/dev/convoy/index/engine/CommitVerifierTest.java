@@ -64,11 +64,11 @@ class CommitVerifierTest {
         List.of(
             engine -> engine.forceMerge(1),
             engine -> engine.readHistory(0, 1000),
-            engine -> engine.reverifyUsedPages(_ -> {}));
+            engine -> engine.verifyFiles(_ -> {}));
     for (ThrowingConsumer<ShardEngine> reader : readers) {
       try (var engine = ShardEngine.open(file.getParent(), RandomLog.SHARD_ID)) {
         engine.readHistory(0, 1000);
-        engine.reverifyUsedPages(_ -> {});
+        engine.verifyFiles(_ -> {});
         byte[] damaged = original.clone();
         damaged[200] ^= 1;
         Files.write(file, damaged, StandardOpenOption.WRITE);

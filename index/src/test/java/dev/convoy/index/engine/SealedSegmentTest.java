@@ -167,7 +167,7 @@ final class SealedSegmentTest {
     Segment segment = hotSegments.get(sourceIndex);
     long seqNo = segment.getSeqNos().get(document);
     var operation = new Operation();
-    operation.readAt(segment.getSearchHistory().copyOperation(seqNo), 0, seqNo);
+    operation.readAt(segment.getHistory().copyOperation(seqNo), 0, seqNo);
     return new Row(
         seqNo,
         new Branch(1, 1),

@@ -48,6 +48,9 @@ public final class HeapBudgets {
   /** The readers of mapped segments. */
   public final long loadedSegmentBytes;
 
+  /** The verified copies of their blocks. */
+  public final long verifiedCacheBytes;
+
   public final long searchCacheBytes;
 
   /** The decoded blocks of sealed segments. */
@@ -122,7 +125,8 @@ public final class HeapBudgets {
     recordQueueBytes = Math.min(128 << 20, 4 * percent);
     segmentWriterBytes = Math.min(1200 << 20, 10 * percent);
     termBufferBytes = Math.min(128 << 20, percent / 2);
-    loadedSegmentBytes = 4 * percent - termBufferBytes;
+    loadedSegmentBytes = 3 * percent - termBufferBytes;
+    verifiedCacheBytes = percent;
     searchCacheBytes = percent;
     storeTransferBytes = Math.min(192 << 20, 6 * percent);
     maxDocumentBytes = heapBytes / 256;
@@ -173,6 +177,7 @@ public final class HeapBudgets {
         + segmentWriterBytes
         + termBufferBytes
         + loadedSegmentBytes
+        + verifiedCacheBytes
         + searchCacheBytes
         + storeTransferBytes
         + packingBytes

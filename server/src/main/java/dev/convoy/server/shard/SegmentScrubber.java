@@ -1,15 +1,22 @@
 package dev.convoy.server.shard;
 
 import java.io.Closeable;
+import java.io.IOException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Finds damage to the pages that searches have verified once and now read unchecked. */
+/**
+ * Reads all segment files of a node at a low rate. Reads verify what they use, but damage to the
+ * rest could otherwise accumulate on every copy of a shard.
+ */
 final class SegmentScrubber implements Closeable {
   private static final long PASS_INTERVAL_SECONDS = 10;
   private static final long BYTES_PER_SECOND = 8 << 20;
+
+  /** A smaller read counts as this, which bounds the rate at which small files are opened. */
+  private static final int MIN_READ_BYTES = 64 << 10;
 
   private final CopyRegistry copies;
   private final ScheduledExecutorService thread;
@@ -32,17 +39,17 @@ final class SegmentScrubber implements Closeable {
   private void verifyCopies() {
     for (HostedCopy copy : copies.listAll()) {
       try {
-        copy.getIndex().reverifyUsedPages(this::limitRate);
+        copy.getIndex().verifyFiles(this::limitRate);
       } catch (CancellationException closed) {
         return;
-      } catch (RuntimeException | InternalError failure) {
+      } catch (IOException | RuntimeException | InternalError failure) {
         copy.reportFailure(failure);
       }
     }
   }
 
   private void limitRate(int byteCount) {
-    bytesSincePause += byteCount;
+    bytesSincePause += Math.max(MIN_READ_BYTES, byteCount);
     if (bytesSincePause >= BYTES_PER_SECOND) {
       bytesSincePause = 0;
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));

@@ -5,6 +5,7 @@ import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.index.engine.segment.VerifiedCache;
 import dev.convoy.model.ShardId;
 import dev.convoy.server.copy.DiskSpace;
 import dev.convoy.server.metadata.MetadataService;
@@ -66,6 +67,7 @@ final class ShardContext {
     this.loop = loop;
     this.budgets = budgets;
 
+    VerifiedCache.configureCaches(budgets.verifiedCacheBytes);
     engineResources = budgets.createEngineResources();
     terms =
         new TermDirectory(

@@ -18,8 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Stores a local commit. It reads only the files that the store lacks, and verifies each before its
- * first chunk. A damaged file raises {@link ShardReadException}.
+ * Stores a local commit. It reads only the files that the store lacks, and stores only verified
+ * bytes. A damaged file raises {@link ShardReadException}.
  */
 record CommitUploader(String nodeName, TransferPool pool) {
   static final int CHUNK_BYTES = 8 << 20;
@@ -39,7 +39,7 @@ record CommitUploader(String nodeName, TransferPool pool) {
       StoredFile file = describeFile(path);
       manifest.addFiles(uploadedFiles.getOrDefault(file, file));
     }
-    Map<Path, Path> verifiedPaths = new ConcurrentHashMap<>();
+    Map<Path, VerifiedFile> verifiedFiles = new ConcurrentHashMap<>();
     long historyStart =
         manifest.getFilesList().stream()
             .mapToLong(file -> SegmentFiles.getCompactionEnd(file.getName()))
@@ -55,19 +55,11 @@ record CommitUploader(String nodeName, TransferPool pool) {
         manifest.build(),
         pool,
         chunk ->
-            chunk.readFromFile(
-                verifiedPaths.computeIfAbsent(
+            verifiedFiles
+                .computeIfAbsent(
                     paths.getFirst().resolveSibling(chunk.file().getName()),
-                    path -> verifyFile(shardId, path))));
-  }
-
-  private static Path verifyFile(ShardId shardId, Path path) {
-    return ShardReadException.attributeFailure(
-        shardId,
-        () -> {
-          SegmentFiles.verifyIfSegment(path);
-          return path;
-        });
+                    path -> new VerifiedFile(shardId, path, CHUNK_BYTES))
+                .readChunk(chunk));
   }
 
   /** Other copies, and this one after a rebuild, use the same file names for other content. */

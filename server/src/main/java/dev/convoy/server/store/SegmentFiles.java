@@ -15,9 +15,14 @@ final class SegmentFiles {
     return name == null ? 0 : name.compactionEnd();
   }
 
-  /** Throws as {@link CommitVerifier} does. Other files have no checksums of their own. */
+  /** Files other than segments have no checksums of their own. */
+  static boolean isSegment(Path file) {
+    return SegmentName.parse(String.valueOf(file.getFileName())) != null;
+  }
+
+  /** Throws as {@link CommitVerifier} does. */
   static void verifyIfSegment(Path file) throws IOException {
-    if (SegmentName.parse(String.valueOf(file.getFileName())) != null) {
+    if (isSegment(file)) {
       CommitVerifier.verifyFile(file);
     }
   }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32;
 import org.apache.lucene.util.ArrayUtil;
@@ -132,15 +133,21 @@ public final class BlockFile implements Closeable {
         BlockCache.loadEntry(this, key, 0, _ -> decoder.apply(readHeader(type, name))).value();
   }
 
-  /** Reads the whole file, unknown sections included, and compares it with its checksum. */
-  public void verifyBody() {
+  /**
+   * Passes the parts of the whole file to {@code consumer} in order, unknown sections included, and
+   * throws unless they match its checksums.
+   */
+  public void readAllBytes(Consumer<byte[]> consumer) {
     var checksum = new CRC32();
     for (long offset = 0; offset < trailer.bodyLength; offset += MAX_READ_BYTES) {
-      checksum.update(readRange(offset, Math.min(trailer.bodyLength, offset + MAX_READ_BYTES)));
+      byte[] bytes = readRange(offset, Math.min(trailer.bodyLength, offset + MAX_READ_BYTES));
+      checksum.update(bytes);
+      consumer.accept(bytes);
     }
     if ((int) checksum.getValue() != trailer.bodyChecksum) {
       throw createError("checksum mismatch in the body");
     }
+    consumer.accept(readBlock(trailer.bodyLength, sizeBytes).array());
   }
 
   public CorruptDataException createError(String reason) {

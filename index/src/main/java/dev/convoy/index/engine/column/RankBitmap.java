@@ -2,9 +2,14 @@ package dev.convoy.index.engine.column;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.IntToLongFunction;
 
-/** An encoded bit set. Each 64-bit word is followed by the count of set bits before it. */
-public record RankBitmap(ByteBuffer buffer, int offset, int wordCount) {
+/**
+ * An encoded bit set. Each 64-bit word is followed by the count of set bits before it.
+ *
+ * @param longReader returns the eight little-endian bytes at an offset
+ */
+public record RankBitmap(IntToLongFunction longReader, int offset, int wordCount) {
   private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
   /**
@@ -29,7 +34,9 @@ public record RankBitmap(ByteBuffer buffer, int offset, int wordCount) {
   /** Returns a view of what {@link #encodeBits} returned. */
   public static RankBitmap wrapBytes(byte[] bytes, int offset, int length) {
     return new RankBitmap(
-        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN), offset, length / ENTRY_BYTES);
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN)::getLong,
+        offset,
+        length / ENTRY_BYTES);
   }
 
   boolean contains(int bit) {
@@ -39,7 +46,9 @@ public record RankBitmap(ByteBuffer buffer, int offset, int wordCount) {
   /** Returns the number of set bits before {@code bit}. */
   public int getRank(int bit) {
     int word = bit >>> 6;
-    return buffer.getInt(offset + word * ENTRY_BYTES + Long.BYTES)
+    return (int)
+            (longReader.applyAsLong(offset + (word + 1) * ENTRY_BYTES - Long.BYTES)
+                >>> Integer.SIZE)
         + Long.bitCount(getWord(word) & ((1L << bit) - 1));
   }
 
@@ -90,6 +99,6 @@ public record RankBitmap(ByteBuffer buffer, int offset, int wordCount) {
   }
 
   private long getWord(int word) {
-    return buffer.getLong(offset + word * ENTRY_BYTES);
+    return longReader.applyAsLong(offset + word * ENTRY_BYTES);
   }
 }

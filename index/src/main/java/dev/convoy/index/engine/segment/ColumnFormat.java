@@ -121,7 +121,7 @@ final class ColumnFormat {
         valueCount,
         layout == LIST ? PackedArray.read(input, metadata) : null,
         layout == BITMAP
-            ? new RankBitmap(input.getBuffer(), metadata.readVarInt(), metadata.readVarInt())
+            ? new RankBitmap(input::getLong, metadata.readVarInt(), metadata.readVarInt())
             : null);
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.store.FSDirectory;
 
@@ -27,14 +28,22 @@ public final class CommitVerifier {
 
   /** Verifies every byte of the hot or sealed segment file {@code file}. */
   public static void verifyFile(Path file) throws IOException {
+    verifyFile(file, _ -> {});
+  }
+
+  /**
+   * Also passes the parts of {@code file} to {@code consumer}, in order. They are the copies that
+   * are verified, so they are intact if this method returns.
+   */
+  public static void verifyFile(Path file, Consumer<byte[]> consumer) throws IOException {
     if (BlockFile.hasMagicNumber(file)) {
       try (var sealed = new BlockFile(file, SealedSections.ALL)) {
-        sealed.verifyBody();
+        sealed.readAllBytes(consumer);
       }
       return;
     }
-    try (var input = new SegmentInput(file)) {
-      input.verifyAllPages();
+    try (var input = new SegmentInput(file, /* isShared= */ false)) {
+      input.readAllBytes(consumer);
     } catch (InternalError fault) {
       // The JVM can deliver the error of a mapped read after the read has returned.
       throw SegmentInput.createReadFailure(file, fault);

@@ -8,7 +8,6 @@ import dev.convoy.index.engine.column.ValuePredicate;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.NumericUtils;
@@ -28,7 +27,7 @@ final class GeoPoints extends PointValues implements ValueIndex {
   private final DocumentIndex documents;
   private final LongArray values;
   private final LongArray order;
-  private final ByteBuffer buffer;
+  private final SegmentInput input;
   private final int boxesOffset;
 
   /** {@code documents} must not use a bitmap, which cannot map a value to its document. */
@@ -36,7 +35,7 @@ final class GeoPoints extends PointValues implements ValueIndex {
     this.documents = documents;
     this.values = values;
     this.order = PackedArray.read(input, metadata);
-    this.buffer = input.getBuffer();
+    this.input = input;
     this.boxesOffset = metadata.readVarInt();
   }
 
@@ -126,11 +125,11 @@ final class GeoPoints extends PointValues implements ValueIndex {
   }
 
   private long readMinimum(Node node) {
-    return buffer.getLong(boxesOffset + node.index * BOX_BYTES);
+    return input.getLong(boxesOffset + node.index * BOX_BYTES);
   }
 
   private long readMaximum(Node node) {
-    return buffer.getLong(boxesOffset + node.index * BOX_BYTES + Long.BYTES);
+    return input.getLong(boxesOffset + node.index * BOX_BYTES + Long.BYTES);
   }
 
   static int[] sortInZOrder(ValueBuffer points) {

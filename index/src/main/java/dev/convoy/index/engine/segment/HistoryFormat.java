@@ -8,27 +8,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 
 /** Writes and reads the {@link History} of a segment: the verbatim records, then their indexes. */
 final class HistoryFormat {
   private HistoryFormat() {}
 
-  /**
-   * The indexes of both histories lie in a range of the file that the caller must verify.
-   *
-   * @param history verifies the records in every read
-   * @param lookupHistory verifies each page once per second
-   * @param searchHistory verifies each page once
-   */
-  record Unverified(
-      History history,
-      History lookupHistory,
-      History searchHistory,
-      int indexStart,
-      int indexEnd) {}
-
-  static Unverified read(SegmentInput input, ByteReader metadata) {
+  static History read(SegmentInput input, ByteReader metadata) {
     long firstSeqNo = metadata.readVarLong();
     int operationCount = metadata.readVarInt();
     long endDigest = metadata.readLong();
@@ -41,30 +26,23 @@ final class HistoryFormat {
             PackedArray.read(input, metadata),
             PackedArray.read(input, metadata),
             PackedArray.read(input, metadata));
-    int indexEnd = metadata.readVarInt();
+    // Skips the end of the indexes.
+    metadata.readVarInt();
     var origins = new History.Origin[metadata.readCount()];
     Arrays.setAll(
         origins,
         _ ->
             new History.Origin(
                 metadata.readVarLong(), metadata.readVarLong(), metadata.readVarLong()));
-    Function<History.ByteSource, History> createHistory =
-        file ->
-            new History(
-                firstSeqNo,
-                operationCount,
-                endDigest,
-                end - start,
-                (from, to) -> file.copyRange(start + from, start + to),
-                operationOffsets,
-                seekPoints,
-                List.of(origins));
-    return new Unverified(
-        createHistory.apply((from, to) -> input.copyReverifiedRange(from, to, false)),
-        createHistory.apply((from, to) -> input.copyReverifiedRange(from, to, true)),
-        createHistory.apply(input::copyRange),
-        end,
-        indexEnd);
+    return new History(
+        firstSeqNo,
+        operationCount,
+        endDigest,
+        end - start,
+        (from, to) -> input.copyRange(start + from, start + to),
+        operationOffsets,
+        seekPoints,
+        List.of(origins));
   }
 
   /** Writes the concatenation of adjacent histories. */

@@ -4,7 +4,6 @@ import dev.convoy.index.engine.column.LongArray;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param scale present if the stored integers are the codes of decimal numbers
  */
 record PackedArray(
-    ByteBuffer buffer,
+    SegmentInput input,
     int dataOffset,
     int headersOffset,
     boolean hasLines,
@@ -41,18 +40,14 @@ record PackedArray(
 
   static PackedArray read(SegmentInput input, ByteReader metadata) {
     return new PackedArray(
-        input.getBuffer(),
-        metadata.readVarInt(),
-        metadata.readVarInt(),
-        metadata.readBoolean(),
-        null);
+        input, metadata.readVarInt(), metadata.readVarInt(), metadata.readBoolean(), null);
   }
 
   /** Reads what {@link #writeNumbers} wrote. */
   static PackedArray readNumbers(SegmentInput input, ByteReader metadata) {
     PackedArray codes = read(input, metadata);
     return new PackedArray(
-        codes.buffer,
+        input,
         codes.dataOffset,
         codes.headersOffset,
         codes.hasLines,
@@ -105,20 +100,27 @@ record PackedArray(
 
   @Override
   public long get(int index) {
-    int header = headersOffset + (index >>> BLOCK_SHIFT) * HEADER_BYTES;
-    int location = buffer.getInt(header + Long.BYTES);
+    SegmentInput.Cursor cursor = input.openCursor();
+    int location = readLocation(cursor, index);
+    long base = readBase(cursor, index);
     int indexInBlock = index & (BLOCK_SIZE - 1);
-    long base = buffer.getLong(header);
     long value =
         (hasLines ? computeBase(base, location, indexInBlock) : base)
-            + readDifference(location, indexInBlock);
+            + readDifference(cursor, location, indexInBlock);
     return scale == null ? value : scale.decodeValue(value);
   }
 
   @Override
   public void copyTo(long[] target, int offset, int count) {
+    SegmentInput.Cursor headers = input.openCursor();
+    SegmentInput.Cursor data = input.openCursor();
     for (int from = 0; from < count; from += BLOCK_SIZE) {
-      copyBlock(from >>> BLOCK_SHIFT, target, offset + from, Math.min(BLOCK_SIZE, count - from));
+      long base = readBase(headers, from);
+      int location = readLocation(headers, from);
+      for (int index = 0; index < Math.min(BLOCK_SIZE, count - from); index++) {
+        target[offset + from + index] =
+            computeBase(base, location, index) + readDifference(data, location, index);
+      }
     }
     decodeValues(target, offset, offset + count);
   }
@@ -131,67 +133,60 @@ record PackedArray(
       }
       return;
     }
+    SegmentInput.Cursor headers = input.openCursor();
+    SegmentInput.Cursor data = input.openCursor();
     for (int index = 0; index < count; ) {
-      int header = headersOffset + ((from + index) >>> BLOCK_SHIFT) * HEADER_BYTES;
-      long base = buffer.getLong(header);
-      int location = buffer.getInt(header + Long.BYTES);
+      long base = readBase(headers, from + index);
+      int location = readLocation(headers, from + index);
       int blockStart = index - ((from + index) & (BLOCK_SIZE - 1));
       for (int end = Math.min(count, blockStart + BLOCK_SIZE); index < end; index++) {
         target[index] =
             (int)
                 (computeBase(base, location, index - blockStart)
-                    + readDifference(location, index - blockStart));
+                    + readDifference(data, location, index - blockStart));
       }
     }
   }
 
   @Override
   public void gather(int[] indexes, int count, long[] target) {
-    if (hasLines) {
-      for (int index = 0; index < count; index++) {
-        target[index] = get(indexes[index]);
-      }
-      return;
-    }
-    // Short loops overlap more cache misses than one whose second load depends on its first.
+    SegmentInput.Cursor headers = input.openCursor();
+    SegmentInput.Cursor data = input.openCursor();
     for (int index = 0; index < count; index++) {
+      long base = readBase(headers, indexes[index]);
+      int location = readLocation(headers, indexes[index]);
+      int indexInBlock = indexes[index] & (BLOCK_SIZE - 1);
       target[index] =
-          buffer.getInt(
-              headersOffset + (indexes[index] >>> BLOCK_SHIFT) * HEADER_BYTES + Long.BYTES);
-    }
-    for (int index = 0; index < count; index++) {
-      target[index] = readDifference((int) target[index], indexes[index] & (BLOCK_SIZE - 1));
-    }
-    for (int index = 0; index < count; index++) {
-      target[index] +=
-          buffer.getLong(headersOffset + (indexes[index] >>> BLOCK_SHIFT) * HEADER_BYTES);
+          (hasLines ? computeBase(base, location, indexInBlock) : base)
+              + readDifference(data, location, indexInBlock);
     }
     decodeValues(target, 0, count);
   }
 
   /** Returns the last of {@code count} ascending elements that is below {@code key}, or 0. */
   int findLastBelow(long key, int count) {
+    SegmentInput.Cursor headers = input.openCursor();
     int index = 0;
     for (int step = Integer.highestOneBit(count); step > 0; step >>>= 1) {
       int next = index + step;
       if (next < count) {
         // The first element of a block is its minimum, and the headers share few cache lines.
-        long value =
-            step >= BLOCK_SIZE && !hasLines
-                ? buffer.getLong(headersOffset + (next >>> BLOCK_SHIFT) * HEADER_BYTES)
-                : get(next);
+        long value = step >= BLOCK_SIZE && !hasLines ? readBase(headers, next) : get(next);
         index = value < key ? next : index;
       }
     }
     return index;
   }
 
-  private void copyBlock(int block, long[] target, int offset, int count) {
-    long base = buffer.getLong(headersOffset + block * HEADER_BYTES);
-    int location = buffer.getInt(headersOffset + block * HEADER_BYTES + Long.BYTES);
-    for (int index = 0; index < count; index++) {
-      target[offset + index] = computeBase(base, location, index) + readDifference(location, index);
-    }
+  /** Reads the first eight bytes of the header of the block with element {@code index}. */
+  private long readBase(SegmentInput.Cursor cursor, int index) {
+    return cursor.getLong(headersOffset + (index >>> BLOCK_SHIFT) * HEADER_BYTES);
+  }
+
+  /** Reads the last four bytes of that header. */
+  private int readLocation(SegmentInput.Cursor cursor, int index) {
+    return (int)
+        cursor.getLong(headersOffset + (index >>> BLOCK_SHIFT) * HEADER_BYTES + Long.BYTES);
   }
 
   private void decodeValues(long[] values, int from, int to) {
@@ -208,11 +203,11 @@ record PackedArray(
   }
 
   /** May load up to eight bytes past the block; the headers that follow make that safe. */
-  private long readDifference(int location, int indexInBlock) {
+  private long readDifference(SegmentInput.Cursor cursor, int location, int indexInBlock) {
     int widthCode = location & WIDTH_MASK;
     int width = widthCode + ((widthCode + 1) >>> 6);
     int bit = indexInBlock * width;
-    long word = buffer.getLong(dataOffset + (location >>> OFFSET_SHIFT) * Long.BYTES + (bit >>> 3));
+    long word = cursor.getLong(dataOffset + (location >>> OFFSET_SHIFT) * Long.BYTES + (bit >>> 3));
     long mask = ((1L << width) - 1) | -(width >>> 6);
     return (word >>> (bit & 7)) & mask;
   }

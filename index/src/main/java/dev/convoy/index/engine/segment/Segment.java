@@ -24,10 +24,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A mapped segment file. It starts with one reference and is unmapped when none is left. */
+/**
+ * A mapped segment file. It starts with one reference and is unmapped when none is left. Any read
+ * of its history or columns can throw {@link CorruptDataException}.
+ */
 public final class Segment implements ColumnSet {
   /**
    * Unmapping takes a handshake with every thread, and the kernel then frees a deleted file's
@@ -46,8 +48,7 @@ public final class Segment implements ColumnSet {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final Object cacheKey = new Object();
   private final long requiredEnd;
-  private final HistoryFormat.Unverified storedHistory;
-  private volatile boolean isHistoryVerified;
+  private final History history;
   private final ShardSnapshot.LoggedMapping mapping;
   private final int decoderStateStart;
   private final int decoderStateEnd;
@@ -71,8 +72,7 @@ public final class Segment implements ColumnSet {
     ByteReader metadata = input.readMetadata();
     ShardId shardId = metadata.readShardId();
     requiredEnd = metadata.readVarLong();
-    storedHistory = HistoryFormat.read(input, metadata);
-    History history = storedHistory.history();
+    history = HistoryFormat.read(input, metadata);
     if (!shardId.equals(expectedShardId)
         || history.firstSeqNo() != name.firstSeqNo()
         || history.end() != name.end()) {
@@ -87,7 +87,8 @@ public final class Segment implements ColumnSet {
     decoderStateEnd = metadata.readVarInt();
     replacedCount = metadata.readVarInt();
     replacedSeqNos = PackedArray.read(input, metadata);
-    input.verifyRange(decoderStateEnd, metadata.readVarInt());
+    // Skips the end of the shard state.
+    metadata.readVarInt();
     documentCount = metadata.readVarInt();
     isSorted = metadata.readBoolean();
     while (metadata.readBoolean()) {
@@ -149,51 +150,16 @@ public final class Segment implements ColumnSet {
     return name;
   }
 
-  /** The first call reads about 2% of the file, which a node's start must not do. */
   public History getHistory() {
-    if (!isHistoryVerified) {
-      input.verifyRange(storedHistory.indexStart(), storedHistory.indexEnd());
-      isHistoryVerified = true;
-    }
-    return storedHistory.history();
-  }
-
-  /**
-   * Is faster for small reads than {@link #getHistory}, but must not feed a log or another file.
-   */
-  public History getSearchHistory() {
-    getHistory();
-    return storedHistory.searchHistory();
-  }
-
-  /** For the lookups of writes. It assumes that a page which was just verified is still cached. */
-  public History getLookupHistory() {
-    getHistory();
-    return storedHistory.lookupHistory();
-  }
-
-  /**
-   * Checks that no page has changed since its first use, as one can that the kernel reads again
-   * from a faulty disk. After a failure every page counts as unused. {@code pageListener} gets each
-   * page's size.
-   */
-  public void reverifyUsedPages(IntConsumer pageListener) {
-    try {
-      input.reverifyUsedPages(pageListener);
-    } catch (CorruptDataException corruption) {
-      input.forgetVerifiedPages();
-      isHistoryVerified = false;
-      columns.values().forEach(lazy -> lazy.column = null);
-      throw corruption;
-    }
+    return history;
   }
 
   public long getEndDigest() {
-    return storedHistory.history().endDigest();
+    return history.endDigest();
   }
 
   public long getSizeBytes() {
-    return input.getBuffer().limit();
+    return input.getSizeBytes();
   }
 
   /** Returns the least commit end that includes the deletion of every purged document. */
@@ -207,7 +173,7 @@ public final class Segment implements ColumnSet {
 
   /** Returns the length of the longest array, which determines the heap that a merge needs. */
   public int getMaxValueCount() {
-    return Math.max(maxValueCount, storedHistory.history().operationCount());
+    return Math.max(maxValueCount, history.operationCount());
   }
 
   public ShardSnapshot.LoggedMapping getMapping() {
@@ -274,9 +240,8 @@ public final class Segment implements ColumnSet {
     return seqNos;
   }
 
-  /** Verifies and maps every column, which the first search of each would otherwise do. */
+  /** Verifies and opens every column, which the first search of each would otherwise do. */
   public void preloadColumns() {
-    getHistory();
     columns.keySet().forEach(this::findColumn);
   }
 
@@ -326,7 +291,7 @@ public final class Segment implements ColumnSet {
     Column openColumn(String field, SegmentInput input) {
       Column result = column;
       if (result == null) {
-        input.verifyRange(start, end);
+        input.preloadChecksums(start, end);
         result = ColumnFormat.readColumn(field, input, new ByteReader(metadata));
         column = result;
       }

@@ -46,11 +46,7 @@ public final class SegmentWriter {
    * Durably writes adjacent {@code sources} as one file, which appears atomically, and opens it.
    */
   public Segment writeSegment(
-      Path directory,
-      ShardId shardId,
-      List<SegmentContent> sources,
-      @Nullable Purge purge,
-      Runnable verifySources)
+      Path directory, ShardId shardId, List<SegmentContent> sources, @Nullable Purge purge)
       throws IOException {
     long firstSeqNo = sources.getFirst().history().firstSeqNo();
     long end = sources.getLast().history().end();
@@ -72,8 +68,6 @@ public final class SegmentWriter {
       if (sources.getLast().decoderState().endsWithReset()) {
         metadata.writeBoolean(true);
       }
-      // New checksums would hide any damage to the sources.
-      verifySources.run();
       var name = new SegmentName(firstSeqNo, end, output.finishFile(metadata));
       // The temporary name outlives the fsync, which tells a restart whether it must sync again.
       Files.deleteIfExists(name.resolvePath(directory));

@@ -1,7 +1,6 @@
 package dev.convoy.index.engine.segment;
 
 import dev.convoy.model.ByteWriter;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -54,10 +53,11 @@ record SuffixAlphabet(int width, byte[] characters, byte[] codes) {
     }
   }
 
-  /** May load one byte past the suffix that starts at {@code offset}. */
-  byte readByte(ByteBuffer buffer, int offset, int index) {
+  /** May load seven bytes past the suffix that starts at {@code offset}. */
+  byte readByte(SegmentInput.Cursor cursor, int offset, int index) {
     int bit = index * width;
-    return characters[(buffer.getShort(offset + (bit >>> 3)) >> (bit & 7)) & ((1 << width) - 1)];
+    return characters[
+        ((int) cursor.getLong(offset + (bit >>> 3)) >> (bit & 7)) & ((1 << width) - 1)];
   }
 
   private static SuffixAlphabet create(int width, String text) {

@@ -6,7 +6,6 @@ import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BitUtil;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * its three low bits, 0 or one more than the index of a {@link SuffixAlphabet}.
  */
 record TermDictionary(
-    ByteBuffer buffer,
+    SegmentInput input,
     int termCount,
     PackedArray blockOffsets,
     PackedArray blockKeys,
@@ -34,7 +33,7 @@ record TermDictionary(
 
   static TermDictionary read(SegmentInput input, ByteReader metadata) {
     return new TermDictionary(
-        input.getBuffer(),
+        input,
         metadata.readVarInt(),
         PackedArray.read(input, metadata),
         PackedArray.read(input, metadata),
@@ -81,7 +80,7 @@ record TermDictionary(
    * Compares in place. {@code matchedLength} is the prefix that the previous, smaller term shares.
    */
   private int scanBlock(int block, BytesRef term) {
-    var entry = new Entry(buffer, (int) blockOffsets.get(block));
+    var entry = new Entry(input, (int) blockOffsets.get(block));
     int matchedLength = 0;
     int end = Math.min(termCount, (block + 1) * BLOCK_SIZE);
     for (int ordinal = block * BLOCK_SIZE; ordinal < end; ordinal++) {
@@ -124,20 +123,20 @@ record TermDictionary(
 
   /** Steps through the encoded terms of a block. */
   private static final class Entry {
-    final ByteBuffer buffer;
+    final SegmentInput.Cursor cursor;
     @Nullable SuffixAlphabet alphabet;
     int suffixOffset;
     int endOffset;
     int prefixLength;
     int length;
 
-    Entry(ByteBuffer buffer, int blockOffset) {
-      this.buffer = buffer;
+    Entry(SegmentInput input, int blockOffset) {
+      this.cursor = input.openCursor();
       this.endOffset = blockOffset;
     }
 
     void readNext() {
-      int lengths = buffer.get(endOffset++) & 0xFF;
+      int lengths = cursor.getByte(endOffset++) & 0xFF;
       prefixLength = readLength(lengths >>> 4);
       int suffixLength = lengths & LENGTH_ESCAPE;
       alphabet = null;
@@ -155,8 +154,8 @@ record TermDictionary(
     /** {@code index} must be in the suffix. */
     byte getByte(int index) {
       return alphabet == null
-          ? buffer.get(suffixOffset + index - prefixLength)
-          : alphabet.readByte(buffer, suffixOffset, index - prefixLength);
+          ? cursor.getByte(suffixOffset + index - prefixLength)
+          : alphabet.readByte(cursor, suffixOffset, index - prefixLength);
     }
 
     /** May overwrite eight bytes of {@code term} past the suffix. */
@@ -169,7 +168,7 @@ record TermDictionary(
       }
       // Whole words are faster than an exact copy. The block offsets follow the last term.
       for (int index = prefixLength; index < length; index += Long.BYTES) {
-        BitUtil.VH_LE_LONG.set(term, index, buffer.getLong(suffixOffset + index - prefixLength));
+        BitUtil.VH_LE_LONG.set(term, index, cursor.getLong(suffixOffset + index - prefixLength));
       }
     }
 
@@ -179,7 +178,7 @@ record TermDictionary(
       }
       int value = 0;
       for (int shift = 0; ; shift += 7) {
-        byte next = buffer.get(endOffset++);
+        byte next = cursor.getByte(endOffset++);
         value |= (next & 0x7F) << shift;
         if (next >= 0) {
           return value;
@@ -196,7 +195,7 @@ record TermDictionary(
 
     Reader(TermDictionary dictionary) {
       blockOffsets = dictionary.blockOffsets;
-      entry = new Entry(dictionary.buffer, 0);
+      entry = new Entry(dictionary.input, 0);
     }
 
     @Override

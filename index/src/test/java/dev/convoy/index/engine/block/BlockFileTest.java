@@ -50,7 +50,7 @@ final class BlockFileTest {
   void unknownOptionalSectionsAreIgnored() throws IOException {
     Path path = writeSections(new SectionType(99, 1, false), KNOWN, new SectionType(1, 2, false));
     try (var file = new BlockFile(path, List.of(KNOWN))) {
-      file.verifyBody();
+      file.readAllBytes(_ -> {});
       assertThat(file.readHeader(KNOWN, "name").readString()).isEqualTo(KNOWN.toString());
     }
   }
@@ -72,7 +72,7 @@ final class BlockFileTest {
       } finally {
         assertThat(Thread.interrupted()).isTrue();
       }
-      file.verifyBody();
+      file.readAllBytes(_ -> {});
     }
   }
 

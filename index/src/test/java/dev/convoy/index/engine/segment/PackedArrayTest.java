@@ -116,7 +116,6 @@ class PackedArrayTest {
     }
     try (var input = new SegmentInput(file)) {
       PackedArray array = PackedArray.readNumbers(input, input.readMetadata());
-      input.verifyRange(0, array.headersOffset());
       assertions.accept(array);
       return array.headersOffset();
     }
