@@ -1,0 +1,15 @@
+# documents-1: `_exists_:"field"` matches nothing, so its negation deletes every document
+
+Status: open
+
+- **Found by** a model tester of documents and searches.
+- **Kind.** Lost data.
+- **Trigger.** Plain use: a `query_string` or `?q=` that quotes the field name after `_exists_:`, as is usual for a name with a space or a hyphen.
+- **Promise.** Listed queries answer as OpenSearch 3.5 does, and `_delete_by_query` deletes only the matches.
+- **How it shows.** `_exists_:"hold"` and `_exists_:("a" OR "b")` get 200 with no hit, where OpenSearch returns the documents that have the field.
+  `_delete_by_query` with `NOT _exists_:"hold"` therefore deletes all 10 documents instead of 5.
+- **Cause.** Lucene's parser passes a quoted term to `getFieldQuery(field, text, slop)`. `QueryStringCompiler` tests for `_exists_` only in
+  `getFieldQuery(field, text, quoted)`, so the quoted form is a phrase on an unmapped field named `_exists_`.
+- **Suggested fix.** Test for `_exists_` in both overloads.
+- **Same mistake.** `_exists_:k*` and `_exists_:o.*` go to `getPrefixQuery` and match nothing, but so they do in OpenSearch.
+- **Script.** `system-tests/cases/documents/documents_1_quoted_exists_matches_nothing.py`
