@@ -12,7 +12,6 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /** Reads the {@code @timestamp} of a source as its index would, and no other field. Thread-safe. */
 public final class EventTimestamps {
@@ -32,6 +31,11 @@ public final class EventTimestamps {
   /** Returns epoch milliseconds, or nothing if the source has no valid timestamp. */
   public OptionalLong findMillis(byte[] source, int offset, int length) {
     return findMillis(source, offset, length, false);
+  }
+
+  public OptionalLong findMillis(ParsedDocument document) {
+    return findMillis(
+        document.buffer, document.sourceStart, document.sourceEnd - document.sourceStart);
   }
 
   /** Returns the timestamp that {@code item} writes. An update may leave it unchanged. */
@@ -109,11 +113,27 @@ public final class EventTimestamps {
     return false;
   }
 
-  /** A single value may be wrapped in arrays, and a null may have a substitute. */
+  /**
+   * Returns the first value that {@link StructureParser} counts. It may be wrapped in arrays, and
+   * follow empty arrays, nulls without a substitute, and objects that are ignored as malformed.
+   */
   private static @Nullable String readFirstValue(JsonParser parser, MappedField field) {
-    while (parser.isExpectedStartArrayToken()) {
-      parser.nextToken();
-    }
-    return parser.hasToken(JsonToken.VALUE_NULL) ? field.nullValue() : parser.getValueAsString();
+    int depth = 0;
+    do {
+      switch (parser.currentToken()) {
+        case START_ARRAY -> depth++;
+        case END_ARRAY -> depth--;
+        case START_OBJECT -> parser.skipChildren();
+        case VALUE_NULL -> {
+          if (field.nullValue() != null) {
+            return field.nullValue();
+          }
+        }
+        default -> {
+          return parser.getString();
+        }
+      }
+    } while (depth > 0 && parser.nextToken() != null);
+    return null;
   }
 }

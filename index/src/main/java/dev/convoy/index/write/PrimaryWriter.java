@@ -3,6 +3,7 @@ package dev.convoy.index.write;
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.ShardStatistics;
 import dev.convoy.index.ShardWriter;
+import dev.convoy.index.document.EventTimestamps;
 import dev.convoy.index.document.MergeSection;
 import dev.convoy.index.document.Operation.Kind;
 import dev.convoy.index.document.ParsedDocument;
@@ -10,6 +11,7 @@ import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.document.RecordEncoder;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.Branch;
+import dev.convoy.model.ByteOrderMark;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.GeneratedId;
@@ -31,6 +33,7 @@ import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
@@ -202,7 +205,9 @@ public final class PrimaryWriter implements ShardWriter {
     }
     return switch (item.type()) {
       case CREATE, INDEX -> {
+        checkNoByteOrderMark(item);
         var document = plan.parseSource(item.buffer(), item.sourceOffset(), item.sourceLength());
+        checkTimestampUnchanged(current, document, index);
         yield plan.addOperation(Kind.INDEX, id, current, document, 1, null);
       }
       case UPDATE -> planUpdate(plan, item, current, index);
@@ -221,6 +226,7 @@ public final class PrimaryWriter implements ShardWriter {
     }
     if (source != null) {
       ParsedDocument document = plan.parseSource(source, 0, source.length);
+      checkTimestampUnchanged(current, document, index);
       plan.updatedSourceBytes += source.length;
       return plan.addOperation(Kind.INDEX, item.id(), current, document, 1, section);
     }
@@ -234,6 +240,33 @@ public final class PrimaryWriter implements ShardWriter {
     }
     return new Success(
         Outcome.NOOP, branch.epoch(), current.primaryTerm(), current.seqNo(), current.version());
+  }
+
+  /**
+   * The coordinator has removed one mark. The parser would skip another, and it would be stored.
+   */
+  private static void checkNoByteOrderMark(WriteItem item) {
+    int start = item.sourceOffset();
+    if (ByteOrderMark.skipMark(item.buffer(), start, start + item.sourceLength()) != start) {
+      throw Mapping.createParsingError(
+          "failed to parse: the source starts with more than one byte order mark");
+    }
+  }
+
+  /** A replay finds an event by its id and the timestamp that it was created with. */
+  private static void checkTimestampUnchanged(
+      @Nullable StoredDocument current, ParsedDocument replacement, IndexInfo index) {
+    if (current == null || index.getStream().isEmpty()) {
+      return;
+    }
+    EventTimestamps timestamps = EventTimestamps.forIndex(index);
+    OptionalLong currentMillis =
+        timestamps.findMillis(current.source(), 0, current.source().length);
+    if (currentMillis.isPresent() && !currentMillis.equals(timestamps.findMillis(replacement))) {
+      throw ConvoyException.illegalArgument(
+          "[%s]: the [@timestamp] of an event in a data stream cannot change; delete the event and create it again"
+              .formatted(current.id()));
+    }
   }
 
   private void checkNotReserved(String id) {

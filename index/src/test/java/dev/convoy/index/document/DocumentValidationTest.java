@@ -54,8 +54,8 @@ public class DocumentValidationTest {
   }
 
   @Test
-  void acceptsByteOrderMarkAndWhitespace() {
-    String source = "\ufeff {\r\n\t'long' : 1 ,\r\n 'keyword' : 'x' }\r\n";
+  void acceptsWhitespace() {
+    String source = " {\r\n\t'long' : 1 ,\r\n 'keyword' : 'x' }\r\n";
     long seqNo = appendDocument(source);
 
     assertThat(shard.readValues(seqNo)).containsExactly("long=1", "keyword=x");

@@ -101,7 +101,7 @@ record GetEndpoints(ReadCoordinator coordinator) {
   }
 
   private static List<Item> parseItems(RestRequest request) {
-    Options body = Options.parse("_mget", request.parseBody(), "docs", "ids");
+    Options body = Options.parse("_mget", NumericIds.parseBody(request), "docs", "ids");
     SourceFilter defaultSource = SourceFilter.parse(SearchParameters.buildSourceOption(request));
     List<JsonNode> documents = new ArrayList<>(Options.toList(body.get("docs")));
     ReadRoutes.checkItemCount("docs", documents.size() + body.get("ids").size());

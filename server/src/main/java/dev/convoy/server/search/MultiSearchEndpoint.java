@@ -129,6 +129,7 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
         if (header == null && (!followsBlankLine || isHeader(object))) {
           header = parseHeader(object);
         } else {
+          NumericIds.restoreText(object, body, start, end - start);
           items.add(new Item(header == null ? Map.of() : header, object));
           ReadRoutes.checkItemCount("searches", items.size());
           header = null;

@@ -73,7 +73,7 @@ final class SearchParameters {
    * keys are appended.
    */
   static ObjectNode buildBody(RestRequest request) {
-    ObjectNode body = request.parseBody();
+    ObjectNode body = NumericIds.parseBody(request);
     for (Map.Entry<String, String> parameter : request.parameters().entrySet()) {
       String name = parameter.getKey();
       if (BODY_PARAMETERS.contains(name)) {

@@ -5,11 +5,11 @@ import dev.convoy.model.Json;
 import dev.convoy.model.Quantities;
 import dev.convoy.model.WriteItem;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.JsonNode;
 
 /** The content of one action line, as far as it could be read. */
 final class BulkAction {
@@ -20,11 +20,14 @@ final class BulkAction {
           "update", WriteItem.Type.UPDATE,
           "delete", WriteItem.Type.DELETE);
 
-  /** Far above any valid line. The tree of a line takes tens of times its size. */
+  /** Far above any valid line. The parser keeps every key to detect duplicates. */
   private static final int MAX_LINE_BYTES = 16 << 10;
 
   /** Null if the line does not even start like an action. */
   WriteItem.@Nullable Type type;
+
+  /** The line's only key if it is valid JSON and that key's value is an object, or else null. */
+  @Nullable String name;
 
   @Nullable String target;
   @Nullable String id;
@@ -37,50 +40,61 @@ final class BulkAction {
   /** Parses any action line. {@link PlainActionScanner} is faster on the usual ones. */
   static BulkAction parse(byte[] body, int start, int end) {
     var action = new BulkAction();
-    if (end - start > MAX_LINE_BYTES) {
-      action.problem = "it is longer than " + MAX_LINE_BYTES + " bytes";
-    }
-    try {
-      action.type = readType(body, start, end);
-      if (action.problem != null) {
+    try (JsonParser parser = Json.MAPPER.createParser(body, start, end - start)) {
+      String firstKey = parser.nextToken() == JsonToken.START_OBJECT ? parser.nextName() : null;
+      action.type = firstKey == null ? null : TYPES_BY_NAME.get(firstKey);
+      if (end - start > MAX_LINE_BYTES) {
+        action.problem = "it is longer than " + MAX_LINE_BYTES + " bytes";
         return action;
       }
-      JsonNode line = Json.MAPPER.readTree(body, start, end - start);
-      if (action.type == null || line.size() != 1 || !line.iterator().next().isObject()) {
+      if (firstKey != null && parser.nextToken() == JsonToken.START_OBJECT) {
+        action.readParameters(parser);
+        if (parser.nextToken() == JsonToken.END_OBJECT && parser.nextToken() == null) {
+          action.name = firstKey;
+        }
+      }
+      if (!action.isWellFormed()) {
         action.problem = "expected one of [create, delete, index, update] with an object as value";
-      } else {
-        line.iterator().next().forEachEntry(action::readParameter);
       }
     } catch (JacksonException malformed) {
       action.problem = Json.describeError(malformed);
-    } catch (ConvoyException invalid) {
-      action.problem = invalid.getReason();
     }
     return action;
   }
 
-  private static WriteItem.@Nullable Type readType(byte[] body, int start, int end) {
-    try (JsonParser parser = Json.MAPPER.createParser(body, start, end - start)) {
-      String name = parser.nextToken() == JsonToken.START_OBJECT ? parser.nextName() : null;
-      return name == null ? null : TYPES_BY_NAME.get(name);
+  /** Returns whether the line has the shape of a known action. Its parameters may be invalid. */
+  boolean isWellFormed() {
+    return type != null && name != null;
+  }
+
+  private void readParameters(JsonParser parser) {
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      parser.nextToken();
+      try {
+        readParameter(key, parser);
+      } catch (ConvoyException invalid) {
+        problem = Objects.requireNonNullElse(problem, invalid.getReason());
+      }
+      parser.skipChildren();
     }
   }
 
-  private void readParameter(String name, JsonNode value) {
+  private void readParameter(String key, JsonParser parser) {
     // Logstash spells an absent parameter as null.
-    if (value.isNull()) {
+    if (parser.hasToken(JsonToken.VALUE_NULL)) {
       return;
     }
-    if (value.isContainer()) {
-      throw ConvoyException.illegalArgument("parameter [" + name + "] must be a simple value");
+    if (parser.currentToken().isStructStart()) {
+      throw ConvoyException.illegalArgument("parameter [" + key + "] must be a simple value");
     }
-    String text = value.asString();
-    switch (name) {
+    // The token's text keeps a number as written, so that the ids 7.1 and 7.10 differ.
+    String text = parser.getString();
+    switch (key) {
       case "_index" -> target = text;
       case "_id" -> id = text;
-      case "if_seq_no" -> ifSeqNo = parseCondition(name, text);
-      case "if_primary_term" -> ifPrimaryTerm = parseCondition(name, text);
-      default -> WriteOptions.checkNeutral(name, text);
+      case "if_seq_no" -> ifSeqNo = parseCondition(key, text);
+      case "if_primary_term" -> ifPrimaryTerm = parseCondition(key, text);
+      default -> WriteOptions.checkNeutral(key, text);
     }
   }
 

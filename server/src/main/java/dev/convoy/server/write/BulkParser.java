@@ -1,5 +1,6 @@
 package dev.convoy.server.write;
 
+import dev.convoy.model.ByteOrderMark;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteItem;
@@ -7,19 +8,18 @@ import dev.convoy.protocol.write.BulkItem;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a bulk body into items whose sources are ranges of the body. Sources are not parsed here:
  * the primary parses each once.
  *
- * <p>A malformed line becomes one failed item, and parsing resumes at the next action.
+ * <p>A malformed line becomes one failed item, and parsing resumes at the next action. A line that
+ * may just as well be the failed item's source never runs as an action.
  */
 final class BulkParser {
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-
   private final byte[] body;
   private final ByteBuf searchableBody;
   private final PlainActionScanner scanner;
@@ -30,6 +30,12 @@ final class BulkParser {
   private int lineEnd;
   private int lineNumber;
   private int nextLineStart;
+
+  /** The number of the failed line whose source the current line may be, or 0. */
+  private int sourcelessLineNumber;
+
+  /** The last unknown action name. A client that misspells one line usually repeats it. */
+  private @Nullable String unknownName;
 
   private BulkParser(byte[] body, String defaultTarget) {
     this.body = body;
@@ -58,14 +64,6 @@ final class BulkParser {
     return items;
   }
 
-  /** Returns the offset after a byte order mark at {@code start}, or else {@code start}. */
-  static int skipByteOrderMark(byte[] bytes, int start, int end) {
-    int markEnd = Math.min(end, start + BYTE_ORDER_MARK.length);
-    return Arrays.equals(bytes, start, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
-        ? markEnd
-        : start;
-  }
-
   static boolean isWhitespace(byte value) {
     return value == ' ' || value == '\r' || value == '\t';
   }
@@ -73,21 +71,26 @@ final class BulkParser {
   private BulkItem readItem() {
     BulkAction action = parseAction();
     int actionLineNumber = lineNumber;
+    int possibleActionLineNumber = sourcelessLineNumber;
+    boolean takesSource = action.type != WriteItem.Type.DELETE;
+    sourcelessLineNumber = takesSource ? actionLineNumber : 0;
     advanceLine();
     int sourceOffset = 0;
     int sourceLength = 0;
-    if (action.type == null) {
-      while (hasLine() && parseAction().type == null) {
-        advanceLine();
-      }
-    } else if (action.type != WriteItem.Type.DELETE) {
-      if (hasSourceLine(actionLineNumber)) {
-        sourceOffset = lineStart;
-        sourceLength = lineEnd - lineStart;
-        advanceLine();
-      } else if (action.problem == null) {
-        action.problem = "no source line follows it";
-      }
+    if (!action.isWellFormed()) {
+      unknownName = action.name != null ? action.name : unknownName;
+      skipRestOfMalformedItem();
+    } else if (possibleActionLineNumber != 0 && (!takesSource || isAtAction())) {
+      action.problem =
+          "it is ambiguous, since it may be the source of the malformed line [%d]"
+              .formatted(possibleActionLineNumber);
+    } else if (takesSource && hasSourceLine(actionLineNumber)) {
+      sourceOffset = lineStart;
+      sourceLength = lineEnd - lineStart;
+      sourcelessLineNumber = 0;
+      advanceLine();
+    } else if (takesSource && action.problem == null) {
+      action.problem = "no source line follows it";
     }
     var write =
         new WriteItem(
@@ -112,7 +115,33 @@ final class BulkParser {
    * as an action. After a blank line, a valid action means that the source was empty.
    */
   private boolean hasSourceLine(int actionLineNumber) {
-    return hasLine() && (lineNumber == actionLineNumber + 1 || parseAction().problem != null);
+    return hasLine() && (lineNumber == actionLineNumber + 1 || !isAtAction());
+  }
+
+  /**
+   * Skips a source, and lines that start no object, such as the rest of an indented document. An
+   * object after the source is the next item, so that results keep the positions of their actions.
+   */
+  private void skipRestOfMalformedItem() {
+    while (hasLine() && !isAtAction()) {
+      if (sourcelessLineNumber != 0) {
+        sourcelessLineNumber = 0;
+      } else if (body[lineStart] == '{' || parseAction().isWellFormed()) {
+        return;
+      } else {
+        sourcelessLineNumber = lineNumber;
+      }
+      advanceLine();
+    }
+  }
+
+  /** Returns whether the current line is a valid action, or repeats {@link #unknownName}. */
+  private boolean isAtAction() {
+    if (!hasLine()) {
+      return false;
+    }
+    BulkAction action = parseAction();
+    return action.problem == null || (unknownName != null && unknownName.equals(action.name));
   }
 
   private BulkAction parseAction() {
@@ -133,7 +162,7 @@ final class BulkParser {
       nextLineStart = lineEnd + 1;
       lineNumber++;
       // Concatenated files have a byte order mark at the start of any line.
-      lineStart = skipByteOrderMark(body, lineStart, lineEnd);
+      lineStart = ByteOrderMark.skipMark(body, lineStart, lineEnd);
       while (lineEnd > lineStart && isWhitespace(body[lineEnd - 1])) {
         lineEnd--;
       }

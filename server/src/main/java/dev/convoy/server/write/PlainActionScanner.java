@@ -26,6 +26,7 @@ final class PlainActionScanner {
       return null;
     }
     var action = new BulkAction();
+    action.name = typeName;
     action.type = BulkAction.TYPES_BY_NAME.get(typeName);
     if (action.type == null || !(skipToken('}') || readParameters(action)) || !skipToken('}')) {
       return null;

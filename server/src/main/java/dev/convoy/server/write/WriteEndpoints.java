@@ -1,5 +1,6 @@
 package dev.convoy.server.write;
 
+import dev.convoy.model.ByteOrderMark;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
@@ -103,7 +104,7 @@ final class WriteEndpoints {
     if (sourceLength == 0 && type != WriteItem.Type.DELETE) {
       throw new ConvoyException(ErrorCode.PARSE, "request body is required");
     }
-    int sourceOffset = BulkParser.skipByteOrderMark(request.body(), 0, sourceLength);
+    int sourceOffset = ByteOrderMark.skipMark(request.body(), 0, sourceLength);
     var write =
         new WriteItem(
             type,

@@ -66,7 +66,7 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
   void pointInTimeIgnoresLaterWritesOnEveryCoordinator() throws IOException {
     String id =
         cluster.sendRequest("a", "POST /events/_pit?keep_alive=1h", "").body().get("id").asString();
-    cluster.indexDocument(1, "first", 7, DATA_NODES);
+    cluster.indexDocument(1, "first", 1, DATA_NODES);
     cluster.indexDocument(1, "second", 8, DATA_NODES);
     cluster.getCopy("a", 1).index.forceMerge(1);
     String search = "{'pit':{'id':'" + id + "'}}";

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkParserTest {
   private static final String BULK =
@@ -73,6 +74,10 @@ class BulkParserTest {
           {"delete":{}}                              | id is missing
           {"create":{}}~                             | no source line
           {"create":{"x":1}}~{"delete":{"_id":"1"}}  | [x]
+          {"indx":{}}~{"index":5,"serial":1}         | line [8]
+          {"indx":{}}~{"update":{"reason":"r"}}      | line [8]
+          {"index":{}}{"k":"a"}                      | line [8]
+          {"index":5,"serial":1}                     | line [8]
           """)
   void failsOnlyTheMalformedItem(String lines, String expectedReason) {
     List<String> items = describeItems(BULK + lines.replace('~', '\n') + "\n" + BULK);
@@ -85,6 +90,51 @@ class BulkParserTest {
   void treatsADocumentThatLooksLikeAnActionAsASource() {
     assertThat(describeItems("{\"create\":{}}\n{\"delete\":{\"_id\":\"1\"}}\n"))
         .containsExactly("CREATE default null {\"delete\":{\"_id\":\"1\"}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'indx':{}}~{'delete':{'_id':'kept'}}",
+        "{index:{}}~~{'delete':{'_id':'kept'}}",
+        "{'index':{}}~~{'delete':{'_id':'kept'}}",
+        "{'indx':{}}~{'index':{'_id':'kept'}}",
+        "{'indx':{}}~{'index':{'_id':'kept'}}~{'indx':{}}~{}",
+        "{'indx':{}}~{'index':{}}~{'delete':{'_id':'kept'}}"
+      })
+  void runsNoLineThatMayBeTheSourceOfAFailedItem(String lines) {
+    List<String> items = describeItems(expandLines(lines) + BULK);
+    int failedCount = items.size() - EXPECTED.size();
+    assertThat(items.subList(0, failedCount)).allMatch(item -> item.startsWith("400"));
+    assertThat(items.get(1)).contains("ambiguous", "line [1]");
+    assertThat(items.subList(failedCount, items.size())).isEqualTo(EXPECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'indx':{}}~{'n':1}",
+        "{index:{}}~{'doc':{}}",
+        "{'delte':{'_id':'1'}}",
+        "{'delete':{"
+      })
+  void givesEachOfSeveralMalformedItemsAResult(String lines) {
+    List<String> items = describeItems(expandLines(lines).repeat(3) + BULK);
+    assertThat(items).hasSize(7).endsWith(EXPECTED.toArray(String[]::new));
+  }
+
+  @Test
+  void runsADeleteAfterTheSourceOfAMalformedItem() {
+    assertThat(describeItems(expandLines("{'indx':{}}~{}~{'delete':{'_id':'1'}}")))
+        .hasSize(2)
+        .endsWith("DELETE default 1 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7.10", "1799020800.123456701", "12e3", "-0", "1e999"})
+  void keepsANumericIdAndTargetAsWritten(String number) {
+    assertThat(describeItems("{\"delete\":{\"_index\":%s,\"_id\":%s}}".formatted(number, number)))
+        .containsExactly("DELETE %s %s ".formatted(number, number));
   }
 
   @Test
@@ -122,6 +172,10 @@ class BulkParserTest {
       }
     }
     assertThat(scannedCount).isGreaterThan(1000);
+  }
+
+  private static String expandLines(String lines) {
+    return lines.replace('\'', '"').replace('~', '\n') + "\n";
   }
 
   private static List<Object> listFields(BulkAction action) {

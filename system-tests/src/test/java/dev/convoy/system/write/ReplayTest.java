@@ -9,7 +9,6 @@ import dev.convoy.system.fixture.TestCluster;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,8 +47,16 @@ class ReplayTest {
     assertThat(home.createEvents(0, EVENT_COUNT)).containsOnly(409);
     assertThat(home.createEvent(1, Instant.ofEpochMilli(getMillis(1)).toString())).isEqualTo(409);
 
-    client.post(oldest + "/_update/2", Map.of("doc", Map.of("@timestamp", "2099-01-01")));
-    assertThat(home.createEvent(2, "2099-01-01T00:00:00Z")).isEqualTo(409);
+    String updates =
+        """
+        {"update":{"_id":"2"}}
+        {"doc":{"@timestamp":"2099-01-01"}}
+        {"update":{"_id":"2"}}
+        {"doc":{"note":"corrected"}}
+        """;
+    assertThat(client.post(oldest + "/_bulk", updates).findValuesAsString("status"))
+        .containsExactly("400", "200");
+    assertThat(home.createEvent(2, getMillis(2))).isEqualTo(409);
 
     String deleteThenCreate =
         """

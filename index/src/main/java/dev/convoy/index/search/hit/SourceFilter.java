@@ -4,8 +4,10 @@ import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.search.common.JsonOutput;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
+import dev.convoy.model.ByteOrderMark;
 import dev.convoy.model.Json;
 import dev.convoy.model.Wildcards;
+import java.util.Arrays;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
@@ -47,11 +49,15 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
 
   /** Returns {@code document} with the filtered source, which is empty if it is disabled. */
   public StoredDocument apply(StoredDocument document) {
-    if (enabled && includes.isEmpty() && excludes.isEmpty()) {
-      return document;
-    }
     byte[] source = new byte[0];
-    if (enabled) {
+    if (enabled && includes.isEmpty() && excludes.isEmpty()) {
+      // Earlier releases stored sources that start with a mark, which is invalid within a response.
+      int start = ByteOrderMark.skipMark(document.source(), 0, document.source().length);
+      if (start == 0) {
+        return document;
+      }
+      source = Arrays.copyOfRange(document.source(), start, document.source().length);
+    } else if (enabled) {
       var output = new JsonOutput(Math.min(document.source().length, INITIAL_OUTPUT_BYTES));
       try (JsonParser parser = Json.MAPPER.createParser(document.source())) {
         parser.nextToken();

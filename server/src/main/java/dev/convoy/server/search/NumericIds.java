@@ -1,0 +1,72 @@
+package dev.convoy.server.search;
+
+import dev.convoy.model.Json;
+import dev.convoy.server.http.RestRequest;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Keeps the text of document ids that a read spells as JSON numbers. A tree holds a number's value,
+ * in which the ids 7.10 and 7.1 are the same.
+ */
+final class NumericIds {
+  private NumericIds() {}
+
+  static ObjectNode parseBody(RestRequest request) {
+    return restoreText(request.parseBody(), request.body(), 0, request.body().length);
+  }
+
+  /** Replaces such ids in {@code tree}, which was parsed from the given range, by strings. */
+  static ObjectNode restoreText(ObjectNode tree, byte[] json, int offset, int length) {
+    if (tree.findValue("ids") == null && tree.findValue("_id") == null) {
+      return tree;
+    }
+    try (JsonParser parser = Json.MAPPER.createParser(json, offset, length)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        boolean losesText =
+            token == JsonToken.VALUE_NUMBER_FLOAT
+                || (token == JsonToken.VALUE_NUMBER_INT && parser.getString().equals("-0"));
+        if (losesText && isId(parser.streamReadContext())) {
+          replaceValue(tree, parser.streamReadContext(), parser.getString());
+        }
+      }
+    }
+    return tree;
+  }
+
+  private static boolean isId(TokenStreamContext context) {
+    TokenStreamContext object = context.inArray() ? context.getParent() : context;
+    String outerName = object.getParent().currentName();
+    return switch (String.valueOf(object.currentName())) {
+      case "_id" -> true;
+      case "ids" -> object.getParent().inRoot();
+      case "values" -> "ids".equals(outerName);
+      case "value", "query" -> "_id".equals(outerName);
+      default -> false;
+    };
+  }
+
+  private static void replaceValue(ObjectNode tree, TokenStreamContext context, String text) {
+    JsonNode container = findContainer(tree, context);
+    if (container instanceof ArrayNode array) {
+      array.set(context.getCurrentIndex(), text);
+    } else {
+      ((ObjectNode) container).put(context.currentName(), text);
+    }
+  }
+
+  private static JsonNode findContainer(ObjectNode tree, TokenStreamContext context) {
+    TokenStreamContext parent = context.getParent();
+    if (parent.inRoot()) {
+      return tree;
+    }
+    JsonNode outer = findContainer(tree, parent);
+    return parent.inArray()
+        ? outer.path(parent.getCurrentIndex())
+        : outer.path(parent.currentName());
+  }
+}
