@@ -1,0 +1,40 @@
+"""history-3: after a switchover, a node of the new leader still reads as a follower, and returns an overwritten version.
+
+One node of east has a slow link to east's Raft leader. A document is written and updated after promote has returned,
+and then read through that node. --control waits until the node knows of the promotion.
+"""
+import sys
+import time
+
+from common import call_api, is_writable, log_message, send_request, wait_until
+from faults import get_health, get_raft_leader, list_node_names, run_fault_scenario
+
+IS_CONTROL = "--control" in sys.argv
+
+
+def switch_over(cluster):
+    home_port = cluster.get_port("home")
+    wait_until(lambda: is_writable(home_port), 60, "home is writable")
+    indices = [f"orders-{number}" for number in range(6)]
+    for index in indices:
+        call_api(home_port, "PUT", f"/{index}/_doc/1", {"status": "created"})
+    raft_leader = get_raft_leader(cluster, "east")
+    slow_node, other_node = [name for name in list_node_names(cluster, "east") if name != raft_leader]
+    leader_port, slow_port = cluster.get_port(raft_leader), cluster.get_port(slow_node)
+    wait_until(lambda: send_request(slow_port, "GET", "/orders-*/_count")[1].get("count") == len(indices)
+               and get_health(leader_port) == "green", 30, "east has every document")
+    copies = call_api(leader_port, "GET", "/orders-*/_checkpoints")["copies"]
+    index = next(copy["index"] for copy in copies if copy["role"] == "primary" and copy["node"] in (raft_leader, other_node))
+    cluster.run_command("link", raft_leader, slow_node, "--round-trip", "1200ms")
+    time.sleep(2)
+    log_message("promote", call_api(leader_port, "POST", "/_failover/promote"))
+    if IS_CONTROL:
+        wait_until(lambda: call_api(slow_port, "GET", "/_failover")["leader"] == "east", 30, "the node knows the new leader")
+    call_api(leader_port, "PUT", f"/{index}/_doc/1", {"status": "delivered"})
+    status, response = send_request(slow_port, "GET", f"/{index}/_doc/1")
+    log_message("get", status, response)
+    is_violated = status == 200 and response["_source"]["status"] != "delivered"
+    return is_violated, f"a default get on the leader's node {slow_node} got {status} with {response.get('_source')}"
+
+
+run_fault_scenario(switch_over, 2, 3)
