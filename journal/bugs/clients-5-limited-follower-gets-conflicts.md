@@ -1,33 +1,20 @@
 # clients-5: a `--follow` pattern that matches `convoy-conflicts` gives a partner the sources of other indices
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: security. Trigger: ordinary fault.
+A model tester of access control found it at commit 034bf420. After a failover had put a version of `payroll/1` into the conflict stream, a
+partner with `--follow 'con*'` followed that stream and read the source. An API key with the same pattern got 403.
 
-## Promises
+## Cause and fix
 
-- Only `*` or its exact name grants `convoy-conflicts`.
-- A `--follow` cluster gets only matching indices, no templates, aliases, policies or keys, and cannot vote or write.
+Keys and follow scopes each matched patterns with their own code, and only the keys' had the rule for the conflict stream. Both now call
+`AccessPatterns.grantsName`. The catalog filter, the feeds, the stored commits and tail recovery all ask `FollowScope`, so no other place matches a scope.
 
-## How it shows
+## Cost
 
-A failover puts a version of `payroll/1` into the conflict stream. A partner with `--follow 'con*'` follows that stream and reads the
-source. An API key with the same pattern gets 403.
-
-## Cause
-
-`FollowScope.includesName` is a plain wildcard match. Only `CredentialAuthorizer.CredentialGrants.hasPrivilege` has the rule for the
-conflict stream.
-
-## Proposed fix, untested
-
-Put the rule (`*` or the exact name) into one function in `model`, and call it from both. `CatalogFilter`, `FeedAdmission`, `StoreControl`
-and `Reconciler` all go through `includesName`. Trap: a partner that already holds the stream.
-
-## Same mistake
-
-None found.
+A partner that has already copied the stream gets nothing further of it. The leader cannot recall that copy, so the changelog tells the
+partner's operator to delete it.
 
 ## Test
 
-`system-tests/cases/clients/clients_5_limited_follower_gets_conflicts.py`
+`FollowScopePatternTest` failed without the fix. The tester's script, on real processes, now shows that the partner cannot read the source.

@@ -1,33 +1,24 @@
 # clients-6: `NAME-recovered-...` matches key patterns that `NAME` does not
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: security. Trigger: ordinary fault.
+A model tester of access control found it at commit 034bf420. Two leaders created `payroll` with different shard counts, and the merge renamed
+one. A key for `payroll-*`, which gets 403 on `payroll`, read and deleted the renamed index's document. A key for exactly `payroll` could not read it.
 
-## Promises
+## Cause and fix
 
-- Each privilege allows only what is listed: `create_doc` cannot replace, update or delete, and `_delete_by_query` needs `read` too.
-- Wildcards skip forbidden names, concrete ones get 403, and changes that name no index need `*`.
-- Indices that only another cluster has are adopted; colliding ones merge by id or become `NAME-recovered-...`.
+Patterns were matched against the new name. `AccessPatterns.grantsName` now matches them against the name without the suffixes of merges, for
+keys and follow scopes, and for streams too. A pattern that contains `-recovered-` also matches the whole name, so that an administrator can
+grant the recovered data alone.
 
-## How it shows
+Changing `ClusterState.getAccessName` was rejected, because that name is also the key of tombstones and adoptions. A flag in the catalog was
+rejected, because indices that earlier releases renamed lack it.
 
-Two leaders create `payroll` with different shard counts, and the merge renames one to `payroll-recovered-UUID-e1`. A key for `payroll-*`
-gets 403 on `payroll`, but reads and deletes the renamed index's document. A key for exactly `payroll` gets 403 on it.
+## Cost
 
-## Cause
-
-`Names.formatRecoveredName` appends to the name, and privileges are matched against the new name (`ClusterState.getAccessName`).
-
-## Proposed fix, untested
-
-Match privileges and follow scopes against the original name. Traps: `getAccessName` is also the catalog's key in `IndexAdoption`,
-`PendingDeletions` and `CatalogChanges`, so do not change it for them; a pattern that spells out the recovered name should still grant it.
-
-## Same mistake
-
-`FollowScope.includesName`, and recovered streams.
+A name that a user gives the exact form of a recovered one, with 16 hexadecimal digits and an epoch, is matched in the same way.
 
 ## Test
 
-`system-tests/cases/clients/clients_6_recovered_name_widens_access.py`
+`CredentialAuthorizerTest.recoveredIndexHasThePrivilegesOfItsOriginalName` and `FollowScopePatternTest` failed without the fix. The tester's script,
+on real processes, now gets 403 for the delete.

@@ -13,7 +13,7 @@ public record FollowScope(List<String> patterns) {
   }
 
   public boolean includesName(String name) {
-    return patterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, name));
+    return patterns.stream().anyMatch(pattern -> AccessPatterns.grantsName(pattern, name));
   }
 
   public boolean includesIndex(IndexInfo index) {

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.AccessPatterns;
 import dev.convoy.model.ConvoyException;
 import java.util.List;
 
@@ -8,7 +9,7 @@ import java.util.List;
  * stream, so nothing that users define may prevent its creation.
  */
 public final class ConflictStreamName {
-  public static final String NAME = "convoy-conflicts";
+  public static final String NAME = AccessPatterns.CONFLICT_STREAM;
 
   private ConflictStreamName() {}
 

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.AccessPatterns;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
@@ -8,7 +9,6 @@ import dev.convoy.model.proto.IndexOrigin;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Elasticsearch's rules for the names of indices, streams and catalog documents. */
@@ -17,9 +17,6 @@ final class Names {
 
   private static final String FORBIDDEN_CHARACTERS = " \"*\\<|,>/?#:";
   private static final int MAX_BYTES = 255;
-
-  private static final Pattern RECOVERED_SUFFIXES =
-      Pattern.compile("(-recovered-[0-9a-f]{16}-e[0-9]+)+$");
 
   private Names() {}
 
@@ -58,7 +55,7 @@ final class Names {
 
   /** Undoes every {@link #formatRecoveredName}. */
   static String getOriginalName(String name) {
-    return RECOVERED_SUFFIXES.matcher(name).replaceFirst("");
+    return AccessPatterns.getOriginalName(name);
   }
 
   static boolean matchesAny(List<String> patterns, String name) {

@@ -2,11 +2,11 @@ package dev.convoy.server.security;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.convoy.model.AccessPatterns;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
-import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.Grants;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Authenticates API keys against the catalog and limits each request to its granted names. */
 final class CredentialAuthorizer implements Authorizer {
-  private static final String CONFLICT_STREAM = "convoy-conflicts";
   private static final String ADMIN_GRANTS =
       """
       [{"names": ["*"], "privileges": ["admin"]}]
@@ -103,14 +102,10 @@ final class CredentialAuthorizer implements Authorizer {
       return hasPrivilege(routePrivilege, name);
     }
 
-    /** The conflict stream holds sources of every index, so no narrower wildcard covers it. */
     @Override
     public boolean hasPrivilege(Privilege privilege, String name) {
       return credential.hasPrivilege(
-          privilege,
-          name.equals(CONFLICT_STREAM)
-              ? pattern -> pattern.equals("*") || pattern.equals(name)
-              : pattern -> Wildcards.matches(pattern, name));
+          privilege, pattern -> AccessPatterns.grantsName(pattern, name));
     }
   }
 }

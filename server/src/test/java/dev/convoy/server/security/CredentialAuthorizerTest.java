@@ -11,6 +11,7 @@ import dev.convoy.model.proto.Resource;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.Route;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,24 @@ class CredentialAuthorizerTest {
         Credential.NO_EXPIRATION);
     assertThat(authorizeRequest(header, Privilege.READ, "/_search").test("convoy-conflicts"))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "payroll,true",
+    "pay*,true",
+    "payroll-recovered-*,true",
+    "payroll-*,false",
+    "*-e2,false"
+  })
+  void recoveredIndexHasThePrivilegesOfItsOriginalName(String pattern, boolean expected) {
+    storeKey(
+        "[{\"names\": [\"%s\"], \"privileges\": [\"read\"]}]".formatted(pattern),
+        Credential.NO_EXPIRATION);
+    String suffix = "-recovered-0123456789abcdef-e2";
+    assertThat(List.of("payroll" + suffix, "payroll" + suffix + suffix))
+        .map(authorizeRequest(header, Privilege.READ, "/_search")::test)
+        .containsOnly(expected);
   }
 
   @Test
