@@ -18,9 +18,11 @@ import dev.convoy.server.http.ConnectionTimeouts;
 import dev.convoy.server.http.HostPolicy;
 import dev.convoy.server.http.HttpServer;
 import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RequestGate;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.lifecycle.LifecycleModule;
+import dev.convoy.server.metadata.CatalogGate;
 import dev.convoy.server.metadata.MetadataNode;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.reconcile.Reconciler;
@@ -40,6 +42,7 @@ import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.RecoveryProgress;
 import dev.convoy.server.store.StoreModule;
 import dev.convoy.server.write.WriteModule;
+import dev.convoy.server.write.WriteOptions;
 import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.TransportSettings;
@@ -196,7 +199,8 @@ public final class Node implements Closeable {
     }
     search.warmUp(router);
     Authorizer authorizer = requireJoined(joined, security.createAuthorizer(metadata));
-    startHttpServer(refuseWritesDuringBacklog(shards, authorizer), security, metrics);
+    var gate = new CatalogGate(metadata, security::isCatalogKey, WriteOptions.DEFAULT_TIMEOUT);
+    startHttpServer(refuseWritesDuringBacklog(shards, authorizer), gate, security, metrics);
   }
 
   private TransportSettings createTransportSettings(SecurityModule security) {
@@ -212,13 +216,15 @@ public final class Node implements Closeable {
         security.getTransportTls());
   }
 
-  private void startHttpServer(Authorizer authorizer, SecurityModule security, NodeMetrics metrics)
+  private void startHttpServer(
+      Authorizer authorizer, RequestGate gate, SecurityModule security, NodeMetrics metrics)
       throws IOException {
     var address = new InetSocketAddress(config.http().host(), config.http().port());
     var options =
         new HttpServer.Options(
             router,
             authorizer,
+            gate,
             security.getHttpTls(),
             HostPolicy.create(
                 address, config.http().advertisedAddress(), config.security().authentication()),

@@ -17,6 +17,7 @@ import dev.convoy.server.metadata.MetadataService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A cluster state that only the test changes. Commands are recorded and refused. */
 public final class ScriptedMetadata implements MetadataService {
@@ -24,6 +25,8 @@ public final class ScriptedMetadata implements MetadataService {
   private final List<Command> commands = new CopyOnWriteArrayList<>();
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile long catalogStalenessNanos;
+  private volatile boolean hasCatalogLease = true;
+  private final AtomicInteger synchronizationCount = new AtomicInteger();
 
   public ScriptedMetadata(String... nodeNames) {
     var delta =
@@ -74,6 +77,14 @@ public final class ScriptedMetadata implements MetadataService {
     catalogStalenessNanos = nanos;
   }
 
+  public void setCatalogLease(boolean isHeld) {
+    hasCatalogLease = isHeld;
+  }
+
+  public int getSynchronizationCount() {
+    return synchronizationCount.get();
+  }
+
   public List<Command> listCommands() {
     return commands;
   }
@@ -102,6 +113,22 @@ public final class ScriptedMetadata implements MetadataService {
   @Override
   public long getCatalogFreshAtNanos() {
     return System.nanoTime() - catalogStalenessNanos;
+  }
+
+  @Override
+  public CompletableFuture<?> synchronizeState() {
+    synchronizationCount.incrementAndGet();
+    return CompletableFuture.completedFuture(state);
+  }
+
+  @Override
+  public boolean hasCatalogLease() {
+    return hasCatalogLease;
+  }
+
+  @Override
+  public boolean hasWriteLease() {
+    return hasCatalogLease;
   }
 
   @Override

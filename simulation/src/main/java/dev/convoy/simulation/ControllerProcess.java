@@ -11,11 +11,13 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.failover.CatalogLeases;
 import dev.convoy.protocol.failover.LeadershipConfirmation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +43,7 @@ final class ControllerProcess {
   final Controller controller;
   final FailoverHost failover;
   final CatalogHost catalog;
+  private final CatalogLeases catalogLeases;
   private final World world;
 
   private final LeadershipConfirmation confirmation = new LeadershipConfirmation(RAFT_TERM);
@@ -62,6 +65,7 @@ final class ControllerProcess {
         world.scheduler.sampleElement(region.machines).host.wallClockOffsetMillis;
     startNanos = loop.getNanoTime();
     committedState = region.getState();
+    catalogLeases = new CatalogLeases(committedState.version(), startNanos);
     controller =
         new Controller(
             region.name,
@@ -123,7 +127,7 @@ final class ControllerProcess {
             if (command.hasAcceptLoss()) {
               world.exemptions.recordAcceptedLoss(region);
             }
-            runAfterCommit(() -> callback.accept(result));
+            runAfterCommit(() -> answerCommand(command, result, callback));
           } catch (ConvoyException refusal) {
             world.scheduler.trace(loop.host, () -> "refused: " + refusal.getMessage());
             if (refusal.hasCode(ErrorCode.WRITES_BLOCKED) && !world.faultsStarted) {
@@ -131,6 +135,22 @@ final class ControllerProcess {
               loop.schedule(TICK_NANOS, () -> executeCommand(commandId, command, callback));
             }
           }
+        });
+  }
+
+  private void answerCommand(
+      Command command, CommandResult result, Consumer<CommandResult> callback) {
+    if (!CatalogLeases.isUserChange(command)) {
+      callback.accept(result);
+      return;
+    }
+    MetadataLog log = region.metadata;
+    catalogLeases.waitUntilApplied(
+        result.getVersion(),
+        loop.getNanoTime(),
+        () -> {
+          log.acknowledgedVersion = Math.max(log.acknowledgedVersion, result.getVersion());
+          callback.accept(result);
         });
   }
 
@@ -157,11 +177,19 @@ final class ControllerProcess {
             committedState.cluster(), getConfirmedAtNanos(), catalog.getMirroredAtNanos());
   }
 
-  ControllerStatus getStatus() {
-    return failover
-        .getAuthority()
-        .createStatus(
-            committedState, getConfirmedAtNanos(), catalog.getMirroredAtNanos(), loop.getNanoTime())
+  ControllerStatus answerHeartbeat(ControllerHeartbeat heartbeat) {
+    long confirmedAtNanos = getConfirmedAtNanos();
+    long nowNanos = loop.getNanoTime();
+    return catalogLeases
+        .grantLease(
+            heartbeat,
+            confirmedAtNanos,
+            nowNanos,
+            () ->
+                failover
+                    .getAuthority()
+                    .createStatus(
+                        committedState, confirmedAtNanos, catalog.getMirroredAtNanos(), nowNanos))
         .build();
   }
 

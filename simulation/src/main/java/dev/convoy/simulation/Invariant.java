@@ -41,6 +41,8 @@ enum Invariant {
    * group a leader that acknowledges without it.
    */
   ACKNOWLEDGED_CATALOG_CHANGES_STAY,
+  /** A node that holds the catalog lease has every change that its cluster has acknowledged. */
+  LEASED_CATALOG_IS_CURRENT,
   /** In the end, each id has the one document that its operations give in origin order. */
   DOCUMENTS_ARE_SEQUENTIAL,
   /** A leader commits a retried or replayed event at most once, and a refused one never. */

@@ -5,6 +5,7 @@ import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
@@ -50,7 +51,13 @@ final class MetadataClient {
   }
 
   boolean hasWriteLease() {
-    return tracker.getWriteLeaseRemainingNanos(state.cluster(), loop.getNanoTime()) > 0;
+    long acknowledgedVersion = region.metadata.acknowledgedVersion;
+    Invariant.LEASED_CATALOG_IS_CURRENT.check(
+        state.version() >= acknowledgedVersion || !tracker.hasCatalogLease(loop.getNanoTime()),
+        () ->
+            "%s holds the lease with version %d, after version %d was acknowledged"
+                .formatted(loop.host.name, state.version(), acknowledgedVersion));
+    return tracker.hasWriteLease(this::getState, loop.getNanoTime());
   }
 
   boolean isWriteLeaseLost() {
@@ -140,11 +147,16 @@ final class MetadataClient {
     // A node that hears no responses learns of no placement, so it must not count as alive.
     long sessionId = unansweredHeartbeatCount++ < 3 ? registration.getSessionId() : 0;
     long sentAtNanos = loop.getNanoTime();
+    ControllerHeartbeat heartbeat =
+        ControllerHeartbeat.newBuilder()
+            .setLeaseHolderId(registrationId)
+            .setStateVersion(state.version())
+            .build();
     region.sendToController(
         loop.host,
         controller -> {
           controller.recordHeartbeat(sessionId);
-          ControllerStatus status = controller.getStatus();
+          ControllerStatus status = controller.answerHeartbeat(heartbeat);
           region.world.network.send(
               controller.loop.host,
               loop,

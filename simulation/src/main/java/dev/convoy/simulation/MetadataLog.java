@@ -14,6 +14,9 @@ final class MetadataLog {
   /** Results by command id, so that a retried command runs once. */
   final Map<Long, CommandResult> receipts = new HashMap<>();
 
+  /** The latest version of a user's change that was acknowledged since the region last booted. */
+  long acknowledgedVersion;
+
   // State versions are consecutive, so they index these lists.
   private final List<ClusterState> states = new ArrayList<>(List.of(ClusterState.EMPTY));
   private final List<MetadataDelta> deltas = new ArrayList<>();

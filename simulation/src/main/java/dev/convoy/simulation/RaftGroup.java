@@ -2,6 +2,7 @@ package dev.convoy.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.protocol.controller.BootDetector;
 import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
@@ -121,7 +122,7 @@ final class RaftGroup {
   /** Continues the members' polls, and answers their heartbeats from {@code controller}. */
   void answerHeartbeats(ControllerProcess controller) {
     pollPeers();
-    ControllerStatus status = controller.getStatus();
+    ControllerStatus status = controller.answerHeartbeat(ControllerHeartbeat.getDefaultInstance());
     runningPeers.values().forEach(peer -> peer.tracker.recordStatus(status, 0, 0));
     // A leader that has outlived the outage has forgotten nothing.
     if (status.getBootWitnessed() && runningPeers.size() >= MAJORITY) {

@@ -7,25 +7,26 @@ import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.replication.CopyStatus;
-import java.util.Collection;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
- * A node's write lease and the freshness of its catalog. Both come in the Raft leader's answers to
- * heartbeats, and date from the heartbeat's send time. Thread-safe; no query takes a lock.
+ * A node's write lease, its catalog lease and the freshness of its catalog. All come in the Raft
+ * leader's answers to heartbeats, and date from the heartbeat's send time. Thread-safe; no query
+ * takes a lock.
  */
 public final class NodeLeaseTracker {
-  private static final int MAX_PENDING_VERSIONS = 64;
+  private final VersionedTimes catalogFreshness = new VersionedTimes();
+  private final VersionedTimes stateFreshness = new VersionedTimes();
 
-  /** Freshness that counts once the node's state reaches the key's version. */
-  private final TreeMap<Long, Long> freshAtNanosByVersion = new TreeMap<>();
+  /** False while the newest Raft leader runs a release that grants no catalog lease. */
+  private volatile boolean requiresCatalogLease = true;
 
-  private volatile long catalogFreshAtNanos = CopyStatus.NEVER;
   private volatile long leaderHeardAtNanos = CopyStatus.NEVER;
   private volatile WriteLease lease = WriteLease.NONE;
   private volatile Completion completion = new Completion("", 0, CopyStatus.NEVER);
   private volatile boolean bootWitnessed;
   private volatile boolean noWritableShard;
+  private long leaderTerm;
   private long firstStateVersion;
   private long stateVersion;
 
@@ -44,16 +45,21 @@ public final class NodeLeaseTracker {
     if (status.getBootWitnessed()) {
       bootWitnessed = true;
     }
-    if (status.hasCatalogAgeNanos()) {
-      freshAtNanosByVersion.merge(
-          status.getStateVersion(),
-          sentAtNanos + WriteLease.discountClockDrift(-status.getCatalogAgeNanos()),
-          Math::max);
-      if (freshAtNanosByVersion.size() > MAX_PENDING_VERSIONS) {
-        freshAtNanosByVersion.pollLastEntry();
-      }
-      applyReachedVersions();
+    if (status.getRaftTerm() >= leaderTerm) {
+      leaderTerm = status.getRaftTerm();
+      requiresCatalogLease = status.getGrantsCatalogLeases();
     }
+    if (status.hasCatalogAgeNanos()) {
+      catalogFreshness.addTime(
+          status.getStateVersion(),
+          sentAtNanos + WriteLease.discountClockDrift(-status.getCatalogAgeNanos()));
+    }
+    if (status.hasStateAgeNanos()) {
+      stateFreshness.addTime(
+          status.getStateVersion(),
+          sentAtNanos + WriteLease.discountClockDrift(-status.getStateAgeNanos()));
+    }
+    applyReachedVersions();
     var offered =
         new WriteLease(
             status.getLeaseEpoch(),
@@ -88,7 +94,23 @@ public final class NodeLeaseTracker {
    * leader cluster committed before it, or {@link CopyStatus#NEVER}.
    */
   public long getCatalogFreshAtNanos() {
-    return catalogFreshAtNanos;
+    return catalogFreshness.getReachedNanos();
+  }
+
+  /**
+   * Returns whether the node's state, read afterwards, holds every change that this cluster has
+   * acknowledged to a user; see {@link CatalogLeases}.
+   */
+  public boolean hasCatalogLease(long nowNanos) {
+    return !requiresCatalogLease
+        || stateFreshness.getReachedNanos()
+            > nowNanos - WriteLease.discountClockDrift(CatalogLeases.DURATION_NANOS);
+  }
+
+  /** Returns whether a primary may take and acknowledge writes, which needs both leases. */
+  public boolean hasWriteLease(Supplier<ClusterState> nodeState, long nowNanos) {
+    return hasCatalogLease(nowNanos)
+        && getWriteLeaseRemainingNanos(nodeState.get().cluster(), nowNanos) > 0;
   }
 
   /**
@@ -149,10 +171,7 @@ public final class NodeLeaseTracker {
 
   private void applyReachedVersions() {
     // An earlier state, which this node never saw, can have had another lineage.
-    freshAtNanosByVersion.headMap(firstStateVersion).clear();
-    Collection<Long> reached = freshAtNanosByVersion.headMap(stateVersion, true).values();
-    long newest = reached.stream().reduce(catalogFreshAtNanos, Math::max);
-    catalogFreshAtNanos = newest;
-    reached.clear();
+    catalogFreshness.applyVersions(firstStateVersion, stateVersion);
+    stateFreshness.applyVersions(firstStateVersion, stateVersion);
   }
 }

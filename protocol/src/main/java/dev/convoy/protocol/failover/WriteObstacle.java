@@ -30,6 +30,7 @@ public enum WriteObstacle {
       ClusterState state, NodeLeaseTracker tracker, long nowNanos) {
     ClusterInfo cluster = state.cluster();
     if (state.version() == 0
+        || !tracker.hasCatalogLease(nowNanos)
         || tracker.getLeaderHeardAtNanos() < nowNanos - CONTROLLER_TIMEOUT_NANOS) {
       return NO_CONTROLLER;
     }

@@ -55,6 +55,9 @@ final class HttpExchange implements RequestContext {
   private @Nullable RestResponse response;
   private boolean isOversized;
 
+  /** The credential was refused by a catalog that may be outdated. The body is discarded. */
+  private boolean isRefusalUnconfirmed;
+
   // Both are replaced only while no handler runs.
   private MemoryAccount bodyMemory;
   private MemoryAccount responseMemory;
@@ -141,6 +144,7 @@ final class HttpExchange implements RequestContext {
   /** Answers a request that was not dispatched with an error. */
   void refuse(RuntimeException reason) {
     admission = null;
+    isRefusalUnconfirmed = false;
     isOversized =
         reason instanceof ConvoyException error && error.hasCode(ErrorCode.CONTENT_TOO_LONG);
     setResponse(RestResponse.ofError(reason));
@@ -149,14 +153,15 @@ final class HttpExchange implements RequestContext {
   /** Runs the handler unless the request was refused, then {@code onResponse} on the I/O thread. */
   void dispatch(Executor ioThread, Runnable onResponse) {
     Admission admitted = admission;
-    if (admitted == null) {
+    if (admitted == null && !isRefusalUnconfirmed) {
       return;
     }
     admission = null;
 
     var _ =
-        CompletableFuture.completedFuture(admitted)
-            .thenComposeAsync(_ -> invokeHandler(admitted, ioThread), selectExecutor(admitted))
+        CompletableFuture.completedFuture(ioThread)
+            .thenCompose(
+                _ -> admitted == null ? confirmRefusal(ioThread) : passGate(admitted, ioThread))
             .thenApply(this::admitResponse)
             .exceptionally(RestResponse::ofError)
             .thenAcceptAsync(
@@ -185,7 +190,35 @@ final class HttpExchange implements RequestContext {
     responseMemory.close();
   }
 
-  private Executor selectExecutor(Admission admitted) {
+  private CompletableFuture<RestResponse> confirmRefusal(Executor ioThread) {
+    return options
+        .gate()
+        .confirmCredentials(receivedNanos, ioThread)
+        .thenApply(
+            _ -> {
+              var _ = authorize(Objects.requireNonNull(match).route());
+              throw new ConvoyException(
+                  ErrorCode.CREDENTIALS_NOT_LOADED,
+                  "the credential reached this node after the request did; repeat the request");
+            });
+  }
+
+  private CompletableFuture<RestResponse> passGate(Admission admitted, Executor ioThread) {
+    CompletableFuture<?> passage =
+        options.gate().admitRequest(admitted.match, getAuthorizationHeader(), ioThread);
+    Executor executor = selectExecutor(admitted, passage.isDone() ? Runnable::run : ioThread);
+    return passage.thenComposeAsync(_ -> invokeHandler(admitted, ioThread), executor);
+  }
+
+  private Predicate<String> authorize(Route route) {
+    return options.authorizer().authorize(getAuthorizationHeader(), route);
+  }
+
+  private @Nullable String getAuthorizationHeader() {
+    return head.headers().get(HttpHeaderNames.AUTHORIZATION);
+  }
+
+  private Executor selectExecutor(Admission admitted, Executor inlineExecutor) {
     if (admitted.match.route().handler() instanceof Route.ListingHandler) {
       return options.executors().listingWorkers;
     }
@@ -194,7 +227,7 @@ final class HttpExchange implements RequestContext {
             * (getContentEncoding().equals("identity") ? 1 : MAX_DEFLATE_RATIO);
     return maxExpandedBytes
             <= (hasPrivilege(Privilege.WRITE) ? MAX_INLINE_WRITE_BYTES : MAX_INLINE_OTHER_BYTES)
-        ? Runnable::run
+        ? inlineExecutor
         : options.executors().requestWorkers;
   }
 
@@ -223,12 +256,22 @@ final class HttpExchange implements RequestContext {
     return match != null && match.route().privilege() == privilege;
   }
 
-  private Admission admit() {
+  private @Nullable Admission admit() {
     options.hostPolicy().checkHost(head.headers().get(HttpHeaderNames.HOST));
     match = options.router().findRoute(head.method().name(), head.uri());
     Route route = match.route();
-    Predicate<String> permittedNames =
-        options.authorizer().authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), route);
+    boolean isProvisional = !options.gate().isOpen();
+    Predicate<String> permittedNames;
+    boolean knowsCredential = options.gate().knowsCredential(getAuthorizationHeader());
+    try {
+      permittedNames = authorize(route);
+    } catch (ConvoyException refusal) {
+      if (knowsCredential || !refusal.hasCode(ErrorCode.UNAUTHENTICATED)) {
+        throw refusal;
+      }
+      isRefusalUnconfirmed = true;
+      return null;
+    }
     checkOrigin(head.headers());
     checkContentHeaders();
     PathFilter.validate(match.parameters().getOrDefault("filter_path", ""));
@@ -246,26 +289,27 @@ final class HttpExchange implements RequestContext {
     }
     long contentLength = hasPrivilege(Privilege.PUBLIC) ? 0 : HttpUtil.getContentLength(head, 0L);
     var body = new BodyBuffer(budget, bodyMemory, options.maxBodyBytes(), contentLength);
-    return new Admission(match, permittedNames, body);
+    return new Admission(match, isProvisional ? null : permittedNames, body);
   }
 
   private CompletableFuture<RestResponse> invokeHandler(Admission admitted, Executor ioThread) {
+    Route route = admitted.match.route();
+    Predicate<String> permittedNames =
+        admitted.permittedNames != null ? admitted.permittedNames : authorize(route);
     String encoding = getContentEncoding();
     if (!encoding.equals("identity") && admitted.body.getLength() > 0) {
       admitted.body.decompress(encoding);
     }
-    Route route = admitted.match.route();
-
     var request =
         new RestRequest(
             route,
             admitted.match.parameters(),
             admitted.body.toByteArray(),
-            admitted.permittedNames,
+            permittedNames,
             receivedNanos,
             ioThread,
             this);
-    return route.handler().handle(request);
+    return options.gate().invokeHandler(request, selectExecutor(admitted, ioThread));
   }
 
   /** A page of another site must not reach a loopback node or use a browser's saved credential. */
@@ -300,5 +344,7 @@ final class HttpExchange implements RequestContext {
         .toLowerCase(Locale.ROOT);
   }
 
-  private record Admission(Router.Match match, Predicate<String> permittedNames, BodyBuffer body) {}
+  /** {@code permittedNames} is null if the request must be authorized again behind the gate. */
+  private record Admission(
+      Router.Match match, @Nullable Predicate<String> permittedNames, BodyBuffer body) {}
 }

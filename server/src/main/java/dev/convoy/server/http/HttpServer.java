@@ -97,6 +97,7 @@ public final class HttpServer implements Closeable {
   public record Options(
       Router router,
       Authorizer authorizer,
+      RequestGate gate,
       @Nullable SslContext sslContext,
       HostPolicy hostPolicy,
       ConnectionTimeouts timeouts,

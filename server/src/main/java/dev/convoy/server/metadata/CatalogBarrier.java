@@ -1,45 +1,100 @@
 package dev.convoy.server.metadata;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.WriteErrors;
 import dev.convoy.protocol.controller.Leadership;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
- * Precedes the answer that an index does not exist. Another node may already have acknowledged a
- * write to an index that this node has yet to hear of.
+ * Waits until this node's catalog is current enough for an answer, or fails with 503. The waits
+ * rely on the heartbeats, and so cause no work on the controller.
  */
 public final class CatalogBarrier {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final long POLL_INTERVAL_MILLIS = 20;
 
   private CatalogBarrier() {}
 
   /**
-   * Completes once the state holds every index that this cluster created before the call, or fails
-   * with 503. A follower does not wait, because it may lag its leader anyway.
+   * Precedes the answer that an index does not exist: another node may already have acknowledged a
+   * write that created it. Completes once the state holds every index that this cluster created
+   * before the call. A follower does not wait, because it may lag its leader anyway.
    */
   public static CompletableFuture<?> waitUntilCurrent(MetadataService metadata, Executor executor) {
-    return poll(metadata, executor, System.nanoTime());
+    return waitUntilCurrent(metadata, System.nanoTime(), executor);
   }
 
-  private static CompletableFuture<?> poll(
-      MetadataService metadata, Executor executor, long startNanos) {
-    if (metadata.getCatalogFreshAtNanos() >= startNanos
-        || !Leadership.isLeader(metadata.getState().cluster())) {
-      return CompletableFuture.completedFuture(metadata);
-    }
-    if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-      return CompletableFuture.failedFuture(
-          ConvoyException.shardUnavailable(
-              "the index is unknown here, and no controller has confirmed that it does not exist"));
-    }
-    return CompletableFuture.completedFuture(metadata)
-        .thenComposeAsync(
-            _ -> poll(metadata, executor, startNanos),
-            CompletableFuture.delayedExecutor(
-                POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, executor));
+  static CompletableFuture<?> waitUntilCurrent(
+      MetadataService metadata, long sinceNanos, Executor executor) {
+    return poll(
+        () ->
+            metadata.getCatalogFreshAtNanos() >= sinceNanos
+                || !Leadership.isLeader(metadata.getState().cluster()),
+        TIMEOUT,
+        executor,
+        () ->
+            ConvoyException.shardUnavailable(
+                "the index is unknown here, and no controller has confirmed that it does not exist"));
+  }
+
+  /** Completes once this node holds the catalog lease. */
+  static CompletableFuture<?> waitForLease(MetadataService metadata, Executor executor) {
+    return poll(metadata::hasCatalogLease, TIMEOUT, executor, CatalogBarrier::createLeaseError);
+  }
+
+  /** As {@link #waitForLease}, for a write. It fails as soon as the write lease is lost. */
+  public static CompletableFuture<?> waitForLeaseBeforeWrite(
+      MetadataService metadata, Duration timeout, Executor executor) {
+    return poll(
+        () -> {
+          boolean hasLease = metadata.hasCatalogLease();
+          if (!hasLease && metadata.isWriteLeaseLost()) {
+            throw WriteErrors.createLeaseError(metadata.getState().cluster());
+          }
+          return hasLease;
+        },
+        timeout,
+        executor,
+        CatalogBarrier::createLeaseError);
+  }
+
+  /** Completes once {@code condition} holds, which is checked first on the calling thread. */
+  static CompletableFuture<?> poll(
+      BooleanSupplier condition,
+      Duration timeout,
+      Executor executor,
+      Supplier<ConvoyException> timeoutError) {
+    var result = new CompletableFuture<Boolean>();
+    long startNanos = System.nanoTime();
+    new Runnable() {
+      @Override
+      public void run() {
+        try {
+          if (condition.getAsBoolean()) {
+            result.complete(true);
+          } else if (timeout.compareTo(Duration.ofNanos(System.nanoTime() - startNanos)) < 0) {
+            result.completeExceptionally(timeoutError.get());
+          } else {
+            CompletableFuture.delayedExecutor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, executor)
+                .execute(this);
+          }
+        } catch (ConvoyException refusal) {
+          result.completeExceptionally(refusal);
+        }
+      }
+    }.run();
+    return result;
+  }
+
+  private static ConvoyException createLeaseError() {
+    return new ConvoyException(
+        ErrorCode.CONTROLLER_NOT_DISCOVERED,
+        "this node reaches no majority of the controllers, so its catalog may be outdated");
   }
 }

@@ -134,7 +134,7 @@ final class ControllerNode implements Closeable {
     }
     LeaderSession current = findSession();
     if (current != null) {
-      return current.getStatus();
+      return current.answerHeartbeat(heartbeat);
     }
     // A term read from an old disk must not confirm a deposed leader.
     RaftMember raft = supervisor.findMember();

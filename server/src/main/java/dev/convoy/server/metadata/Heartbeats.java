@@ -26,6 +26,7 @@ final class Heartbeats {
   private final ControllerDirectory controllers;
   private final Set<String> startedControllers = ConcurrentHashMap.newKeySet();
   private final LeaderClient client;
+  private final StateReplica replica;
   private final Async timer;
   private final Supplier<@Nullable LeaderSession> localSession;
 
@@ -40,12 +41,14 @@ final class Heartbeats {
       Transport transport,
       ControllerDirectory controllers,
       LeaderClient client,
+      StateReplica replica,
       Async timer,
       Supplier<@Nullable LeaderSession> localSession) {
     this.nodeName = nodeName;
     this.transport = transport;
     this.controllers = controllers;
     this.client = client;
+    this.replica = replica;
     this.timer = timer;
     this.localSession = localSession;
   }
@@ -74,6 +77,8 @@ final class Heartbeats {
         ControllerHeartbeat.newBuilder()
             .setNode(nodeName)
             .setSessionId(previousWasAnswered ? sessionId : 0)
+            .setLeaseHolderId(replica.getLeaseHolderId())
+            .setStateVersion(replica.getState().version())
             .build()
             .toByteArray();
     long sentAtNanos = System.nanoTime();

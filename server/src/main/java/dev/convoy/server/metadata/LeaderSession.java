@@ -1,12 +1,16 @@
 package dev.convoy.server.metadata;
 
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandRequest;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.failover.CatalogLeases;
 import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.LeadershipConfirmation;
 import dev.convoy.protocol.replication.CopyStatus;
@@ -28,12 +32,14 @@ final class LeaderSession implements Closeable {
   private final CatalogFetcher catalogFetcher;
   private final FailoverDriver failover;
   private final LeadershipConfirmation confirmation;
+  private final CatalogLeases catalogLeases;
   private final RolloverPacer rolloverPacer = new RolloverPacer(System.nanoTime());
   private long lastMaintenanceNanos = System.nanoTime();
 
   LeaderSession(LeaderContext context) {
     this.context = context;
     confirmation = new LeadershipConfirmation(context.raftTerm());
+    catalogLeases = new CatalogLeases(context.history().getState().version(), System.nanoTime());
     loop = new CommitLoop(context);
     surveyor = new ShardSurveyor(context.transport(), loop);
     var remotes = new RemoteClusters(context);
@@ -49,6 +55,31 @@ final class LeaderSession implements Closeable {
   }
 
   CompletableFuture<CommandResult> execute(CommandRequest request) {
+    CompletableFuture<CommandResult> outcome = runRequest(request);
+    if (!request.hasPromotion()
+        && !request.getIsBarrier()
+        && !CatalogLeases.isUserChange(request.getCommand())) {
+      return outcome;
+    }
+    // A refusal waits too: it can tell a client that its earlier attempt has made the change.
+    return outcome
+        .exceptionallyCompose(
+            failure ->
+                Async.unwrapFailure(failure) instanceof ConvoyException error
+                        && !error.isServerFailure()
+                    ? waitUntilApplied(context.history().getState().version())
+                        .thenCompose(_ -> outcome)
+                    : outcome)
+        .thenCompose(result -> waitUntilApplied(result.getVersion()).thenApply(_ -> result));
+  }
+
+  private CompletableFuture<?> waitUntilApplied(long version) {
+    CompletableFuture<Long> applied = loop.createResult();
+    catalogLeases.waitUntilApplied(version, System.nanoTime(), () -> applied.complete(version));
+    return applied;
+  }
+
+  private CompletableFuture<CommandResult> runRequest(CommandRequest request) {
     if (request.hasPromotion()) {
       return failover.promote(request.getPromotion().getForce());
     }
@@ -66,8 +97,10 @@ final class LeaderSession implements Closeable {
     return loop.submit(
             controller -> {
               controller.setLeaseHeld(holdsLease(controller));
+              catalogLeases.checkCommand(command, System.nanoTime());
               CommandResult result =
                   loop.executeCommand(controller, request.getCommandId(), command);
+              catalogLeases.recordCommand(command, result.getVersion());
               if (command.hasRegisterNode()) {
                 context
                     .detector()
@@ -115,14 +148,27 @@ final class LeaderSession implements Closeable {
     loop.wakeUp();
   }
 
-  ControllerStatus getStatus() {
+  void recordFetch(MetadataFetchRequest request) {
+    catalogLeases.recordAppliedVersion(
+        request.getLeaseHolderId(), request.getKnownVersion(), System.nanoTime());
+  }
+
+  ControllerStatus answerHeartbeat(ControllerHeartbeat heartbeat) {
     // The times are read before the state, which therefore holds everything that they vouch for.
     LeaderAuthority authority = failover.getAuthority();
     long confirmedAtNanos = getConfirmedAtNanos();
     long mirroredAtNanos = getMirroredAtNanos();
-    return authority
-        .createStatus(
-            context.history().getState(), confirmedAtNanos, mirroredAtNanos, System.nanoTime())
+    return catalogLeases
+        .grantLease(
+            heartbeat,
+            confirmedAtNanos,
+            System.nanoTime(),
+            () ->
+                authority.createStatus(
+                    context.history().getState(),
+                    confirmedAtNanos,
+                    mirroredAtNanos,
+                    System.nanoTime()))
         .setRaftTerm(context.raftTerm())
         .setNoWritableShard(surveyor.lacksWritableShard())
         .build();

@@ -15,6 +15,7 @@ import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.model.proto.Promotion;
+import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.ShardSurveyRequest;
 import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.WriteObstacle;
@@ -76,7 +77,8 @@ public final class MetadataNode implements MetadataService, Closeable {
     client = new LeaderClient(transport, List.copyOf(controllers.getAddresses().values()));
     replica = new StateReplica(client, executors);
     heartbeats =
-        new Heartbeats(config.nodeName(), transport, controllers, client, timer, this::findSession);
+        new Heartbeats(
+            config.nodeName(), transport, controllers, client, replica, timer, this::findSession);
     administration = new ControllerAdministration(transport, controllers, controller);
   }
 
@@ -152,6 +154,16 @@ public final class MetadataNode implements MetadataService, Closeable {
         .thenCompose(result -> waitForState(result, COMMAND_TIMEOUT));
   }
 
+  @Override
+  public CompletableFuture<?> synchronizeState() {
+    CommandRequest.Builder barrier =
+        CommandRequest.newBuilder()
+            .setCommand(Command.newBuilder().setReportShards(ShardReports.getDefaultInstance()))
+            .setIsBarrier(true);
+    return sendWithRetries(barrier, COMMAND_TIMEOUT)
+        .thenCompose(result -> waitForState(result, COMMAND_TIMEOUT));
+  }
+
   /** Makes this cluster the leader. With {@code force} it leaves its group if it has to. */
   public CompletableFuture<CommandResult> promote(boolean force) {
     return sendWithRetries(
@@ -180,6 +192,16 @@ public final class MetadataNode implements MetadataService, Closeable {
     return heartbeats
         .getTracker()
         .getWriteLeaseRemainingNanos(getState().cluster(), System.nanoTime());
+  }
+
+  @Override
+  public boolean hasWriteLease() {
+    return heartbeats.getTracker().hasWriteLease(this::getState, System.nanoTime());
+  }
+
+  @Override
+  public boolean hasCatalogLease() {
+    return heartbeats.getTracker().hasCatalogLease(System.nanoTime());
   }
 
   @Override
@@ -235,10 +257,12 @@ public final class MetadataNode implements MetadataService, Closeable {
         Action.METADATA_FETCH,
         (_, payload) ->
             callLeader(
-                _ ->
-                    requireNonNull(controller)
-                        .getPublisher()
-                        .fetchState(MetadataCodec.parse(MetadataFetchRequest.parser(), payload))));
+                session -> {
+                  MetadataFetchRequest request =
+                      MetadataCodec.parse(MetadataFetchRequest.parser(), payload);
+                  session.recordFetch(request);
+                  return requireNonNull(controller).getPublisher().fetchState(request);
+                }));
     transport.registerRequestHandler(
         Action.CATALOG_FETCH,
         (sender, payload) ->

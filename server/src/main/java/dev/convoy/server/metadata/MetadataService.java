@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.failover.CatalogLeases;
 import dev.convoy.protocol.failover.NodeLeaseTracker;
 import dev.convoy.protocol.failover.WriteObstacle;
 import dev.convoy.protocol.read.ReadAdmission;
@@ -29,9 +30,16 @@ public interface MetadataService {
 
   /**
    * Runs a command, retrying through a controller failover for up to 30 seconds. Completes once
-   * {@link #getState} includes the change, or fails with a {@code ConvoyException}.
+   * {@link #getState} includes the change, or fails with a {@code ConvoyException}. A user's change
+   * also waits for the other nodes; see {@link CatalogLeases}.
    */
   CompletableFuture<CommandResult> submit(Command command);
+
+  /**
+   * Completes once this node, and every other that holds a catalog lease, has all that this cluster
+   * committed before the call. It costs one Raft entry.
+   */
+  CompletableFuture<?> synchronizeState();
 
   /**
    * Returns a {@link System#nanoTime} such that {@link #getState}, read afterwards, holds every
@@ -48,9 +56,11 @@ public interface MetadataService {
    */
   long getWriteLeaseRemainingNanos();
 
-  default boolean hasWriteLease() {
-    return getWriteLeaseRemainingNanos() > 0;
-  }
+  /** See {@link NodeLeaseTracker#hasWriteLease}. */
+  boolean hasWriteLease();
+
+  /** See {@link NodeLeaseTracker#hasCatalogLease}. */
+  boolean hasCatalogLease();
 
   /**
    * Counts a search of this node's copies, for the placement of the stream of {@code indexUuid}.

@@ -7,6 +7,7 @@ import dev.convoy.protocol.controller.ChangedKeys;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import java.io.Closeable;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class StateReplica implements Closeable {
   private final Async thread;
   private final List<ListenerSubscription> subscriptions = new ArrayList<>();
   private final VersionWaiters waiters = new VersionWaiters();
+  private final long leaseHolderId = new SecureRandom().nextLong();
   private volatile ClusterState state = ClusterState.EMPTY;
 
   StateReplica(LeaderClient client, NodeExecutors executors) {
@@ -29,6 +31,11 @@ final class StateReplica implements Closeable {
 
   ClusterState getState() {
     return state;
+  }
+
+  /** Returns the id under which this process holds the catalog lease. */
+  long getLeaseHolderId() {
+    return leaseHolderId;
   }
 
   VersionWaiters getWaiters() {
@@ -51,6 +58,7 @@ final class StateReplica implements Closeable {
   void fetchFrom(long minVersion) {
     var request =
         MetadataFetchRequest.newBuilder()
+            .setLeaseHolderId(leaseHolderId)
             .setKnownVersion(state.version())
             .setMinVersion(Math.max(minVersion, state.version() + 1));
     Async.addCallbacks(

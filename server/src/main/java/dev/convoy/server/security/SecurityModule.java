@@ -102,6 +102,15 @@ public final class SecurityModule {
         : new CredentialAuthorizer(adminSecretHash, metadata::getState);
   }
 
+  /**
+   * Returns whether the authorizer looks the key of {@code authorizationHeader} up in the catalog.
+   */
+  public boolean isCatalogKey(String authorizationHeader) {
+    ApiKey key =
+        adminSecretHash == null ? null : ApiKey.parseAuthorizationHeader(authorizationHeader);
+    return key != null && !key.name().equals(ApiKey.ADMIN_NAME);
+  }
+
   /** Keys can be created while authentication is off, to prepare clients for turning it on. */
   public void registerRoutes(Router router, MetadataService metadata) {
     new ApiKeyEndpoints(metadata).registerRoutes(router);

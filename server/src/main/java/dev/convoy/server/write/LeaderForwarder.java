@@ -12,6 +12,7 @@ import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.ForwardedWrite;
 import dev.convoy.protocol.write.ForwardedWrite.Response;
 import dev.convoy.server.http.RestErrors;
+import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
@@ -171,7 +172,9 @@ public final class LeaderForwarder {
     ForwardedWrite.Request forwarded = LeaderWriteCodec.decodeRequest(request);
     List<BulkItem> items = forwarded.items();
     WriteOptions options = LeaderWriteCodec.decodeOptions(request);
-    return waitForState(forwarded::isEpochKnown, System.nanoTime())
+    return CatalogBarrier.waitForLeaseBeforeWrite(
+            metadata, options.timeout(), executors.requestWorkers)
+        .thenCompose(_ -> waitForState(forwarded::isEpochKnown, System.nanoTime()))
         .thenCompose(
             state -> {
               forwarded.admitItems(state.cluster());

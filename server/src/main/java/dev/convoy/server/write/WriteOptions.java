@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  */
 public record WriteOptions(Duration timeout, boolean refresh, Predicate<String> permittedNames)
     implements WriteAccess {
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
   private static final Set<String> NEUTRAL_QUERY_PARAMETERS =
       Set.of("pipeline", "require_alias", "wait_for_active_shards");
 

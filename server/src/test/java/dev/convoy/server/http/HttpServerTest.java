@@ -112,6 +112,7 @@ class HttpServerTest {
             new HttpServer.Options(
                 router,
                 Authorizer.ALLOW_ALL,
+                RequestGate.OPEN,
                 null,
                 HostPolicy.create(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

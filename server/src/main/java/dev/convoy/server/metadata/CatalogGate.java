@@ -1,0 +1,143 @@
+package dev.convoy.server.metadata;
+
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.Quantities;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.server.http.Privilege;
+import dev.convoy.server.http.RequestGate;
+import dev.convoy.server.http.RestRequest;
+import dev.convoy.server.http.RestResponse;
+import dev.convoy.server.http.Route;
+import dev.convoy.server.http.Router;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a request until this node's catalog has every change that was acknowledged before it.
+ *
+ * @param isCatalogKey whether an {@code Authorization} header is checked against the catalog
+ * @param defaultWriteTimeout how long a write without a {@code timeout} waits
+ */
+public record CatalogGate(
+    MetadataService metadata, Predicate<String> isCatalogKey, Duration defaultWriteTimeout)
+    implements RequestGate {
+  /** With these, an operator diagnoses and repairs a cluster whose controllers grant no lease. */
+  private static final List<String> DIAGNOSTIC_PATH_PREFIXES =
+      List.of(
+          "/_cat/health",
+          "/_cat/nodes",
+          "/_cluster/controllers",
+          "/_cluster/health",
+          "/_failover",
+          "/_regions",
+          "/_traffic",
+          "/metrics");
+
+  @Override
+  public boolean isOpen() {
+    return metadata.hasCatalogLease();
+  }
+
+  /** The leader cluster acknowledges a new key without waiting for a follower's nodes. */
+  @Override
+  public boolean knowsCredential(@Nullable String authorizationHeader) {
+    return (metadata.hasCatalogLease() && Leadership.isLeader(metadata.getState().cluster()))
+        || !usesCatalogKey(authorizationHeader);
+  }
+
+  @Override
+  public CompletableFuture<?> confirmCredentials(long sinceNanos, Executor ioThread) {
+    return CatalogBarrier.poll(
+        () ->
+            metadata.getCatalogFreshAtNanos() >= sinceNanos
+                || (metadata.hasCatalogLease()
+                    && Leadership.isLeader(metadata.getState().cluster())),
+        CatalogBarrier.TIMEOUT,
+        ioThread,
+        () ->
+            new ConvoyException(
+                ErrorCode.CREDENTIALS_NOT_LOADED,
+                "the credential is not valid here, and this node's catalog may be outdated"));
+  }
+
+  @Override
+  public CompletableFuture<?> admitRequest(
+      Router.Match match, @Nullable String authorizationHeader, Executor ioThread) {
+    Route route = match.route();
+    if (changesCatalog(route) && !isDiagnostic(route)) {
+      // The lease does not cover what writes and policies create, which the request may name.
+      return CatalogBarrier.waitForLease(metadata, ioThread)
+          .thenCompose(_ -> metadata.synchronizeState());
+    }
+    if (metadata.hasCatalogLease()
+        || route.privilege() == Privilege.PUBLIC
+        || (isDiagnostic(route) && !usesCatalogKey(authorizationHeader))) {
+      return CompletableFuture.completedFuture(true);
+    }
+    if (!isWrite(route)) {
+      return CatalogBarrier.waitForLease(metadata, ioThread);
+    }
+    String timeout = match.parameters().get("timeout");
+    return CatalogBarrier.waitForLeaseBeforeWrite(
+        metadata,
+        timeout == null ? defaultWriteTimeout : Quantities.parseDuration("timeout", timeout),
+        ioThread);
+  }
+
+  /**
+   * A write that creates an index waits for no other node, so a missing index needs confirmation.
+   * Writes confirm it themselves, item by item.
+   */
+  @Override
+  public CompletableFuture<RestResponse> invokeHandler(RestRequest request, Executor executor) {
+    Route route = request.route();
+    if (isWrite(route) || changesCatalog(route)) {
+      return route.handler().handle(request);
+    }
+    long initialVersion = metadata.getState().version();
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(route.handler()::handle)
+        .exceptionallyCompose(
+            failure ->
+                Async.unwrapFailure(failure) instanceof ConvoyException error
+                        && error.isIndexNotFound()
+                    ? repeatIfOutdated(request, initialVersion, error, executor)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<RestResponse> repeatIfOutdated(
+      RestRequest request, long initialVersion, ConvoyException error, Executor executor) {
+    // A repetition of _delete_by_query would hide what the first attempt has deleted.
+    boolean isRepeatable = request.route().privilege() != Privilege.READ_AND_WRITE;
+    return CatalogBarrier.waitUntilCurrent(metadata, request.receivedNanos(), request.executor())
+        .thenComposeAsync(
+            _ ->
+                isRepeatable && metadata.getState().version() != initialVersion
+                    ? request.route().handler().handle(request)
+                    : CompletableFuture.failedFuture(error),
+            executor);
+  }
+
+  private boolean usesCatalogKey(@Nullable String authorizationHeader) {
+    return authorizationHeader != null && isCatalogKey.test(authorizationHeader);
+  }
+
+  private static boolean isWrite(Route route) {
+    return route.privilege() == Privilege.WRITE && !route.pattern().endsWith("/_refresh");
+  }
+
+  private static boolean changesCatalog(Route route) {
+    return (route.privilege() == Privilege.ADMIN || route.privilege() == Privilege.FOLLOW)
+        && !route.method().equals("GET");
+  }
+
+  private static boolean isDiagnostic(Route route) {
+    return route.pattern().equals("/")
+        || DIAGNOSTIC_PATH_PREFIXES.stream().anyMatch(route.pattern()::startsWith);
+  }
+}
