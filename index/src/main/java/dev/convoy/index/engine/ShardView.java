@@ -21,8 +21,10 @@ import dev.convoy.model.merge.IdPage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,8 +53,17 @@ final class ShardView {
   private volatile @Nullable IndexReader reader;
   private volatile @Nullable Object attachment;
 
-  /** A segment or tail. Its columns lack {@code purgedCount} deleted documents. */
-  record Leaf(History history, ColumnSet columns, int purgedCount) {
+  /**
+   * A segment or tail. Its columns lack {@code purgedCount} deleted documents.
+   *
+   * @param hiddenFields the fields that only documents after the view's end have. The view's
+   *     mapping may lack them.
+   */
+  record Leaf(History history, ColumnSet columns, int purgedCount, Set<String> hiddenFields) {
+    Leaf(History history, ColumnSet columns, int purgedCount) {
+      this(history, columns, purgedCount, Set.of());
+    }
+
     boolean hasTombstones() {
       int resetCount = columns instanceof Segment segment && segment.endsWithReset() ? 1 : 0;
       return history.operationCount() > columns.getDocumentCount() + purgedCount + resetCount;
@@ -114,7 +125,10 @@ final class ShardView {
     }
     try {
       List<Leaf> newLeaves = new ArrayList<>(leaves);
-      newLeaves.set(capture.segments().size(), new Leaf(segment.getHistory(), segment, 0));
+      int tailIndex = capture.segments().size();
+      Set<String> laterFields = new HashSet<>(segment.listFields());
+      leaves.get(tailIndex).columns.listFields().forEach(laterFields::remove);
+      newLeaves.set(tailIndex, new Leaf(segment.getHistory(), segment, 0, Set.copyOf(laterFields)));
       ShardCapture newCapture = capture.replaceOldestTail(segment);
       newCapture.retainFiles();
       return new ShardView(shardId, newLeaves, newCapture, end);
@@ -142,12 +156,14 @@ final class ShardView {
       addReader(
           readers,
           leaf.columns,
+          leaf.hiddenFields,
           deletions.countRange(leaf.history.firstSeqNo(), leaf.history.end()) - leaf.purgedCount);
     }
     for (CompactedSegment segment : capture.prefix().segments.reversed()) {
       addReader(
           readers,
           segment.file,
+          Set.of(),
           deletions.countRange(segment.getName().firstSeqNo(), segment.getName().end()));
     }
     try {
@@ -164,11 +180,12 @@ final class ShardView {
     return end;
   }
 
-  private void addReader(List<IndexReader> readers, ColumnSet columns, long deletedCount) {
+  private void addReader(
+      List<IndexReader> readers, ColumnSet columns, Set<String> hiddenFields, long deletedCount) {
     int maxDoc = columns.getDocumentCount();
     if (deletedCount < maxDoc) {
       LiveDocuments liveDocs = deletedCount == 0 ? null : new LiveDocuments(columns, deletions);
-      readers.add(new ColumnLeafReader(columns, liveDocs, (int) deletedCount));
+      readers.add(new ColumnLeafReader(columns, liveDocs, (int) deletedCount, hiddenFields));
     }
   }
 

@@ -88,8 +88,7 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
                 .map(SearchableShard::index)
                 .sorted(Comparator.comparing(IndexInfo::getName))
                 .toList());
-    try (var budget =
-        new SearchBudget(RESOURCES, System.nanoTime() + TimeUnit.HOURS.toNanos(1), () -> false)) {
+    try (SearchBudget budget = createBudget()) {
       List<PartialResult> results = new ArrayList<>();
       for (List<SearchableShard> shards : nodes) {
         results.add(searchNode(shards, request, budget));
@@ -102,6 +101,10 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
       output.getGenerator().writeEndObject();
       return Json.MAPPER.readTree(output.finish().toByteArray());
     }
+  }
+
+  static SearchBudget createBudget() {
+    return new SearchBudget(RESOURCES, System.nanoTime() + TimeUnit.HOURS.toNanos(1), () -> false);
   }
 
   @Override

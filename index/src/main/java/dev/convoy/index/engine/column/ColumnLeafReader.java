@@ -1,7 +1,9 @@
 package dev.convoy.index.engine.column;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.DocValues;
@@ -48,22 +50,35 @@ public final class ColumnLeafReader extends LeafReader {
   private final int maxDoc;
   private final @Nullable LiveBits liveDocs;
   private final int deletedCount;
+  private final Set<String> hiddenFields;
 
   public ColumnLeafReader(ColumnSet columns, @Nullable LiveBits liveDocs, int deletedCount) {
+    this(columns, liveDocs, deletedCount, Set.of());
+  }
+
+  /** No live document may have a value in {@code hiddenFields}. */
+  public ColumnLeafReader(
+      ColumnSet columns, @Nullable LiveBits liveDocs, int deletedCount, Set<String> hiddenFields) {
+    this.hiddenFields = hiddenFields;
     this.columns = columns;
     this.maxDoc = columns.getDocumentCount();
     this.liveDocs = liveDocs;
     this.deletedCount = deletedCount;
   }
 
-  /** Returns the columns, for callers that bypass Lucene's iterators. */
+  /** Returns the columns, hidden ones included. */
   public ColumnSet getColumns() {
     return columns;
   }
 
+  /** Returns a column that is not hidden, for callers that bypass Lucene's iterators. */
+  public @Nullable Column findColumn(String field) {
+    return hiddenFields.contains(field) ? null : columns.findColumn(field);
+  }
+
   @Override
   public @Nullable Terms terms(String field) {
-    Column column = columns.findColumn(field);
+    Column column = findColumn(field);
     if (column == null
         || column.terms() == null
         || column.terms().getStatistics().termCount() == 0) {
@@ -84,7 +99,7 @@ public final class ColumnLeafReader extends LeafReader {
 
   @Override
   public @Nullable SortedNumericDocValues getSortedNumericDocValues(String field) {
-    Column column = columns.findColumn(field);
+    Column column = findColumn(field);
     if (column == null || getDocValuesType(column) != DocValuesType.SORTED_NUMERIC) {
       return null;
     }
@@ -95,7 +110,7 @@ public final class ColumnLeafReader extends LeafReader {
 
   @Override
   public @Nullable SortedSetDocValues getSortedSetDocValues(String field) {
-    Column column = columns.findColumn(field);
+    Column column = findColumn(field);
     if (column == null || column.type() != ColumnType.KEYWORD) {
       return null;
     }
@@ -107,7 +122,7 @@ public final class ColumnLeafReader extends LeafReader {
 
   @Override
   public @Nullable DocValuesSkipper getDocValuesSkipper(String field) {
-    Column column = columns.findColumn(field);
+    Column column = findColumn(field);
     return column == null || column.bounds() == null
         ? null
         : new BoundsSkipper(column.bounds(), column.documents().documentCount(), maxDoc);
@@ -115,13 +130,13 @@ public final class ColumnLeafReader extends LeafReader {
 
   @Override
   public @Nullable PointValues getPointValues(String field) {
-    Column column = columns.findColumn(field);
+    Column column = findColumn(field);
     return column == null ? null : column.points();
   }
 
   @Override
   public FieldInfos getFieldInfos() {
-    return new LazyFieldInfos(columns.listFields(), this::createFieldInfo);
+    return new LazyFieldInfos(listFields(), this::createFieldInfo);
   }
 
   @Override
@@ -204,15 +219,21 @@ public final class ColumnLeafReader extends LeafReader {
   @Override
   protected void doClose() {}
 
+  private List<String> listFields() {
+    return hiddenFields.isEmpty()
+        ? columns.listFields()
+        : columns.listFields().stream().filter(field -> !hiddenFields.contains(field)).toList();
+  }
+
   private @Nullable NumericDocValues openSingleNumber(String field, ColumnType type) {
-    Column column = columns.findColumn(field);
+    Column column = findColumn(field);
     return column == null || column.type() != type
         ? null
         : new ColumnDocValues.SingleNumber(column);
   }
 
   private FieldInfo createFieldInfo(String field, int number) {
-    Column column = Objects.requireNonNull(columns.findColumn(field));
+    Column column = Objects.requireNonNull(findColumn(field));
     int dimensionCount = column.points() == null ? 0 : 2;
     IndexOptions indexOptions =
         switch (column.type()) {

@@ -41,7 +41,7 @@ public final class ColumnValues {
   }
 
   public static @Nullable Column findColumn(LeafReader reader, String field) {
-    return ((ColumnLeafReader) reader).getColumns().findColumn(field);
+    return ((ColumnLeafReader) reader).findColumn(field);
   }
 
   public boolean isDerived() {

@@ -133,6 +133,10 @@ public final class SnapshotSearcher extends IndexSearcher {
 
   private static FieldLengths getFieldLengths(ColumnLeafReader reader, String field)
       throws IOException {
+    // Another view of the segment may read a column that this one hides.
+    if (reader.findColumn(field) == null) {
+      return new FieldLengths(0, 0);
+    }
     Map<String, FieldLengths> cached =
         LENGTH_CACHE.get(reader.getColumns(), _ -> new ConcurrentHashMap<>());
     FieldLengths all = cached.get(field);
