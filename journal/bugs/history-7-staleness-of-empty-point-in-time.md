@@ -11,5 +11,6 @@ Status: open
   freshness of the node's current catalog.
 - **Suggested fix, untested.** Report an unbounded staleness for a page of a point in time without shards, or keep the time of opening
   in its id.
-- **Same mistake.** By reading: later pages of a scroll over no shards.
+- **Same mistake.** By reading: later pages of a scroll over no shards. With shards, the time between the coordinator's plan and a
+  node's pin is not added to the catalog's staleness.
 - **Script.** `system-tests/cases/replication/history_7_staleness_of_point_in_time.py`

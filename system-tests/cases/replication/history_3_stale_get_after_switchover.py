@@ -2,6 +2,8 @@
 
 One node of east has a slow link to east's Raft leader. A document is written and updated after promote has returned,
 and then read through that node. --control waits until the node knows of the promotion.
+
+This case depends on timing.
 """
 import sys
 import time

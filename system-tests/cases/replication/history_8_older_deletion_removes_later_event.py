@@ -3,6 +3,8 @@
 One node loses its link to the Raft leader, so it misses the incarnation that the elections of its shards begin. Events are
 deleted in the first generation and then created again in the second. Every region has them before home is lost.
 --control restores the link before the events are created again.
+
+This case depends on timing.
 """
 import json
 import sys
