@@ -6,11 +6,14 @@ import signal
 import time
 
 from common import is_writable, log_message
+from faults import get_health
 
 REGIONS = ("home", "east", "west")
 FAULT_NAMES = ("isolate_region", "isolate_and_kill", "kill_region", "pause_region", "partition_pair", "partition_one_way",
                "kill_node", "pause_node", "isolate_node", "slow_link", "pause_follow", "switchover", "stop_node",
                "kill_store", "slow_node")
+# These run only if --faults names them. erase_node needs three nodes, and may lose writes together with change_replicas.
+OPTIONAL_FAULT_NAMES = ("erase_node", "drain_node", "change_replicas")
 
 
 class FaultInjector:
@@ -24,8 +27,8 @@ class FaultInjector:
         self.cluster.run_command(*arguments, check=False)
         self.history.add_entry(kind="fault", start=start, end=self.history.get_time(), arguments=arguments)
 
-    def send_operator_request(self, node, path):
-        self.history.send_recorded("operator", node, "POST", path, timeout=25)
+    def send_operator_request(self, node, path, method="POST", body=None):
+        self.history.send_recorded("operator", node, method, path, body, timeout=25)
 
     def find_leader(self):
         self.leader = next((node["region"] for node in self.nodes if is_writable(node["port"])), self.leader)
@@ -39,6 +42,14 @@ class FaultInjector:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGTERM)
         return lambda: [self.run_command(command, node_name) for command in ("kill", "start")]
+
+    def erase_node(self, node):
+        """Erases a disk only while its region is green, so that the other voters hold every acknowledged write."""
+        if get_health(node["port"]) != "green":
+            return lambda: None
+        self.run_command("kill", node["name"])
+        self.cluster.erase_data(node["name"])
+        return lambda: self.run_command("start", node["name"])
 
     def start_fault(self):
         """Returns the function that ends the fault."""
@@ -59,6 +70,15 @@ class FaultInjector:
             return lambda: self.send_operator_request(node, f"/{target}/_ccr/resume_follow")
         if name == "stop_node":
             return self.stop_node(node["name"])
+        if name == "erase_node":
+            return self.erase_node(node)
+        if name == "drain_node":
+            self.send_operator_request(node, f"/_nodes/{node['name']}/_drain")
+            return lambda: self.send_operator_request(node, f"/_nodes/{node['name']}/_drain", "DELETE")
+        if name == "change_replicas":
+            self.send_operator_request(node, "/ev-main,ev-wide,doc-main,doc-wide,doc-conditional/_settings", "PUT", {
+                "number_of_replicas": self.generator.choice([0, 2, 2, 4]), "number_of_search_replicas": self.generator.randrange(3)})
+            return lambda: None
         isolation = [("partition", region, other) for other in others]
         start_commands, end_commands = {
             "isolate_region": (isolation, [("heal",)]),
