@@ -1,0 +1,14 @@
+# documents-7: a `query_string` with `fields` reads a word that starts with `<` or `>` as a range
+
+Status: open
+
+- **Found by** a model tester of documents and searches.
+- **Kind.** Wrong answer, and lost data through `_delete_by_query`.
+- **Trigger.** Plain use: a `query_string` with `fields`, and a word without a field name that starts with `<` or `>`, such as `<nil>` or `<html>`.
+- **Promise.** Listed queries answer as OpenSearch 3.5 does, and `_delete_by_query` deletes only the matches.
+- **How it shows.** `<nil>` matches every document with a word that sorts before `nil>`, and the script deletes 10 documents instead of 2. OpenSearch analyzes the
+  word as text. It reads a comparison only if the term has a field: its own, or the default field, which is absent when `fields` is given.
+- **Cause.** `QueryStringCompiler.getFieldQuery` calls `getComparisonQuery` for `DEFAULT_FIELD` too, whether or not the request lists `fields`.
+- **Suggested fix.** Read no comparison for `DEFAULT_FIELD` if `fields` is given. Without `fields`, both systems read one.
+- **Same mistake.** Of 3,547 random query strings only one other differed: with `analyzer`, OpenSearch also normalizes the bounds of a range on a keyword field.
+- **Script.** `system-tests/cases/documents/documents_7_comparison_without_field.py`
