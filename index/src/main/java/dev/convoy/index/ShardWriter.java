@@ -1,6 +1,7 @@
 package dev.convoy.index;
 
 import dev.convoy.model.Branch;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
@@ -26,6 +27,11 @@ public interface ShardWriter {
    * item fails alone. The record carries the mapping of {@code index} if the log lacks it.
    */
   Preparation prepare(RequestId requestId, List<WriteItem> items, IndexInfo index)
+      throws IOException;
+
+  /** As {@link #prepare}, but an item that needs a mapping update fails with {@code refusal}. */
+  Preparation prepareWithoutNewFields(
+      RequestId requestId, List<WriteItem> items, IndexInfo index, ConvoyException refusal)
       throws IOException;
 
   /**

@@ -18,13 +18,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
-/** A cluster state that only the test changes. Commands are recorded and refused. */
+/** A cluster state that only the test changes. Commands are recorded, and refused by default. */
 public final class ScriptedMetadata implements MetadataService {
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final List<Command> commands = new CopyOnWriteArrayList<>();
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile long catalogStalenessNanos;
+  private volatile Function<Command, CompletableFuture<CommandResult>> commandHandler =
+      _ -> CompletableFuture.failedFuture(ConvoyException.illegalArgument("refused"));
   private volatile boolean hasCatalogLease = true;
   private final AtomicInteger synchronizationCount = new AtomicInteger();
 
@@ -85,6 +88,10 @@ public final class ScriptedMetadata implements MetadataService {
     return synchronizationCount.get();
   }
 
+  public void setCommandHandler(Function<Command, CompletableFuture<CommandResult>> handler) {
+    commandHandler = handler;
+  }
+
   public List<Command> listCommands() {
     return commands;
   }
@@ -107,7 +114,7 @@ public final class ScriptedMetadata implements MetadataService {
   @Override
   public CompletableFuture<CommandResult> submit(Command command) {
     commands.add(command);
-    return CompletableFuture.failedFuture(ConvoyException.illegalArgument("refused"));
+    return commandHandler.apply(command);
   }
 
   @Override

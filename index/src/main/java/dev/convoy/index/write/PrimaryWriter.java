@@ -82,7 +82,21 @@ public final class PrimaryWriter implements ShardWriter {
   @Override
   public Preparation prepare(RequestId requestId, List<WriteItem> items, IndexInfo index)
       throws IOException {
+    return prepareItems(startPlan(index), requestId, items, index);
+  }
+
+  @Override
+  public Preparation prepareWithoutNewFields(
+      RequestId requestId, List<WriteItem> items, IndexInfo index, ConvoyException refusal)
+      throws IOException {
     RecordPlan plan = startPlan(index);
+    plan.newFieldRefusal = refusal;
+    return prepareItems(plan, requestId, items, index);
+  }
+
+  private Preparation prepareItems(
+      RecordPlan plan, RequestId requestId, List<WriteItem> items, IndexInfo index)
+      throws IOException {
     var results = new ArrayList<WriteResult>(items.size());
     for (WriteItem item : items) {
       try {

@@ -34,6 +34,9 @@ final class RecordPlan {
   /** The total length of the sources that the planned updates produce. */
   long updatedSourceBytes;
 
+  /** If present, the error of every source that has an unmapped field. */
+  @Nullable ConvoyException newFieldRefusal;
+
   private final RecordEncoder encoder;
   private final PreparedDocuments preparedDocuments;
   private final IndexInfo index;
@@ -87,7 +90,11 @@ final class RecordPlan {
       throw ConvoyException.illegalArgument(
           "Number of documents in the shard cannot exceed [" + IndexWriter.MAX_DOCS + "]");
     }
-    return encoder.parseSource(buffer, offset, length, mapping, index);
+    ParsedDocument document = encoder.parseSource(buffer, offset, length, mapping, index);
+    if (newFieldRefusal != null && !document.getMapping().equals(mapping)) {
+      throw newFieldRefusal;
+    }
+    return document;
   }
 
   /**

@@ -23,7 +23,10 @@ import dev.convoy.server.copy.WriterTask;
 import dev.convoy.server.http.RestErrors;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,24 +63,36 @@ final class PrimaryWrites {
   private final WriteAdmission admission;
   private final RetryDetector retryDetector;
   private boolean isWriterCheckScheduled;
+  private @Nullable MappingUpdate mappingUpdate;
 
   // Confined to the protocol loop.
   private final AcknowledgementQueue acknowledgements = new AcknowledgementQueue(new LoopHost());
 
-  /** One write with the number of catalog changes that it has waited for. */
-  private record Submission(
-      ShardWrite write,
-      WriterTask task,
-      Consumer<ShardWriteResponse> responder,
-      int catalogUpdateCount) {
-    Submission countCatalogUpdate() {
-      if (catalogUpdateCount >= MAX_CATALOG_UPDATES) {
-        throw ConvoyException.illegalArgument(
-            "the request needs more than " + MAX_CATALOG_UPDATES + " dynamic mapping updates");
-      }
-      return new Submission(write, task, responder, catalogUpdateCount + 1);
+  /** One write, across the catalog changes that it waits for. One thread at a time uses it. */
+  private static final class Submission {
+    final ShardWrite write;
+    final WriterTask task;
+    final Consumer<ShardWriteResponse> responder;
+    int catalogUpdateCount;
+    @Nullable MappingUpdate requestedUpdate;
+    @Nullable RefusedMapping refusedMapping;
+
+    Submission(ShardWrite write, WriterTask task, Consumer<ShardWriteResponse> responder) {
+      this.write = write;
+      this.task = task;
+      this.responder = responder;
     }
   }
+
+  private record RefusedMapping(String json, ConvoyException error) {}
+
+  /**
+   * The shard's one dynamic mapping update. Writes to {@code ids} wait for it, since they could
+   * invalidate a document whose fields it adds.
+   *
+   * @param revalidation completes once the write that requested it has been validated again
+   */
+  private record MappingUpdate(Set<String> ids, CompletableFuture<?> revalidation) {}
 
   PrimaryWrites(ShardContext context, HostedCopy copy, long term, long inheritedEnd) {
     this.context = context;
@@ -95,7 +110,7 @@ final class PrimaryWrites {
 
   /** Runs on a worker. The caller wakes the protocol loop afterwards. */
   void submit(ShardWrite write, WriterTask task, Consumer<ShardWriteResponse> responder) {
-    submit(new Submission(write, task, responder, 0));
+    submit(new Submission(write, task, responder));
   }
 
   /**
@@ -108,6 +123,7 @@ final class PrimaryWrites {
       isWriterCheckScheduled = !stopped && (view.pollWriterUsed() || !view.isApplied());
       if (!isWriterCheckScheduled) {
         view.discardWriter();
+        mappingUpdate = null;
         retryDetector.removeAppliedRecords();
       }
       return !isWriterCheckScheduled;
@@ -228,7 +244,8 @@ final class PrimaryWrites {
           submission.responder.accept(response);
       case WriteAdmission.Answer(List<WriteResult> results) ->
           enqueueAnswer(submission, null, results);
-      case WriteAdmission.UpdateCatalog(Command command) -> updateCatalog(command, submission);
+      case WriteAdmission.UpdateCatalog(Command command) ->
+          resubmitAfter(submitCommand(command, submission), submission);
       case WriteAdmission.Validate(IndexInfo index) ->
           validateWrite(state.cluster(), submission, write, index);
     }
@@ -252,18 +269,78 @@ final class PrimaryWrites {
       submission.responder.accept(new ShardWriteResponse.Retry(false));
       return;
     }
-    switch (view.runTask(submission.task, index)) {
+    if (mappingUpdate != null
+        && (mappingUpdate.equals(submission.requestedUpdate)
+            || mappingUpdate.revalidation.isDone())) {
+      mappingUpdate = null;
+    }
+    if (mappingUpdate != null && !Collections.disjoint(mappingUpdate.ids, listIds(write))) {
+      resubmitAfter(mappingUpdate.revalidation, submission);
+      return;
+    }
+    runTask(submission, submission.task, index);
+  }
+
+  private void runTask(Submission submission, WriterTask task, IndexInfo index) throws IOException {
+    switch (view.runTask(task, index)) {
       case ShardWriter.Prepared prepared ->
           enqueueAnswer(submission, prepared.record(), prepared.results());
       case ShardWriter.MappingUpdateRequired(String mappingJson) -> {
-        PutMapping.Builder update =
-            PutMapping.newBuilder()
-                .addIndexUuids(index.getUuid())
-                .setMappingJson(mappingJson)
-                .setDynamic(true);
-        updateCatalog(Command.newBuilder().setPutMapping(update).build(), submission);
+        RefusedMapping refused = submission.refusedMapping;
+        if (refused != null && refused.json.equals(mappingJson)) {
+          refuseNewFields(submission, refused.error, index);
+        } else if (mappingUpdate != null) {
+          resubmitAfter(mappingUpdate.revalidation, submission);
+        } else {
+          updateMapping(submission, mappingJson, index);
+        }
       }
     }
+  }
+
+  /** Gives {@code error} to the items that need a new field, and logs the others. */
+  private void refuseNewFields(Submission submission, ConvoyException error, IndexInfo index)
+      throws IOException {
+    ShardWrite write = submission.write;
+    if (write.items().isEmpty()) {
+      throw error;
+    }
+    runTask(
+        submission,
+        (writer, _) ->
+            writer.prepareWithoutNewFields(write.requestId(), write.items(), index, error),
+        index);
+  }
+
+  /**
+   * The controller may refuse because of fields that another shard has just added. The write is
+   * then validated against those, so that only the items beyond the limit fail.
+   */
+  private void updateMapping(Submission submission, String mappingJson, IndexInfo index) {
+    PutMapping.Builder update =
+        PutMapping.newBuilder()
+            .addIndexUuids(index.getUuid())
+            .setMappingJson(mappingJson)
+            .setDynamic(true);
+    CompletableFuture<?> precondition =
+        submitCommand(Command.newBuilder().setPutMapping(update).build(), submission)
+            .exceptionallyCompose(
+                failure -> {
+                  ConvoyException error = RestErrors.translate(failure);
+                  if (!error.isInvalidRequest() && !error.hasCode(ErrorCode.CATALOG_FULL)) {
+                    throw error;
+                  }
+                  submission.refusedMapping = new RefusedMapping(mappingJson, error);
+                  return context.metadata.synchronizeState().thenAccept(_ -> {});
+                });
+    mappingUpdate =
+        new MappingUpdate(
+            Set.copyOf(listIds(submission.write)), scheduleResubmission(precondition, submission));
+    submission.requestedUpdate = mappingUpdate;
+  }
+
+  private static List<String> listIds(ShardWrite write) {
+    return write.items().stream().map(WriteItem::id).filter(Objects::nonNull).toList();
   }
 
   /** Called under the lock, so that records reach the loop in sequence number order. */
@@ -303,28 +380,37 @@ final class PrimaryWrites {
             });
   }
 
-  private void updateCatalog(Command command, Submission submission) {
-    Submission next = submission.countCatalogUpdate();
-    resubmitAfter(context.metadata.submit(command), next);
+  private CompletableFuture<Void> submitCommand(Command command, Submission submission) {
+    if (++submission.catalogUpdateCount > MAX_CATALOG_UPDATES) {
+      return CompletableFuture.failedFuture(
+          ConvoyException.shardUnavailable(
+              "the write needs more than " + MAX_CATALOG_UPDATES + " catalog updates"));
+    }
+    return context.metadata.submit(command).thenAccept(_ -> {});
   }
 
   private void resubmitAfter(CompletableFuture<?> precondition, Submission submission) {
-    var _ =
-        precondition.whenCompleteAsync(
-            (_, failure) -> {
-              if (failure == null) {
-                submit(submission);
-                context.loop.wakeUp();
-                return;
-              }
-              ConvoyException error = RestErrors.translate(failure);
-              LOGGER.debug("a write to shard {} was not prepared", copy.getShardId(), error);
-              submission.responder.accept(
-                  error.isServerFailure()
-                      ? new ShardWriteResponse.Retry(false)
-                      : new ShardWriteResponse.Failed(error));
-            },
-            context.workers);
+    var _ = scheduleResubmission(precondition, submission);
+  }
+
+  /** Returns a future that completes like {@code precondition}, after the resubmission. */
+  private CompletableFuture<?> scheduleResubmission(
+      CompletableFuture<?> precondition, Submission submission) {
+    return precondition.whenCompleteAsync(
+        (_, failure) -> {
+          if (failure == null) {
+            submit(submission);
+            context.loop.wakeUp();
+            return;
+          }
+          ConvoyException error = RestErrors.translate(failure);
+          LOGGER.debug("a write to shard {} was not prepared", copy.getShardId(), error);
+          submission.responder.accept(
+              error.isServerFailure()
+                  ? new ShardWriteResponse.Retry(false)
+                  : new ShardWriteResponse.Failed(error));
+        },
+        context.workers);
   }
 
   private final class LoopHost implements AcknowledgementQueue.Host {

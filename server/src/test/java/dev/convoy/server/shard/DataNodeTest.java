@@ -8,11 +8,14 @@ import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
@@ -50,6 +53,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -294,6 +298,100 @@ class DataNodeTest {
 
     assertThat(nodes.getFirst().write(List.of(write)).join())
         .containsExactly(new ShardWriteResponse.Retry(false));
+  }
+
+  @Test
+  void refusedMappingUpdateFailsOnlyTheItemsWithNewFields(@TempDir Path directory)
+      throws IOException {
+    DataNode node = startShard(directory).getFirst();
+    commitWrite(node.findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
+
+    assertThat(createDocuments(node, 1, "a={'n':1}", "b={}").join()).containsExactly(400, 201);
+  }
+
+  @Test
+  void writeIsValidatedAgainstTheMappingThatCausedARefusal(@TempDir Path directory)
+      throws IOException {
+    DataNode node = startShard(directory).getFirst();
+    commitWrite(node.findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
+    metadata.setCommandHandler(
+        command -> {
+          if (command.hasPutMapping()) {
+            // Another shard has added the last field that fits.
+            updateIndex(
+                index ->
+                    index
+                        .setMappingJson("{\"properties\":{\"n\":{\"type\":\"long\"}}}")
+                        .putSettings("index.mapping.total_fields.limit", "1"));
+          }
+          return CompletableFuture.failedFuture(ConvoyException.illegalArgument("over the limit"));
+        });
+
+    assertThat(createDocuments(node, 1, "a={'m':1}", "b={'n':1}").join()).containsExactly(400, 201);
+  }
+
+  @Test
+  void writeToAnIdWaitsForTheMappingUpdateOfThatId(@TempDir Path directory) throws IOException {
+    DataNode node = startShard(directory).getFirst();
+    commitWrite(node.findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
+    var update = new CompletableFuture<CommandResult>();
+    metadata.setCommandHandler(
+        command -> command.hasPutMapping() ? update : new CompletableFuture<>());
+
+    var first = createDocuments(node, 1, "a={'n':1}");
+    var withoutField = createDocuments(node, 2, "a={}");
+    var withField = createDocuments(node, 3, "a={'m':1}");
+    assertThat(createDocuments(node, 4, "b={}").join()).containsExactly(201);
+    updateIndex(index -> index.setMappingJson(listMappingUpdates().getFirst()));
+    update.complete(CommandResult.getDefaultInstance());
+
+    assertThat(first.join()).containsExactly(201);
+    assertThat(withoutField.join()).containsExactly(409);
+    assertThat(withField.join()).containsExactly(409);
+    assertThat(listMappingUpdates()).hasSize(1);
+  }
+
+  private List<String> listMappingUpdates() {
+    return metadata.listCommands().stream()
+        .filter(Command::hasPutMapping)
+        .map(command -> command.getPutMapping().getMappingJson())
+        .toList();
+  }
+
+  private void updateIndex(UnaryOperator<IndexInfo.Builder> change) {
+    IndexInfo index = metadata.getState().indices().get(SHARD_ID.indexUuid());
+    metadata.applyDelta(MetadataDelta.newBuilder().addIndices(change.apply(index.toBuilder())));
+  }
+
+  /** Validates creates, spelled {@code ID=SOURCE}, on this thread. Returns their statuses. */
+  private static CompletableFuture<List<Integer>> createDocuments(
+      DataNode node, int requestNumber, String... documents) {
+    List<WriteItem> items = new ArrayList<>();
+    for (String document : documents) {
+      String[] parts = document.replace('\'', '"').split("=", 2);
+      byte[] source = parts[1].getBytes(StandardCharsets.UTF_8);
+      items.add(new WriteItem(WriteItem.Type.CREATE, parts[0], -1, -1, source, 0, source.length));
+    }
+    var requestId = new RequestId(1, requestNumber);
+    var response = new CompletableFuture<ShardWriteResponse>();
+    ((HostedCopy) node.findCopy(SHARD_ID))
+        .getWrites()
+        .submit(
+            new ShardWrite(SHARD_ID, 1, requestId, ShardWrite.FIRST_ATTEMPT, items),
+            (writer, index) -> writer.prepare(requestId, items, index),
+            response::complete);
+    return response.thenApply(
+        answer -> {
+          assertThat(answer).isInstanceOf(ShardWriteResponse.Committed.class);
+          return ((ShardWriteResponse.Committed) answer)
+              .results().stream()
+                  .map(
+                      result ->
+                          result instanceof WriteResult.Failure(ConvoyException error)
+                              ? error.getStatus()
+                              : 201)
+                  .toList();
+        });
   }
 
   private static WriteResult.Success commitWrite(
