@@ -30,8 +30,6 @@ None of these is an accepted limit.
 
 - A joining cluster that is restored to before its adoption can store a deleted document again. A new leader that merges a joiner's index a second time can
   void an acknowledged deletion of that index.
-- A follower outside a group keeps the retention of its existing local indices when its leader has a shorter policy of the same name. Later generations
-  obey the leader's policy, with only a warning.
 - A version 1 token of a wholly lost index is accepted. After a restore to a backup from before the upgrade, a lost index can pass for a deleted one.
 - A name keeps tombstones by UUID for only its last 64 deletions.
 - A corrupt log of a replaced history is ambiguous in an election without a reliable majority.

@@ -4,11 +4,14 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.UpdateAliases;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /** Names for reading several streams or indices. Followers mirror them like templates. */
@@ -20,6 +23,38 @@ public final class Aliases {
   /** Returns the names that {@code alias} stands for. A follower may lack some of them. */
   public static List<String> listTargets(Resource alias) {
     return List.of(Json.MAPPER.readValue(alias.getJson(), String[].class));
+  }
+
+  /**
+   * Returns whether this cluster has what {@code alias} means by its member {@code target}. A
+   * mirrored alias means the leader's stream or index, and never a local one of that name.
+   */
+  public static boolean hasTarget(ClusterState state, Resource alias, String target) {
+    IndexInfo index = Names.findNewestIndex(state, target);
+    return index != null && (index.hasFollow() || !alias.getFollowed());
+  }
+
+  /**
+   * Call it at a follower's promotion, before its indices change their roles. It keeps local
+   * streams and indices out of mirrored aliases. The adoption of the real target restores the
+   * member.
+   */
+  static void removeLocalTargets(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    Map<String, Long> marks = state.cluster().getCatalog().getSeenVersionsMap();
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      for (String target : listTargets(alias)) {
+        IndexInfo index = Names.findNewestIndex(state, target);
+        // An unfollowed index is the one that the alias meant.
+        if (index != null
+            && !hasTarget(state, alias, target)
+            && (PendingDeletions.getFirstOrigin(index).getVersion() == 0
+                || !CatalogMarks.coversTarget(marks, index))) {
+          forceTarget(transaction, alias.getName(), target, false);
+          transaction.removeChanges(List.of(ChangeKeys.forAlias(alias.getName(), target)));
+        }
+      }
+    }
   }
 
   /** Returns the names in the {@code aliases} object of a template or a new index. */
@@ -63,26 +98,35 @@ public final class Aliases {
   }
 
   /**
-   * Enters an adopted index or stream into the aliases of a new one called {@code originalName}. An
-   * adoption must not fail, so an alias that cannot be created is skipped. So is one for which the
-   * catalog already records a change of this target.
+   * Enters an index or stream that a merge needs into the aliases of a new one called {@code
+   * originalName}. A merge must not fail, so an alias that cannot be created is skipped. So is one
+   * for which the catalog already records a change of this target.
    */
   static void addAdoptedTarget(Transaction transaction, String name, String originalName) {
-    for (String alias : listTemplateAliases(transaction.getState(), originalName)) {
-      if (transaction.getState().changes().containsKey(ChangeKeys.forAlias(alias, name))) {
-        continue;
-      }
-      try {
-        transaction.runAtomically(
-            transaction.getNowMillis(), _ -> addTarget(transaction, alias, name));
-      } catch (ConvoyException refusal) {
-        LOGGER.log(
-            System.Logger.Level.WARNING,
-            "adopted [{0}] cannot join alias [{1}]: {2}",
-            name,
-            alias,
-            refusal.getReason());
-      }
+    tryJoinAliases(
+        name,
+        () -> {
+          for (String alias : listTemplateAliases(transaction.getState(), originalName)) {
+            if (!transaction.getState().changes().containsKey(ChangeKeys.forAlias(alias, name))) {
+              tryJoinAliases(
+                  name,
+                  () ->
+                      transaction.runAtomically(
+                          transaction.getNowMillis(), _ -> addTarget(transaction, alias, name)));
+            }
+          }
+        });
+  }
+
+  private static void tryJoinAliases(String name, Runnable change) {
+    try {
+      change.run();
+    } catch (ConvoyException refusal) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "[{0}] cannot join an alias of its template: {1}",
+          name,
+          refusal.getReason());
     }
   }
 
@@ -106,22 +150,49 @@ public final class Aliases {
   static void removeDeletedTarget(Transaction transaction, String target) {
     for (Resource alias : transaction.getState().listResources(Resource.Kind.ALIAS)) {
       if (!alias.getFollowed() && listTargets(alias).contains(target)) {
-        changeTarget(transaction, alias.getName(), target, false);
+        forceTarget(transaction, alias.getName(), target, false);
       }
     }
   }
 
-  static void changeTarget(Transaction transaction, String alias, String target, boolean included) {
-    Resource existing = transaction.getState().findResource(Resource.Kind.ALIAS, alias);
-    Set<String> targets = new TreeSet<>(existing == null ? List.of() : listTargets(existing));
+  /** Changes a member for a merge or a deletion, which no limit may refuse. */
+  static void forceTarget(Transaction transaction, String alias, String target, boolean included) {
+    updateTargets(
+        transaction.getState(),
+        alias,
+        target,
+        included,
+        transaction::putResource,
+        transaction::removeResource);
+  }
+
+  private static void changeTarget(
+      Transaction transaction, String alias, String target, boolean included) {
+    updateTargets(
+        transaction.getState(),
+        alias,
+        target,
+        included,
+        updated -> Resources.put(transaction, updated),
+        key -> Resources.delete(transaction, key));
+  }
+
+  private static void updateTargets(
+      ClusterState state,
+      String alias,
+      String target,
+      boolean included,
+      Consumer<Resource> putAlias,
+      Consumer<Resource> deleteAlias) {
+    Set<String> targets = new TreeSet<>(CatalogChanges.listAliasTargets(state, alias));
     if (!(included ? targets.add(target) : targets.remove(target))) {
       return;
     }
     Resource.Builder updated = Resource.newBuilder().setKind(Resource.Kind.ALIAS).setName(alias);
     if (targets.isEmpty()) {
-      Resources.delete(transaction, updated.build());
+      deleteAlias.accept(updated.build());
     } else {
-      Resources.put(transaction, updated.setJson(Json.MAPPER.writeValueAsString(targets)).build());
+      putAlias.accept(updated.setJson(Json.MAPPER.writeValueAsString(targets)).build());
     }
   }
 }

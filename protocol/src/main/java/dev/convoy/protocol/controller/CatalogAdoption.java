@@ -63,9 +63,11 @@ public final class CatalogAdoption {
     if (isDeferred) {
       return false;
     }
+    ClusterState before = transaction.getState();
     transaction.runMerge(adoption::adoptIndices);
     // The settings and aliases of the adopted indices were skipped the first time.
     mergeChanges(transaction, source);
+    MergedRetention.protectAdoptedIndices(transaction, before, source);
     mergeMarks(transaction, source.cluster());
     MemberReports.onCatalogMerged(transaction, source.cluster());
     return true;

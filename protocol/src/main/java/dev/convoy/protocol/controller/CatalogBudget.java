@@ -11,8 +11,9 @@ import dev.convoy.model.proto.Resource;
  * Refuses commands that grow the catalog past its share of the heap. Resources may take half of
  * {@code limitBytes}, so templates alone never stop writes that need a new index or field.
  *
- * <p>Rollovers, changes of a credential and changes from another cluster are never refused, because
- * availability, revocation and convergence depend on them.
+ * <p>Rollovers, changes of a credential, changes from another cluster and the creation of the
+ * conflict stream are never refused, because availability, revocation and convergence depend on
+ * them.
  */
 record CatalogBudget(long limitBytes) {
   static final CatalogBudget UNLIMITED = new CatalogBudget(Long.MAX_VALUE);
@@ -30,19 +31,17 @@ record CatalogBudget(long limitBytes) {
 
   private static boolean isRefusable(Command command, ClusterState state) {
     return switch (command.getKindCase()) {
-      case CREATE_INDEX,
-          CREATE_STREAM,
-          AUTO_CREATE,
-          PUT_MAPPING,
-          UPDATE_INDEX_SETTINGS,
-          UPDATE_ALIASES ->
-          true;
-      case PUT_RESOURCE ->
-          command.getPutResource().getKind() != Resource.Kind.CREDENTIAL
-              || state.findResource(Resource.Kind.CREDENTIAL, command.getPutResource().getName())
-                  == null;
+      case CREATE_INDEX, CREATE_STREAM, PUT_MAPPING, UPDATE_INDEX_SETTINGS, UPDATE_ALIASES -> true;
+      case AUTO_CREATE -> !command.getAutoCreate().equals(ConflictStreamName.NAME);
+      case PUT_RESOURCE -> isRefusable(command.getPutResource(), state);
       default -> false;
     };
+  }
+
+  private static boolean isRefusable(Resource resource, ClusterState state) {
+    return resource.getKind() == Resource.Kind.CREDENTIAL
+        ? state.findResource(Resource.Kind.CREDENTIAL, resource.getName()) == null
+        : !resource.equals(ConflictStreamName.DEFAULT_TEMPLATE);
   }
 
   private static void checkLimit(String name, long oldBytes, long newBytes, long maxBytes) {

@@ -11,6 +11,7 @@ import dev.convoy.model.proto.Resource;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,6 +24,9 @@ import java.util.stream.Stream;
 public final class CatalogChanges {
   /** Bounds the tombstones of a name that is deleted and created again without end. */
   static final int MAX_DELETED_UUIDS_PER_NAME = 64;
+
+  /** Precedes every change, and no mark covers it. */
+  private static final IndexOrigin LEAST_ORIGIN = IndexOrigin.newBuilder().setVersion(1).build();
 
   private CatalogChanges() {}
 
@@ -80,17 +84,72 @@ public final class CatalogChanges {
     if (!keys.isEmpty()) {
       // Advances the marks, which is how other clusters learn that there is something to merge.
       transaction.createOrigin();
-      IndexOrigin origin = IndexOrigin.newBuilder().setVersion(1).build();
       keys.forEach(
           key ->
               transaction.putChange(
-                  CatalogChange.newBuilder().setKey(key).setOrigin(origin).build()));
+                  CatalogChange.newBuilder().setKey(key).setOrigin(LEAST_ORIGIN).build()));
     }
+  }
+
+  /**
+   * Records that a promoted follower's own templates and policies enter the catalog. They get no
+   * later origin, because that would replace an acknowledged change that this cluster lacks.
+   */
+  static void recordLocalResources(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    for (Resource resource : state.resources().values()) {
+      if (!resource.getFollowed()
+          && RetentionGuard.affectsRetention(resource)
+          && FeatureLevel.BRANCHES.isActive(state.cluster())) {
+        CatalogChange change = getChange(state, ChangeKeys.forResource(resource));
+        transaction.putChange(
+            change.toBuilder()
+                .setOrigin(change.hasOrigin() ? change.getOrigin() : LEAST_ORIGIN)
+                .setEntryOrigin(transaction.createOrigin())
+                .build());
+      }
+    }
+  }
+
+  /** Records that a merge has stored or kept {@code resource} against another cluster's change. */
+  static void recordKeptResource(Transaction transaction, Resource resource) {
+    recordOwnChange(
+        transaction,
+        getChange(transaction.getState(), ChangeKeys.forResource(resource)).toBuilder());
+  }
+
+  /** Records that a merge has selected the longer of two policies for index {@code uuid}. */
+  static void recordExtension(Transaction transaction, long uuid) {
+    recordOwnChange(
+        transaction,
+        CatalogChange.newBuilder()
+            .setKey(ChangeKeys.forSetting(uuid, IndexSettings.LIFECYCLE_NAME))
+            .setExtendsRetention(true));
+  }
+
+  /** Returns whether {@code resource} was local, and entered the catalog after {@code marks}. */
+  static boolean isUnknownLocalResource(
+      ClusterState state, Resource resource, Map<String, Long> marks) {
+    CatalogChange change = getChange(state, ChangeKeys.forResource(resource));
+    return change.hasEntryOrigin() && !CatalogMarks.covers(marks, change.getEntryOrigin());
+  }
+
+  /** Returns whether {@code resource} got its value in {@code state} after {@code marks}. */
+  static boolean isUnknownChange(ClusterState state, Resource resource, Map<String, Long> marks) {
+    IndexOrigin origin = getOrigin(state, ChangeKeys.forResource(resource));
+    return isUnknownLocalResource(state, resource, marks)
+        || (!origin.equals(LEAST_ORIGIN) && !CatalogMarks.covers(marks, origin));
+  }
+
+  /** Returns the last change of {@code key}, which has no origin if there is none. */
+  static CatalogChange getChange(ClusterState state, String key) {
+    CatalogChange change = state.changes().get(key);
+    return change == null ? CatalogChange.newBuilder().setKey(key).build() : change;
   }
 
   /** Returns the origin of the last change of {@code key}, or the least origin if there is none. */
   static IndexOrigin getOrigin(ClusterState state, String key) {
-    return state.changes().getOrDefault(key, CatalogChange.getDefaultInstance()).getOrigin();
+    return getChange(state, key).getOrigin();
   }
 
   /** Returns the keys that start with {@code prefix}, which ends with a slash. */
@@ -102,6 +161,14 @@ public final class CatalogChanges {
   static List<String> listAliasTargets(ClusterState state, String alias) {
     Resource resource = state.findResource(Resource.Kind.ALIAS, alias);
     return resource == null ? List.of() : Aliases.listTargets(resource);
+  }
+
+  /** What a follower changes is local, and has no record. */
+  private static void recordOwnChange(Transaction transaction, CatalogChange.Builder change) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (FeatureLevel.BRANCHES.isActive(cluster) && Leadership.isLeader(cluster)) {
+      transaction.putChange(change.setOrigin(transaction.createOrigin()).build());
+    }
   }
 
   private static void collectKeys(

@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.VersionVector;
 import java.util.Comparator;
@@ -27,6 +28,13 @@ public final class CatalogMarks {
 
   public static boolean covers(Map<String, Long> marks, IndexOrigin origin) {
     return marks.getOrDefault(formatKey(origin), 0L) >= origin.getVersion();
+  }
+
+  /**
+   * Returns whether the holder of {@code marks} knew the stream or plain index of {@code index}.
+   */
+  static boolean coversTarget(Map<String, Long> marks, IndexInfo index) {
+    return covers(marks, PendingDeletions.getFirstOrigin(index));
   }
 
   /** Returns whether the leader's {@code catalog} reflects everything that {@code reader} holds. */

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,8 +133,12 @@ public final class CatalogMirror {
       }
     }
     for (Resource resource : update.getResourcesList()) {
-      LocalPolicies.preserveRetention(transaction, resource);
       transaction.putResource(resource.toBuilder().setFollowed(true).build());
+    }
+    if (Stream.concat(update.getResourcesList().stream(), update.getRemovedResourcesList().stream())
+        .anyMatch(RetentionGuard::affectsRetention)) {
+      new RetentionGuard(transaction, state)
+          .preserveRetention(index -> !index.hasFollow(), template -> !template.getFollowed());
     }
   }
 

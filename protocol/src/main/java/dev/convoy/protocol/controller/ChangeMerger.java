@@ -4,37 +4,45 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges another cluster's {@link CatalogChanges} into the leader's catalog. For each key, the
- * value with the later origin wins.
+ * value with the later origin wins, unless that breaks the rule of {@link RetentionGuard}. No
+ * content of either catalog makes it fail.
  */
 final class ChangeMerger {
   private final Transaction transaction;
   private final ClusterState source;
+  private final Map<String, Long> sourceMarks;
 
   /** {@code source} holds the other cluster's changes and their values. */
   ChangeMerger(Transaction transaction, ClusterState source) {
     this.transaction = transaction;
     this.source = source;
+    sourceMarks = source.cluster().getCatalog().getSeenVersionsMap();
   }
 
   /** Skips the changes of streams and indices that the leader has yet to adopt. Idempotent. */
   void mergeChanges() {
     ClusterState before = transaction.getState();
-    boolean isChanged = false;
-    for (CatalogChange change : source.changes().values()) {
-      if (isLaterThan(change, change.getKey()) && copyValue(change)) {
+    // Keys are sorted, so the policies are merged before the settings that name them.
+    for (CatalogChange original : source.changes().values()) {
+      CatalogChange change = resolveAliasTarget(original);
+      if (change == null || mergeAsExtension(change)) {
+        continue;
+      }
+      if (isLaterThan(change, change.getKey()) && copyValue(change, original)) {
         transaction.putChange(change);
-        isChanged = true;
       }
     }
-    if (isChanged) {
-      restoreComponents(before, transaction.createOrigin());
+    restoreComponents(before);
+    if (!listRetentionResources(before).equals(listRetentionResources(transaction.getState()))) {
+      MergedRetention.protectOwnIndices(transaction, before, source);
+      Streams.applyMergedTemplates(transaction, before);
     }
   }
 
@@ -44,13 +52,11 @@ final class ChangeMerger {
         > 0;
   }
 
-  private boolean copyValue(CatalogChange change) {
+  /** {@code original} is {@code change} under the source's key. */
+  private boolean copyValue(CatalogChange change, CatalogChange original) {
     ChangeKeys.Parts key = ChangeKeys.parse(change.getKey());
     return switch (key.type()) {
-      case RESOURCE -> {
-        copyResource(key.getResourceKind(), key.item());
-        yield true;
-      }
+      case RESOURCE -> copyResource(key.getResourceKind(), key.item());
       case DELETION -> {
         if (key.isDeletionByUuid()) {
           PendingDeletions.markUuid(transaction, key.getIndexUuid(), change.getOrigin());
@@ -59,33 +65,128 @@ final class ChangeMerger {
         }
         yield true;
       }
-      case SETTING -> copySetting(key.getIndexUuid(), key.item());
-      case ALIAS ->
-          isLaterThan(change, ChangeKeys.forDeletion(key.owner()))
-              && mayTargetExist(key.owner(), change)
-              && copyAliasTarget(key.item(), key.owner());
+      case SETTING -> copySetting(change, key.getIndexUuid(), key.item());
+      case ALIAS -> {
+        if (!isLaterThan(change, ChangeKeys.forDeletion(key.owner()))
+            || !mayTargetExist(key.owner(), change)) {
+          yield false;
+        }
+        // An index that has the alias's name hides it, but may be about to be deleted.
+        String sourceTarget = ChangeKeys.parse(original.getKey()).owner();
+        Aliases.forceTarget(
+            transaction,
+            key.item(),
+            key.owner(),
+            CatalogChanges.listAliasTargets(source, key.item()).contains(sourceTarget));
+        yield true;
+      }
     };
   }
 
-  private void copyResource(Resource.Kind kind, String name) {
+  private boolean copyResource(Resource.Kind kind, String name) {
     Resource resource = source.findResource(kind, name);
-    if (resource == null) {
-      transaction.removeResource(Resource.newBuilder().setKind(kind).setName(name).build());
-    } else {
+    Resource key = Resource.newBuilder().setKind(kind).setName(name).build();
+    if (resource != null) {
       transaction.putResource(resource.toBuilder().clearFollowed().build());
+    } else if (CatalogChanges.isUnknownLocalResource(transaction.getState(), key, sourceMarks)) {
+      // The source has deleted its own resource of that name.
+      CatalogChanges.recordKeptResource(transaction, key);
+      return false;
+    } else {
+      transaction.removeResource(key);
     }
+    return true;
   }
 
-  private boolean copySetting(long indexUuid, String setting) {
+  private boolean copySetting(CatalogChange change, long indexUuid, String setting) {
     IndexInfo local = transaction.getState().indices().get(indexUuid);
     IndexInfo remote = source.indices().get(indexUuid);
     if (local == null || remote == null) {
       return false;
     }
-    Map<String, String> settings = LocalSettings.getCatalogSettings(local);
-    settings.compute(setting, (_, _) -> remote.getSettingsMap().get(setting));
-    Indices.replace(transaction, local, LocalSettings.replaceCatalogSettings(local, settings));
+    String value = remote.getSettingsMap().get(setting);
+    LocalSettings.putCatalogSetting(transaction, local, setting, value);
+    if (!ClusterState.isVisible(local) && ClusterState.isVisible(remote)) {
+      // The user meant the name, which now belongs to the target.
+      String targetKey = ChangeKeys.forSetting(local.getMergedInto(), setting);
+      if (setting.equals(IndexSettings.LIFECYCLE_NAME)) {
+        extendPolicy(remote);
+      } else if (isLaterThan(change, targetKey)) {
+        LocalSettings.putCatalogSetting(
+            transaction, transaction.getIndex(local.getMergedInto()), setting, value);
+        transaction.putChange(change.toBuilder().setKey(targetKey).build());
+      }
+    }
     return true;
+  }
+
+  /**
+   * Returns true if {@code change} sets the policy of an index, and the longer policy holds in
+   * place of the later. That is so if the later one is no user's choice for all of the documents.
+   */
+  private boolean mergeAsExtension(CatalogChange change) {
+    ChangeKeys.Parts key = ChangeKeys.parse(change.getKey());
+    if (key.type() != ChangeKeys.Type.SETTING || !key.item().equals(IndexSettings.LIFECYCLE_NAME)) {
+      return false;
+    }
+    ClusterState state = transaction.getState();
+    IndexInfo local = state.indices().get(key.getIndexUuid());
+    IndexInfo remote = source.indices().get(key.getIndexUuid());
+    if (local == null || remote == null) {
+      return false;
+    }
+    if (!isLaterThan(change, change.getKey())) {
+      if (CatalogChanges.getChange(state, change.getKey()).getExtendsRetention()
+          && !CatalogMarks.covers(
+              state.cluster().getCatalog().getSeenVersionsMap(), change.getOrigin())) {
+        extendPolicy(remote);
+      }
+      return true;
+    }
+    boolean hasUnknownDocuments =
+        local.getMergedUuidsList().stream()
+            .anyMatch(uuid -> !remote.getMergedUuidsList().contains(uuid));
+    if (!change.getExtendsRetention() && !hasUnknownDocuments) {
+      return false;
+    }
+    extendPolicy(remote);
+    CatalogChanges.recordExtension(transaction, local.getUuid());
+    return true;
+  }
+
+  private void extendPolicy(IndexInfo remote) {
+    new RetentionGuard(transaction, source)
+        .extendPolicy(remote.getUuid(), LifecyclePolicies.getPolicyName(remote.getSettingsMap()));
+  }
+
+  /**
+   * Returns the change of an alias under the name that the source's target has here, and any other
+   * change as it is. Returns null while the name may belong to another stream or index.
+   */
+  private @Nullable CatalogChange resolveAliasTarget(CatalogChange change) {
+    ChangeKeys.Parts key = ChangeKeys.parse(change.getKey());
+    if (key.type() != ChangeKeys.Type.ALIAS) {
+      return change;
+    }
+    ClusterState state = transaction.getState();
+    IndexInfo remote = Names.findNewestIndex(source, key.owner());
+    IndexInfo counterpart =
+        remote == null ? null : IndexMerges.findVisibleIndex(state, remote.getUuid());
+    if (counterpart != null) {
+      String name = ClusterState.getAccessName(counterpart);
+      return change.toBuilder().setKey(ChangeKeys.forAlias(key.item(), name)).build();
+    }
+    IndexInfo local = Names.findNewestIndex(state, key.owner());
+    if (local == null) {
+      return change;
+    }
+    // Streams of one name are merged. The first step of a report lists no streams and few indices.
+    boolean isSameTarget =
+        remote == null
+            ? CatalogMarks.coversTarget(sourceMarks, local)
+                && PendingDeletions.findTombstone(source, local).isEmpty()
+            : !remote.getStream().isEmpty() && !local.getStream().isEmpty();
+    return isSameTarget ? change : null;
   }
 
   /**
@@ -99,23 +200,12 @@ final class ChangeMerger {
             && !CatalogMarks.covers(local.getSeenVersionsMap(), change.getOrigin()));
   }
 
-  private boolean copyAliasTarget(String alias, String target) {
-    if (Names.isUsed(transaction.getState(), alias)) {
-      return false;
-    }
-    Aliases.changeTarget(
-        transaction,
-        alias,
-        target,
-        CatalogChanges.listAliasTargets(source, alias).contains(target));
-    return true;
-  }
-
   /**
    * One leader may have deleted a component template that the other began to use. Its streams could
-   * not roll over without it, so the deletion is void.
+   * not roll over without it, so the deletion is void. The source's copy of an unchanged component
+   * arrives only with its whole catalog.
    */
-  private void restoreComponents(ClusterState before, IndexOrigin origin) {
+  private void restoreComponents(ClusterState before) {
     Resource.Kind kind = Resource.Kind.COMPONENT_TEMPLATE;
     for (IndexTemplate template : IndexTemplate.listAll(transaction.getState())) {
       for (String name : template.componentNames()) {
@@ -123,14 +213,14 @@ final class ChangeMerger {
           Resource component = holder.findResource(kind, name);
           if (component != null && transaction.getState().findResource(kind, name) == null) {
             transaction.putResource(component.toBuilder().clearFollowed().build());
-            transaction.putChange(
-                CatalogChange.newBuilder()
-                    .setKey(ChangeKeys.forResource(component))
-                    .setOrigin(origin)
-                    .build());
+            CatalogChanges.recordKeptResource(transaction, component);
           }
         }
       }
     }
+  }
+
+  private static List<Resource> listRetentionResources(ClusterState state) {
+    return state.resources().values().stream().filter(RetentionGuard::affectsRetention).toList();
   }
 }

@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.AccessPatterns;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.Resource;
 import java.util.List;
 
 /**
@@ -10,6 +11,21 @@ import java.util.List;
  */
 public final class ConflictStreamName {
   public static final String NAME = AccessPatterns.CONFLICT_STREAM;
+
+  /** The template that a merge stores if none exists. No limit of the catalog refuses it. */
+  public static final Resource DEFAULT_TEMPLATE =
+      Resource.newBuilder()
+          .setKind(Resource.Kind.INDEX_TEMPLATE)
+          .setName(NAME)
+          .setJson(
+              """
+      {"index_patterns": ["convoy-conflicts"], "priority": 1000000, "data_stream": {},
+       "template": {"mappings": {"properties": {
+         "@timestamp": {"type": "date"}, "index": {"type": "keyword"}, "id": {"type": "keyword"},
+         "action": {"type": "keyword"}, "reason": {"type": "text"}, "part": {"type": "integer"},
+         "source": {"type": "text"}}}}}
+      """)
+          .build();
 
   private ConflictStreamName() {}
 

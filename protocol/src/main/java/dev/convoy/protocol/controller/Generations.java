@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.RunningTime;
 import dev.convoy.model.TimeRanges;
@@ -24,7 +25,8 @@ import java.util.stream.Collectors;
  * Maintains each generation's {@link RetryWindow} and {@link TimeRanges} in the catalog.
  *
  * <p>Invariant: every generation that was created with a window is finished, adopted, or in the
- * window of its stream's write index. Time ranges only grow.
+ * window of its stream's write index, unless a former leader has finished it. Time ranges only
+ * grow.
  */
 public final class Generations {
   private static final long SHRINK_INTERVAL_MILLIS = 1_000;
@@ -95,9 +97,11 @@ public final class Generations {
         Set<Long> added = findRecentUuids(transaction, index, RunningTime.getCreatedMillis(index));
         added.retainAll(adoptedUuids);
         if (window.addAll(added)) {
+          IndexInfo.Builder widened = index.toBuilder();
+          widened.getRetryWindowBuilder().addAllAdoptedUuids(added);
           putWindow(
               transaction,
-              index,
+              widened.build(),
               stream.getIndexUuidsList().stream().filter(window::contains).toList());
         }
       }
@@ -108,6 +112,26 @@ public final class Generations {
   static void mergeTimeRanges(Transaction transaction, IndexInfo remote) {
     IndexInfo local = transaction.getIndex(remote.getUuid());
     transaction.putIndex(widenRanges(local, remote.getTimeRanges()).build());
+  }
+
+  /**
+   * Removes the generations that {@code source} has removed from the window of {@code remote}. It
+   * may have stored new events under their ids, which must not count as duplicates.
+   */
+  static void mergeWindow(Transaction transaction, ClusterState source, IndexInfo remote) {
+    IndexInfo local = transaction.getIndex(remote.getUuid());
+    RetryWindowInfo remoteWindow = remote.getRetryWindow();
+    List<Long> window = new ArrayList<>(local.getRetryWindow().getIndexUuidsList());
+    if (remote.hasRetryWindow()
+        && window.removeIf(
+            uuid ->
+                source.indices().containsKey(uuid)
+                    && !remoteWindow.getIndexUuidsList().contains(uuid)
+                    // Its copy of the window may precede the adoption that entered the generation.
+                    && (!local.getRetryWindow().getAdoptedUuidsList().contains(uuid)
+                        || remoteWindow.getAdoptedUuidsList().contains(uuid)))) {
+      putWindow(transaction, local, window);
+    }
   }
 
   static void recordTimeRanges(Transaction transaction, RecordTimeRanges request) {
@@ -178,7 +202,8 @@ public final class Generations {
   private static void putWindow(Transaction transaction, IndexInfo index, Collection<Long> uuids) {
     transaction.putIndex(
         index.toBuilder()
-            .setRetryWindow(RetryWindowInfo.newBuilder().addAllIndexUuids(uuids))
+            .setRetryWindow(
+                index.getRetryWindow().toBuilder().clearIndexUuids().addAllIndexUuids(uuids))
             .build());
   }
 }

@@ -74,6 +74,7 @@ final class IndexAdoption {
         mergeMapping(remote.getUuid(), remote);
         IndexAges.mergeAges(transaction, remote.getUuid(), source.cluster(), remote);
         Generations.mergeTimeRanges(transaction, remote);
+        Generations.mergeWindow(transaction, source, remote);
         IndexMerges.inheritEndOfJoin(transaction, remote);
         TailSources.inheritDuplicateCheck(transaction, remote);
       }
@@ -362,7 +363,18 @@ final class IndexAdoption {
           ? merged
           : merger.merge(merged, localJson, false, NO_MAPPING_LIMITS);
     } catch (ConvoyException conflict) {
-      return merger.merge(localJson, remote.getMappingJson(), true, NO_MAPPING_LIMITS);
+      return addRemoteFields(localJson, remote);
+    }
+  }
+
+  /** If even that fails, the tail documents that do not fit go to the conflict stream. */
+  private String addRemoteFields(String localJson, IndexInfo remote) {
+    try {
+      return transaction
+          .getMappingMerger()
+          .merge(localJson, remote.getMappingJson(), true, NO_MAPPING_LIMITS);
+    } catch (ConvoyException conflict) {
+      return localJson;
     }
   }
 

@@ -7,6 +7,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges two plain indices that two leaders created under one name. The adopted one is hidden, and
@@ -25,6 +26,14 @@ final class IndexMerges {
         && DocumentRouting.haveSameRouting(target, adopted)
         && PendingDeletions.findTombstone(state, target).isEmpty()
         && PendingDeletions.findTombstone(state, adopted).isEmpty();
+  }
+
+  /** Returns index {@code uuid} or, if that is hidden, its target. Returns null if it is absent. */
+  static @Nullable IndexInfo findVisibleIndex(ClusterState state, long uuid) {
+    IndexInfo index = state.indices().get(uuid);
+    return index == null || ClusterState.isVisible(index)
+        ? index
+        : state.indices().get(index.getMergedInto());
   }
 
   /**

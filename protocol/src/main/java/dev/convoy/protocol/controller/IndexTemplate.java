@@ -5,9 +5,11 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,16 +29,26 @@ record IndexTemplate(
   /** Every rollover matches its stream against all templates. */
   private static final Map<Resource, IndexTemplate> CACHE = new ConcurrentHashMap<>();
 
-  /** Returns the matching template with the highest priority, or null. */
+  /**
+   * Returns the matching template with the highest priority, or null. Only mirroring and merging
+   * leave two of equal priority. Then a stream keeps its own, and otherwise the longer retention
+   * wins.
+   */
   static @Nullable IndexTemplate findMatching(ClusterState state, String indexName) {
-    return findMatching(listAll(state), indexName);
+    return findMatching(listAll(state), state, indexName);
   }
 
-  static @Nullable IndexTemplate findMatching(List<IndexTemplate> templates, String indexName) {
+  static @Nullable IndexTemplate findMatching(
+      List<IndexTemplate> templates, ClusterState state, String indexName) {
+    String current =
+        state.streams().getOrDefault(indexName, StreamInfo.getDefaultInstance()).getTemplate();
     return templates.stream()
         .filter(template -> Names.matchesAny(template.patterns, indexName))
         .filter(template -> ConflictStreamName.mayApply(template, indexName))
-        .max(Comparator.comparingLong(IndexTemplate::priority))
+        .max(
+            Comparator.comparingLong(IndexTemplate::priority)
+                .thenComparing(template -> template.name.equals(current))
+                .thenComparingLong(template -> template.getRetentionMillis(state)))
         .orElse(null);
   }
 
@@ -104,6 +116,15 @@ record IndexTemplate(
     return content.overrideWith(ownContent);
   }
 
+  /** Returns the policy's name, which is empty for none, or null if a component is missing. */
+  @Nullable String findPolicyName(ClusterState state) {
+    try {
+      return LifecyclePolicies.getPolicyName(composeContent(state).settings());
+    } catch (ConvoyException missingComponent) {
+      return null;
+    }
+  }
+
   /** Returns whether some name matches both templates. */
   boolean overlaps(IndexTemplate other) {
     return patterns.stream()
@@ -113,6 +134,11 @@ record IndexTemplate(
                 other.patterns.stream()
                     .filter(second -> ConflictStreamName.mayApply(this, second))
                     .anyMatch(second -> patternsOverlap(first, second)));
+  }
+
+  private long getRetentionMillis(ClusterState state) {
+    String policyName = Objects.requireNonNullElse(findPolicyName(state), "");
+    return new LifecyclePolicies(state).getPolicy(policyName).retentionMillis();
   }
 
   private static boolean patternsOverlap(String first, String second) {

@@ -61,7 +61,7 @@ public final class LifecyclePolicies {
     return getPolicy(getPolicyName(index.getSettingsMap()));
   }
 
-  private LifecyclePolicy getPolicy(String name) {
+  LifecyclePolicy getPolicy(String name) {
     return parsedPolicies.computeIfAbsent(
         name,
         _ -> {
@@ -92,7 +92,7 @@ public final class LifecyclePolicies {
   void checkUsers(String name) {
     listIndices(name).forEach(this::checkIndex);
     IndexTemplate.listAll(state).stream()
-        .filter(template -> getPolicyName(template.composeContent(state).settings()).equals(name))
+        .filter(template -> name.equals(template.findPolicyName(state)))
         .forEach(this::checkTemplate);
   }
 

@@ -5,6 +5,7 @@ import dev.convoy.model.proto.IndexInfoOrBuilder;
 import dev.convoy.model.proto.SettingsChange;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's own overrides of index settings. {@code IndexInfo.settings} holds the effective
@@ -48,9 +49,13 @@ final class LocalSettings {
     return settings;
   }
 
-  /** Returns {@code index} with {@code catalogSettings} under its overrides. */
-  static IndexInfo replaceCatalogSettings(IndexInfo index, Map<String, String> catalogSettings) {
-    return store(index.toBuilder(), catalogSettings, getOverrides(index)).build();
+  /** Stores {@code index} with a catalog value under its overrides. Null removes the value. */
+  static void putCatalogSetting(
+      Transaction transaction, IndexInfo index, String key, @Nullable String value) {
+    Map<String, String> settings = getCatalogSettings(index);
+    settings.compute(key, (_, _) -> value);
+    Indices.replace(
+        transaction, index, store(index.toBuilder(), settings, getOverrides(index)).build());
   }
 
   /** Applies the overrides of {@code previous} to {@code index}, which has none. */

@@ -5,7 +5,9 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Wildcards;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.StreamInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -42,6 +44,14 @@ final class Names {
 
   static boolean isUsed(ClusterState state, String name) {
     return state.indicesByName().containsKey(name) || state.streams().containsKey(name);
+  }
+
+  /** Returns the plain index {@code name}, or the write index of that stream. */
+  static @Nullable IndexInfo findNewestIndex(ClusterState state, String name) {
+    StreamInfo stream = state.streams().get(name);
+    return stream == null
+        ? state.indicesByName().get(name)
+        : state.indices().get(stream.getIndexUuidsList().getLast());
   }
 
   /** Returns the name that an index gets when another one took its name during a failover. */

@@ -189,7 +189,8 @@ public final class PendingDeletions {
   }
 
   static IndexOrigin getFirstOrigin(IndexInfo index) {
-    return index.hasStreamOrigin() ? index.getStreamOrigin() : index.getOrigin();
+    // Version 0 is that of a local stream, and earlier releases kept it at a promotion.
+    return index.getStreamOrigin().getVersion() > 0 ? index.getStreamOrigin() : index.getOrigin();
   }
 
   private static void markIndex(Transaction transaction, IndexInfo index, IndexOrigin origin) {

@@ -8,6 +8,7 @@ import dev.convoy.model.proto.StreamInfo;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Stores and deletes templates, aliases, lifecycle policies, auto-follow patterns and keys. */
 public final class Resources {
@@ -32,8 +33,11 @@ public final class Resources {
     }
     checkWritable(transaction, resource);
     Following.checkResourceIsLocal(transaction.getState(), resource);
+    Resource replaced = transaction.getState().findResource(resource.getKind(), resource.getName());
     transaction.putResource(resource.toBuilder().clearFollowed().build());
-    checkLimits(transaction.getState(), resource);
+    if (!resource.equals(ConflictStreamName.DEFAULT_TEMPLATE)) {
+      checkLimits(transaction.getState(), resource, replaced);
+    }
     switch (resource.getKind()) {
       case INDEX_TEMPLATE -> {
         IndexTemplate template = IndexTemplate.parse(resource);
@@ -86,12 +90,18 @@ public final class Resources {
     }
   }
 
-  private static void checkLimits(ClusterState state, Resource added) {
+  /** A merge can exceed the limits, so only growth is refused, and no change of a credential. */
+  private static void checkLimits(ClusterState state, Resource added, @Nullable Resource replaced) {
     Collection<Resource> resources = state.resources().values();
+    boolean isGrowth =
+        replaced == null
+            || (added.getKind() != Resource.Kind.CREDENTIAL
+                && added.getJson().length() > replaced.getJson().length());
     if (added.getJson().length() > MAX_JSON_LENGTH
-        || resources.size() > MAX_COUNT
-        || resources.stream().mapToLong(resource -> resource.getJson().length()).sum()
-            > MAX_TOTAL_JSON_LENGTH) {
+        || (replaced == null && resources.size() > MAX_COUNT)
+        || (isGrowth
+            && resources.stream().mapToLong(resource -> resource.getJson().length()).sum()
+                > MAX_TOTAL_JSON_LENGTH)) {
       throw ConvoyException.illegalArgument(
           "cannot store [%s]: the catalog holds at most %d documents, of %d characters each and %d in total"
               .formatted(added.getName(), MAX_COUNT, MAX_JSON_LENGTH, MAX_TOTAL_JSON_LENGTH));
@@ -146,7 +156,7 @@ public final class Resources {
     for (StreamInfo stream : state.streams().values()) {
       if (stream.getTemplate().equals(changed.name())
           || Names.matchesAny(changed.patterns(), stream.getName())) {
-        IndexTemplate template = IndexTemplate.findMatching(templates, stream.getName());
+        IndexTemplate template = IndexTemplate.findMatching(templates, state, stream.getName());
         if (template == null || !template.createsStream()) {
           throw ConvoyException.illegalArgument(
               "unable to change or remove index template [%s]: data stream [%s] would no longer match a data stream template"

@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Gives each index its role in a new epoch. The indices that creates go to change with the epoch.
- * The older generations of streams follow in bounded batches, so that their number does not delay
- * writes. No catalog is exchanged until the last batch.
+ * Gives each index its role in a new epoch. The indices that creates go to, and local ones, change
+ * with the epoch. The older generations of streams follow in bounded batches, so that their number
+ * does not delay writes. No catalog is exchanged until the last batch.
  */
 public final class RoleChanges {
   private static final int MAX_SHARDS_PER_BATCH = 500;
@@ -56,13 +56,23 @@ public final class RoleChanges {
   static void startChange(Transaction transaction, RoleChange change) {
     ClusterState state = transaction.getState();
     List<IndexInfo> writeTargets = new ArrayList<>();
+    boolean admitsLocalData = Leadership.isLeader(state.cluster()) && !change.getWasLeader();
+    if (admitsLocalData) {
+      CatalogChanges.recordLocalResources(transaction);
+      Aliases.removeLocalTargets(transaction);
+    }
     state.indices().values().stream()
         .filter(index -> index.getStream().isEmpty())
         .forEach(writeTargets::add);
     for (StreamInfo stream : state.streams().values()) {
       IndexInfo writeIndex = transaction.getWriteIndex(stream);
-      writeTargets.addAll(RetryWindow.listWindow(state, writeIndex));
-      writeTargets.add(writeIndex);
+      if (admitsLocalData && !writeIndex.hasFollow()) {
+        // They need their origins in the stream's order, and before any tombstone is merged.
+        stream.getIndexUuidsList().forEach(uuid -> writeTargets.add(transaction.getIndex(uuid)));
+      } else {
+        writeTargets.addAll(RetryWindow.listWindow(state, writeIndex));
+        writeTargets.add(writeIndex);
+      }
     }
     for (IndexInfo index : writeTargets) {
       if (needsChange(state.cluster(), change, index)) {
@@ -98,7 +108,7 @@ public final class RoleChanges {
     }
     if (!index.hasFollow() && !change.getWasLeader()) {
       // A local index enters the shared catalog only now.
-      updated.setOrigin(transaction.createOrigin());
+      updated.setOrigin(transaction.createOrigin()).clearStreamOrigin();
       updated.setCreatedOutsideCatalog(FeatureLevel.BRANCHES.isActive(cluster));
     }
     IndexMerges.endJoinIfVisible(updated);

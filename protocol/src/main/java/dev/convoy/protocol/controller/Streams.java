@@ -33,8 +33,10 @@ public final class Streams {
   static void create(Transaction transaction, String name) {
     Indices.checkCreatable(transaction, name);
     appendWriteIndex(transaction, StreamInfo.newBuilder().setName(name).build());
-    Aliases.addNewTarget(transaction, name, List.of());
-    if (!name.equals(ConflictStreamName.NAME)) {
+    if (name.equals(ConflictStreamName.NAME)) {
+      Aliases.addAdoptedTarget(transaction, name, name);
+    } else {
+      Aliases.addNewTarget(transaction, name, List.of());
       Indices.checkShardLimit(transaction);
     }
   }
@@ -54,9 +56,10 @@ public final class Streams {
     long expected = request.getExpectedWriteIndex();
     CommandResult.Builder result = CommandResult.newBuilder();
     if (expected == 0 || expected == writeIndex.getUuid()) {
-      IndexInfo created = appendWriteIndex(transaction, stream);
-      transaction.putIndex(
-          created.toBuilder().setCreatedByRecovery(request.getForRecovery()).build());
+      IndexInfo created =
+          request.getForRecovery()
+              ? appendForRecovery(transaction, stream)
+              : appendWriteIndex(transaction, stream, /* isFallbackAllowed= */ false);
       result.setOldIndex(writeIndex.getName()).setNewIndex(created.getName());
       if (!request.getForRecovery()) {
         Indices.checkShardLimit(transaction);
@@ -69,31 +72,45 @@ public final class Streams {
     return result.build();
   }
 
-  /** Creates the next generation from the stream's template or, without one, from the last. */
+  /**
+   * Rolls over the streams whose settings or mappings a merge has changed since {@code before}. The
+   * leader built their write indices from templates that were already replaced.
+   */
+  static void applyMergedTemplates(Transaction transaction, ClusterState before) {
+    ClusterState after = transaction.getState();
+    for (StreamInfo stream : after.streams().values()) {
+      if (!GenerationContent.readTemplate(before, stream.getName())
+          .equals(GenerationContent.readTemplate(after, stream.getName()))) {
+        appendForRecovery(transaction, stream);
+      }
+    }
+  }
+
+  /** Creates the next generation. No template makes that fail for a stream that has one. */
   static IndexInfo appendWriteIndex(Transaction transaction, StreamInfo stream) {
+    return appendWriteIndex(transaction, stream, /* isFallbackAllowed= */ true);
+  }
+
+  private static IndexInfo appendForRecovery(Transaction transaction, StreamInfo stream) {
+    IndexInfo created =
+        appendWriteIndex(transaction, stream).toBuilder().setCreatedByRecovery(true).build();
+    transaction.putIndex(created);
+    return created;
+  }
+
+  private static IndexInfo appendWriteIndex(
+      Transaction transaction, StreamInfo stream, boolean isFallbackAllowed) {
     IndexInfo previous =
         stream.getIndexUuidsCount() == 0 ? null : transaction.getWriteIndex(stream);
     PlacementGroups groups = transaction.getSamples().getGroups(transaction);
     int group = groups.selectGroup(stream.getName());
-    int shardCount = groups.getSetCount(group);
-    IndexTemplate template = IndexTemplate.findMatching(transaction.getState(), stream.getName());
-    StreamInfo.Builder updated = stream.toBuilder();
-    IndexInfo.Builder index;
-    if (template != null && template.createsStream()) {
-      updated.setTemplate(template.name());
-      TemplateContent content = template.composeContent(transaction.getState());
-      index =
-          Indices.describeNewIndex(transaction, content.settings(), shardCount)
-              .setMappingJson(Indices.buildMapping(transaction, content, true));
-    } else if (previous != null) {
-      index =
-          Indices.describeNewIndex(
-                  transaction, LocalSettings.getCatalogSettings(previous), shardCount)
-              .setMappingJson(previous.getMappingJson());
-    } else {
-      throw ConvoyException.illegalArgument(
-          "no matching index template found for data stream [%s]".formatted(stream.getName()));
-    }
+    GenerationContent content =
+        GenerationContent.build(transaction, stream, previous, isFallbackAllowed);
+    StreamInfo.Builder updated =
+        stream.toBuilder().setTemplate(content.template()).setTemplateProblem(content.problem());
+    IndexInfo.Builder index =
+        Indices.describeNewIndex(transaction, content.settings(), groups.getSetCount(group))
+            .setMappingJson(content.mappingJson());
     do {
       updated.setGeneration(updated.getGeneration() + 1);
       index.setName(

@@ -81,7 +81,20 @@ record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecor
         && getEvent().isPresent()
         && takesPrecedence(other)
         && (getEvent().timestampMillis() == other.getEvent().timestampMillis()
-            || RetryWindow.areCheckedById(state, index, other.index));
+            || (!wasStoredBySameLeader(other)
+                && RetryWindow.areCheckedById(state, index, other.index)));
+  }
+
+  /**
+   * A leader stores an id again only once it has left the retry window, which this cluster's
+   * catalog may not show. A joiner's events get the leader's branch without that check.
+   */
+  private boolean wasStoredBySameLeader(EventCopy other) {
+    Branch branch = getEvent().origin().branch();
+    return branch.equals(other.getEvent().origin().branch())
+        && !branch.isInitialLevel()
+        && !index.getCreatedOutsideCatalog()
+        && !other.index.getCreatedOutsideCatalog();
   }
 
   /**

@@ -99,6 +99,20 @@ class DuplicateRemovalTest implements MergeHost {
     assertThat(rewritten.countLiveEvents()).isEqualTo(IDS.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowMakesNoDuplicatesOfTwoEventsThatOneLeaderStored(boolean isSameLeader)
+      throws IOException {
+    var earlier = new Generation(FIRST, isSameLeader ? SECOND : FIRST, MILLIS);
+    var later = new Generation(SECOND, SECOND, 2 * MILLIS);
+    later.index.getRetryWindowBuilder().addIndexUuids(earlier.index.getUuid());
+
+    checkAllGenerations();
+
+    assertThat(earlier.countLiveEvents()).isEqualTo(isSameLeader ? IDS.size() : 0);
+    assertThat(later.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
   @Test
   void findsATailThatTheRecordedTimeRangesLack() throws IOException {
     var tail = new Generation(FIRST, FIRST, MILLIS);

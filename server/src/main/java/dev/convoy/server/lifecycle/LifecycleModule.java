@@ -1,6 +1,7 @@
 package dev.convoy.server.lifecycle;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.LifecyclePolicies;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.http.Router;
@@ -36,6 +37,7 @@ public final class LifecycleModule implements Closeable {
         "convoy.retention.paused.policies",
         () -> new LifecyclePolicies(metadata.getState()).countPausedPolicies());
     monitor.addHealthCheck("lifecycle_policy", this::findPolicyProblem);
+    monitor.addHealthCheck("index_template", this::findTemplateProblem);
     var clocks = new ClockMonitor(config, transport, metadata, monitor);
     scheduler = executors.createScheduler("clock-monitor");
     var _ =
@@ -50,6 +52,14 @@ public final class LifecycleModule implements Closeable {
   @Override
   public void close() {
     scheduler.shutdown();
+  }
+
+  private @Nullable String findTemplateProblem() {
+    return metadata.getState().streams().values().stream()
+        .map(StreamInfo::getTemplateProblem)
+        .filter(problem -> !problem.isEmpty())
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable String findPolicyProblem() {

@@ -46,15 +46,6 @@ final class ConflictStream {
   /** Keeps an entry, with its escaped source, below the limit on a document's size. */
   private static final int MAX_PART_CHARS = 4 << 20;
 
-  private static final String TEMPLATE =
-      """
-      {"index_patterns": ["convoy-conflicts"], "priority": 1000000, "data_stream": {},
-       "template": {"mappings": {"properties": {
-         "@timestamp": {"type": "date"}, "index": {"type": "keyword"}, "id": {"type": "keyword"},
-         "action": {"type": "keyword"}, "reason": {"type": "text"}, "part": {"type": "integer"},
-         "source": {"type": "text"}}}}}
-      """;
-
   private static final int PAGE_BYTES = 64 << 10;
 
   /**
@@ -129,12 +120,9 @@ final class ConflictStream {
       return;
     }
     if (state.findResource(Resource.Kind.INDEX_TEMPLATE, NAME) == null) {
-      var template =
-          Resource.newBuilder()
-              .setKind(Resource.Kind.INDEX_TEMPLATE)
-              .setName(NAME)
-              .setJson(TEMPLATE);
-      metadata.submit(Command.newBuilder().setPutResource(template).build()).join();
+      metadata
+          .submit(Command.newBuilder().setPutResource(ConflictStreamName.DEFAULT_TEMPLATE).build())
+          .join();
     }
     var items = new ArrayList<BulkItem>();
     conflicts.forEach(conflict -> addEntries(state, conflict, items));

@@ -52,7 +52,7 @@ public final class AliasEndpoints {
   /** Adds the aliases of {@code target} as the keys of {@code output}. */
   static void addAliases(ClusterState state, String target, ObjectNode output) {
     for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
-      if (Aliases.listTargets(alias).contains(target)) {
+      if (Aliases.listTargets(alias).contains(target) && Aliases.hasTarget(state, alias, target)) {
         output.putObject(alias.getName());
       }
     }
@@ -68,7 +68,7 @@ public final class AliasEndpoints {
     }
     for (Resource alias : listMatchingAliases(state, names)) {
       for (String target : Aliases.listTargets(alias)) {
-        if (response.has(target)) {
+        if (response.has(target) && Aliases.hasTarget(state, alias, target)) {
           ((ObjectNode) response.get(target).get("aliases")).putObject(alias.getName());
           missingNames.remove(alias.getName());
         }

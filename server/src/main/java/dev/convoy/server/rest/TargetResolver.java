@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -94,8 +95,9 @@ public final class TargetResolver {
       } else if (scope != WildcardScope.NONE || !part.isWildcard()) {
         resolvePart(state, request, part, scope, streamExpander)
             .forEach(index -> indices.put(index.getUuid(), index));
-        listAliasTargets(state, part).stream()
-            .filter(target -> !exists(state, target) && !part.matches(target))
+        listAliasTargets(state, part, (alias, target) -> !Aliases.hasTarget(state, alias, target))
+            .stream()
+            .filter(target -> !part.matches(target))
             .filter(request.permittedNames())
             .forEach(missingTargets::add);
       }
@@ -150,7 +152,7 @@ public final class TargetResolver {
     for (NameExpression.Part part : NameExpression.parse(expression).parts()) {
       if (part.isExclusion()) {
         names.removeIf(name -> part.matches(name) || part.matches(getAccessName(state, name)));
-        listAliasTargets(state, part).forEach(names::remove);
+        listPresentTargets(state, part).forEach(names::remove);
       } else if (!part.isWildcard()) {
         if (checkOwnName(state, request, part.pattern(), isApplicable)) {
           names.add(part.pattern());
@@ -259,7 +261,7 @@ public final class TargetResolver {
     findMatches(state.streams(), part.pattern())
         .forEach(stream -> indices.addAll(streamExpander.apply(stream)));
     indices.addAll(findIndices(state, part, scope));
-    for (String target : listAliasTargets(state, part)) {
+    for (String target : listPresentTargets(state, part)) {
       findMatches(state.streams(), target)
           .forEach(stream -> indices.addAll(streamExpander.apply(stream)));
       indices.addAll(findMatches(state.indicesByName(), target));
@@ -297,16 +299,27 @@ public final class TargetResolver {
   }
 
   private static List<String> listAliasTargets(ClusterState state, NameExpression.Part part) {
-    if (!part.isWildcard()) {
-      Resource alias =
-          exists(state, part.pattern())
-              ? null
-              : state.findResource(Resource.Kind.ALIAS, part.pattern());
-      return alias == null ? List.of() : ALIAS_TARGETS.get(alias);
-    }
-    return state.listResources(Resource.Kind.ALIAS).stream()
-        .filter(alias -> part.matches(alias.getName()))
-        .flatMap(alias -> ALIAS_TARGETS.get(alias).stream())
+    return listAliasTargets(state, part, (_, _) -> true);
+  }
+
+  private static List<String> listPresentTargets(ClusterState state, NameExpression.Part part) {
+    return listAliasTargets(
+        state, part, (alias, target) -> Aliases.hasTarget(state, alias, target));
+  }
+
+  /** A stream or an index hides an alias of its name. */
+  private static List<String> listAliasTargets(
+      ClusterState state, NameExpression.Part part, BiPredicate<Resource, String> isListed) {
+    Stream<Resource> aliases =
+        part.isWildcard()
+            ? state.listResources(Resource.Kind.ALIAS).stream()
+                .filter(alias -> part.matches(alias.getName()))
+            : Stream.ofNullable(state.findResource(Resource.Kind.ALIAS, part.pattern()));
+    return aliases
+        .filter(alias -> !exists(state, alias.getName()))
+        .flatMap(
+            alias ->
+                ALIAS_TARGETS.get(alias).stream().filter(target -> isListed.test(alias, target)))
         .toList();
   }
 

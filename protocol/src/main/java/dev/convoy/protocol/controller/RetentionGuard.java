@@ -1,0 +1,268 @@
+package dev.convoy.protocol.controller;
+
+import static dev.convoy.protocol.controller.IndexSettings.LIFECYCLE_NAME;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The retention rule of mirroring and merging: another cluster's changes shorten the life of data
+ * only if a user made them for that data. Wherever else two policies meet, the longer one holds. No
+ * policy, a missing one and one that cannot delete the index are the longest.
+ *
+ * <p>It compares the transaction's catalog with a former one, so call it after the changes.
+ */
+final class RetentionGuard {
+  private static final System.Logger LOGGER = System.getLogger(RetentionGuard.class.getName());
+  private static final String EMPTY_POLICY = "{\"policy\":{\"phases\":{}}}";
+
+  /** Leaves room for the suffix in a name of 255 bytes, whatever its characters are. */
+  private static final int MAX_PREFIX_CODE_POINTS = 55;
+
+  private final Transaction transaction;
+  private final ClusterState former;
+  private final Map<String, LifecyclePolicy> policiesByJson = new HashMap<>();
+  private final Map<String, String> copyNamesByPolicy = new HashMap<>();
+
+  /** {@code former} is this cluster's catalog before the changes, or that of an adopted member. */
+  RetentionGuard(Transaction transaction, ClusterState former) {
+    this.transaction = transaction;
+    this.former = former;
+  }
+
+  /** Returns whether {@code resource} can decide the retention of an index. */
+  static boolean affectsRetention(Resource resource) {
+    return switch (resource.getKind()) {
+      case LIFECYCLE_POLICY, INDEX_TEMPLATE, COMPONENT_TEMPLATE -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Restores the former retention of what the authors of the changes did not know. A stream's later
+   * generations are protected if its write index is. The predicates get entries of the former
+   * catalog.
+   */
+  void preserveRetention(
+      Predicate<IndexInfo> isProtectedIndex, Predicate<Resource> isProtectedTemplate) {
+    former.indicesByName().values().stream()
+        .filter(isProtectedIndex)
+        .forEach(index -> preserveIndex(index.getUuid(), getPolicyName(index)));
+    for (Resource.Kind kind :
+        List.of(Resource.Kind.COMPONENT_TEMPLATE, Resource.Kind.INDEX_TEMPLATE)) {
+      former.listResources(kind).stream()
+          .filter(isProtectedTemplate)
+          .forEach(this::preserveTemplate);
+    }
+    Streams.listWriteIndices(former).stream()
+        .filter(isProtectedIndex)
+        .forEach(this::preserveStream);
+  }
+
+  /**
+   * Gives those of {@code indices} that have their policy from a template of the former catalog the
+   * policy of the current template, if that is longer.
+   */
+  void extendToCurrentTemplates(List<IndexInfo> indices) {
+    Map<String, List<IndexInfo>> indicesByTarget = new TreeMap<>();
+    indices.forEach(
+        index ->
+            indicesByTarget
+                .computeIfAbsent(ClusterState.getAccessName(index), _ -> new ArrayList<>())
+                .add(index));
+    indicesByTarget.values().forEach(this::extendToCurrentTemplate);
+  }
+
+  /** Gives the documents of index {@code uuid} the policy {@code policyName}, if that is longer. */
+  void extendPolicy(long uuid, String policyName) {
+    IndexInfo index = IndexMerges.findVisibleIndex(transaction.getState(), uuid);
+    if (index != null
+        && isLonger(transaction.getState(), policyName, getPolicyName(index), isStream(index))) {
+      setPolicy(index, policyName);
+    }
+  }
+
+  /** All {@code indices} have one access name. */
+  private void extendToCurrentTemplate(List<IndexInfo> indices) {
+    String staleName = findTemplatePolicy(former, indices.getFirst());
+    String currentName = findTemplatePolicy(transaction.getState(), indices.getFirst());
+    if (currentName == null || currentName.equals(staleName)) {
+      return;
+    }
+    for (IndexInfo index : indices) {
+      CatalogChange change =
+          former.changes().get(ChangeKeys.forSetting(index.getUuid(), LIFECYCLE_NAME));
+      // The request that creates a plain index can name a policy, and that leaves no record.
+      if ((change == null || change.getExtendsRetention())
+          && (isStream(index) || change != null || getPolicyName(index).equals(staleName))) {
+        extendPolicy(index.getUuid(), currentName);
+      }
+    }
+  }
+
+  private void preserveIndex(long uuid, String formerName) {
+    IndexInfo index = IndexMerges.findVisibleIndex(transaction.getState(), uuid);
+    if (index != null && isLonger(former, formerName, getPolicyName(index), isStream(index))) {
+      setPolicy(index, preservePolicy(formerName, isStream(index)));
+    }
+  }
+
+  /** Does nothing if another template has replaced {@code template}. */
+  private void preserveTemplate(Resource template) {
+    ClusterState state = transaction.getState();
+    Resource current = state.findResource(template.getKind(), template.getName());
+    if (current == null || current.getFollowed() || !current.getJson().equals(template.getJson())) {
+      return;
+    }
+    String formerName;
+    String currentName;
+    boolean isStream = true;
+    if (template.getKind() == Resource.Kind.INDEX_TEMPLATE) {
+      IndexTemplate parsed = IndexTemplate.parse(template);
+      formerName = parsed.findPolicyName(former);
+      currentName = parsed.findPolicyName(state);
+      isStream = parsed.createsStream();
+    } else {
+      formerName =
+          LifecyclePolicies.getPolicyName(TemplateContent.parseComponent(template).settings());
+      currentName = formerName;
+    }
+    if (formerName != null
+        && currentName != null
+        && isLonger(former, formerName, currentName, isStream)) {
+      putResource(current, withPolicy(current, preservePolicy(formerName, isStream)).toString());
+    }
+  }
+
+  /** If another cluster's template now governs the stream, a copy for it alone overrides that. */
+  private void preserveStream(IndexInfo formerWriteIndex) {
+    ClusterState state = transaction.getState();
+    IndexInfo generation = state.indices().get(formerWriteIndex.getUuid());
+    StreamInfo stream = generation == null ? null : state.streams().get(generation.getStream());
+    if (stream == null) {
+      return;
+    }
+    IndexInfo writeIndex = transaction.getWriteIndex(stream);
+    String formerName = getNextPolicy(former, formerWriteIndex);
+    boolean isShortened = isLonger(former, formerName, getNextPolicy(state, writeIndex), true);
+    if (isShortened || writeIndex.getUuid() != formerWriteIndex.getUuid()) {
+      preserveIndex(writeIndex.getUuid(), formerName);
+    }
+    IndexTemplate template = IndexTemplate.findMatching(state, stream.getName());
+    if (isShortened && template != null && template.createsStream()) {
+      Resource original =
+          requireNonNull(state.findResource(Resource.Kind.INDEX_TEMPLATE, template.name()));
+      ObjectNode body = withPolicy(original, preservePolicy(formerName, true));
+      body.put("priority", Long.MAX_VALUE).putArray("index_patterns").add(stream.getName());
+      putCopy(Resource.Kind.INDEX_TEMPLATE, stream.getName(), body.toString());
+    }
+  }
+
+  /** Returns the name of a policy that retains as long as the former policy {@code name} did. */
+  private String preservePolicy(String name, boolean isStream) {
+    if (!isLonger(former, name, name, isStream)) {
+      return name;
+    }
+    Resource policy = former.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+    String json = policy == null ? EMPTY_POLICY : policy.getJson();
+    return copyNamesByPolicy.computeIfAbsent(
+        name, _ -> putCopy(Resource.Kind.LIFECYCLE_POLICY, name, json));
+  }
+
+  /** Returns whether policy {@code name} of {@code state} retains longer than a current one. */
+  private boolean isLonger(ClusterState state, String name, String currentName, boolean isStream) {
+    return getRetentionMillis(state, name, isStream)
+        > getRetentionMillis(transaction.getState(), currentName, isStream);
+  }
+
+  private long getRetentionMillis(ClusterState state, String name, boolean isStream) {
+    Resource policy = state.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+    LifecyclePolicy parsed =
+        policiesByJson.computeIfAbsent(
+            policy == null ? EMPTY_POLICY : policy.getJson(), LifecyclePolicy::parse);
+    return !isStream && parsed.hasRollover() ? Long.MAX_VALUE : parsed.retentionMillis();
+  }
+
+  private void setPolicy(IndexInfo index, String policyName) {
+    LocalSettings.putCatalogSetting(
+        transaction, index, LIFECYCLE_NAME, policyName.isEmpty() ? null : policyName);
+    CatalogChanges.recordExtension(transaction, index.getUuid());
+    LOGGER.log(
+        System.Logger.Level.WARNING,
+        "index [{0}] now has lifecycle policy [{1}], because [{2}] would delete it earlier",
+        index.getName(),
+        policyName,
+        getPolicyName(index));
+  }
+
+  /** Stores {@code json} under an unused name that begins like {@code name}, and returns that. */
+  private String putCopy(Resource.Kind kind, String name, String json) {
+    int length = Math.min(MAX_PREFIX_CODE_POINTS, name.codePointCount(0, name.length()));
+    String prefix = name.substring(0, name.offsetByCodePoints(0, length)) + "-local-";
+    long number = transaction.getPendingVersion();
+    while (transaction.getState().findResource(kind, prefix + number) != null) {
+      number++;
+    }
+    putResource(Resource.newBuilder().setKind(kind).setName(prefix + number).build(), json);
+    return prefix + number;
+  }
+
+  private void putResource(Resource resource, String json) {
+    transaction.putResource(resource.toBuilder().setJson(json).build());
+    CatalogChanges.recordKeptResource(transaction, resource);
+    LOGGER.log(
+        System.Logger.Level.WARNING,
+        "stored {0} [{1}] to keep a retention that the catalog of another cluster would shorten",
+        resource.getKind(),
+        resource.getName());
+  }
+
+  /**
+   * Returns the body of {@code template} with the policy {@code policyName} in its own settings.
+   */
+  private static ObjectNode withPolicy(Resource template, String policyName) {
+    var body = (ObjectNode) Json.MAPPER.readTree(template.getJson());
+    TemplateContent content = TemplateContent.parse(body);
+    ObjectNode settings = body.withObjectProperty("template").putObject("settings");
+    content.resetKeys().forEach(settings::putNull);
+    content.settings().forEach(settings::put);
+    settings.put(LIFECYCLE_NAME, policyName.isEmpty() ? null : policyName);
+    return body;
+  }
+
+  /** Returns the policy that the generation after {@code writeIndex} would get. */
+  private static String getNextPolicy(ClusterState state, IndexInfo writeIndex) {
+    return requireNonNullElse(findTemplatePolicy(state, writeIndex), getPolicyName(writeIndex));
+  }
+
+  /** Returns the policy of a new index like {@code index}, or null if no template decides that. */
+  private static @Nullable String findTemplatePolicy(ClusterState state, IndexInfo index) {
+    IndexTemplate template = IndexTemplate.findMatching(state, ClusterState.getAccessName(index));
+    if (template == null || template.createsStream() != isStream(index)) {
+      return isStream(index) ? null : "";
+    }
+    return template.findPolicyName(state);
+  }
+
+  private static String getPolicyName(IndexInfo index) {
+    return LifecyclePolicies.getPolicyName(index.getSettingsMap());
+  }
+
+  private static boolean isStream(IndexInfo index) {
+    return !index.getStream().isEmpty();
+  }
+}

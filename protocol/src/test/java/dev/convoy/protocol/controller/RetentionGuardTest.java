@@ -1,0 +1,310 @@
+package dev.convoy.protocol.controller;
+
+import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+import static dev.convoy.protocol.controller.IndexSettings.LIFECYCLE_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.Resource;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No mirroring or merge shortens a retention unless a user asked for that for this data. */
+class RetentionGuardTest extends TwoClusterTestCase {
+  private static final int SHORT = 1;
+  private static final int LONG = 100;
+  private static final int UNLIMITED = Integer.MAX_VALUE;
+  private static final String WINDOW = "index.max_result_window";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterGenerationsOfALocalStreamKeepItsPolicy(boolean existsAtTheJoin) {
+    putStreamPolicy(home, "policy", SHORT);
+    putStreamPolicy(east, "policy", LONG);
+    putStreamTemplate(east, "local", "audit", "policy");
+    if (existsAtTheJoin) {
+      east.create("audit");
+    }
+    east.follow(home, "events-*");
+    east.create("audit");
+    east.rollOver("audit");
+
+    assertThat(listHours(east, "audit")).containsExactly(LONG, LONG);
+  }
+
+  @Test
+  void localComponentTemplateKeepsItsPolicyAndStaysInEffect() {
+    putStreamPolicy(home, "policy", SHORT);
+    putStreamPolicy(east, "policy", LONG);
+    putStreamPolicy(east, "longer", 2 * LONG);
+    putComponent(east, "component", "policy");
+    putComposedTemplate(east, "['component']");
+    east.follow(home, "other-*");
+    east.create("events-0");
+    putComponent(east, "component", "longer");
+    east.rollOver("events-0");
+
+    assertThat(listHours(east, "events-0")).containsExactly(LONG, 2 * LONG);
+  }
+
+  @Test
+  void localStreamKeepsItsPolicyWhenTheLeadersTemplateReplacesItsOwn() {
+    putStreamPolicy(home, "short", SHORT);
+    putStreamTemplate(home, "template", "audit*", "short");
+    putStreamPolicy(east, "long", LONG);
+    putStreamTemplate(east, "template", "audit*", "long");
+    east.create("audit");
+    east.follow(home, "events-*");
+    east.rollOver("audit");
+    promoteEastAndMerge();
+
+    assertThat(listHours(east, "audit")).containsExactly(LONG, LONG, LONG);
+  }
+
+  @Test
+  void leaderShortensItsPolicyOnlyForItsOwnIndices() {
+    putPolicy(home, "policy", LONG);
+    createIndex(home, "shared", LIFECYCLE_NAME, "policy");
+    east.follow(home, "shared");
+    createIndex(east, "local", LIFECYCLE_NAME, "policy");
+    putPolicy(home, "policy", SHORT);
+    east.mirror(home);
+
+    assertThat(getHours(east, "local")).isEqualTo(LONG);
+    assertThat(getHours(east, "shared")).isEqualTo(SHORT);
+  }
+
+  @Test
+  void localIndexWithAMissingPolicyIsKeptWhenTheLeaderHasOneOfThatName() {
+    putPolicy(home, "policy", SHORT);
+    createIndex(east, "local", LIFECYCLE_NAME, "policy");
+    east.follow(home, "events-*");
+
+    assertThat(getHours(east, "local")).isEqualTo(UNLIMITED);
+  }
+
+  @Test
+  void leaderOfAGroupDoesNotApplyItsShorterPolicyToAJoinersIndex() {
+    putPolicy(home, "policy", SHORT);
+    putPolicy(east, "policy", LONG);
+    createIndex(east, "local", LIFECYCLE_NAME, "policy");
+    east.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster ->
+                    cluster
+                        .getFailoverBuilder()
+                        .addAllGroup(List.of("home", "east", "west"))
+                        .setGroupConfirmed(true)));
+    east.update(transaction -> Following.join(transaction, "home"));
+    east.follow(home, "*");
+    east.update(Following::offerLocalIndices);
+    exchangeCatalogs(home, east);
+
+    assertThat(getHours(home, "local")).isGreaterThanOrEqualTo(LONG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergedPolicyDoesNotShortenWhatWasLocal(boolean isHomePromotedAgain) {
+    east.follow(home, "events-*");
+    putPolicy(east, "policy", LONG);
+    putPlainTemplate(east, "audit-*", "policy");
+    east.create("audit-1");
+    putPolicy(home, "policy", SHORT);
+    createIndex(home, "scratch", LIFECYCLE_NAME, "policy");
+    east.promote(2);
+    if (isHomePromotedAgain) {
+      home.promote(3);
+      exchangeCatalogs(home, east);
+    } else {
+      exchangeCatalogs(east, home);
+    }
+    ControllerFixture leader = isHomePromotedAgain ? home : east;
+    leader.create("audit-2");
+
+    assertThat(getHours(leader, "audit-1")).isEqualTo(LONG);
+    assertThat(getHours(leader, "audit-2")).isEqualTo(LONG);
+    assertThat(getHours(leader, "scratch")).isEqualTo(SHORT);
+  }
+
+  @Test
+  void adoptedStreamKeepsItsRetentionWhenTheLeaderCreatedAShorterPolicyOfThatName() {
+    east.follow(home, "*");
+    putStreamPolicy(home, "policy", LONG);
+    putStreamTemplate(home, "audit", "audit", "policy");
+    home.create("audit");
+    east.promote(2);
+    putStreamPolicy(east, "policy", SHORT);
+    exchangeCatalogs(east, home);
+    east.rollOver("audit");
+
+    assertThat(listHours(east, "audit")).containsExactly(LONG, LONG, LONG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void userShortensASharedPolicyForTheGenerationsOfBothLeaders(boolean isChangedOnEast) {
+    putStreamPolicy(home, "policy", LONG);
+    putStreamTemplate(home, "events", "events-*", "policy");
+    home.createStreams(1);
+    east.follow(home, "*");
+    home.rollOver("events-0");
+    east.promote(2);
+    putStreamPolicy(isChangedOnEast ? east : home, "policy", SHORT);
+    exchangeCatalogs(east, home);
+
+    assertThat(listHours(east, "events-0")).containsExactly(SHORT, SHORT, SHORT);
+  }
+
+  @Test
+  void mergedTombstoneSparesALocalPolicyOfThatName() {
+    east.follow(home, "events-*");
+    putPolicy(east, "policy", LONG);
+    createIndex(east, "audit", LIFECYCLE_NAME, "policy");
+    putPolicy(home, "policy", SHORT);
+    deleteResource(home, Resource.Kind.LIFECYCLE_POLICY, "policy");
+    promoteEastAndMerge();
+
+    assertThat(getHours(home, "audit")).isEqualTo(LONG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void generationOfAReplacedTemplateGetsTheLongerPolicy(boolean isNewPolicyLonger) {
+    createStreamAndFollow(isNewPolicyLonger ? "short" : "long");
+    putStreamTemplate(home, "events", "events-*", isNewPolicyLonger ? "long" : "short");
+    promoteEastAndMerge();
+
+    assertThat(listHours(east, "events-0"))
+        .isEqualTo(isNewPolicyLonger ? List.of(SHORT, LONG, LONG) : List.of(LONG, LONG, SHORT));
+  }
+
+  @Test
+  void adoptedGenerationOfAReplacedTemplateGetsTheLongerPolicy() {
+    createStreamAndFollow("short");
+    putStreamTemplate(home, "events", "events-*", "long");
+    east.promote(2);
+    home.promote(3);
+    exchangeCatalogs(home, east);
+
+    assertThat(listHours(home, "events-0")).containsExactly(SHORT, LONG, LONG);
+  }
+
+  @Test
+  void plainIndexOfAReplacedTemplateGetsTheLongerPolicyUnlessItNamesItsOwn() {
+    putPlainPolicies();
+    putPolicy(home, "own", 2 * SHORT);
+    putPlainTemplate(home, "daily-*", "short");
+    east.follow(home, "*");
+    putPlainTemplate(home, "daily-*", "long");
+    east.promote(2);
+    east.create("daily-1");
+    createIndex(east, "daily-2", LIFECYCLE_NAME, "own");
+    exchangeCatalogs(east, home);
+
+    assertThat(getHours(east, "daily-1")).isEqualTo(LONG);
+    assertThat(getHours(east, "daily-2")).isEqualTo(2 * SHORT);
+  }
+
+  @Test
+  void extensionByAMergeDoesNotReplaceAUsersLongerPolicy() {
+    createStreamAndFollow("short");
+    putStreamPolicy(home, "longest", 2 * LONG);
+    east.mirror(home);
+    putStreamTemplate(home, "events", "events-*", "long");
+    east.promote(2);
+    var west = new ControllerFixture("west", 3, "home", "east");
+    east.putSetting("cluster.remote.west.seeds", "west:9300");
+    west.follow(east, "*");
+    exchangeCatalogs(east, west);
+    String stale = east.listBackingIndices("events-0").getLast();
+    east.putIndexSetting(stale, LIFECYCLE_NAME, "longest");
+    west.promote(3);
+    exchangeCatalogs(west, home);
+    assertThat(getHours(west, stale)).isEqualTo(LONG);
+
+    exchangeCatalogs(west, home, east);
+    assertThat(getHours(west, stale)).isEqualTo(2 * LONG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeOfTwoIndicesKeepsTheLongerPolicyAndTheSettingsOfBoth(boolean isLongerOnHome) {
+    putPlainPolicies();
+    east.follow(home, "*");
+    home.create("orders");
+    home.putIndexSetting("orders", LIFECYCLE_NAME, isLongerOnHome ? "long" : "short");
+    home.putIndexSetting("orders", WINDOW, "5");
+    home.putIndexSetting("orders", IndexSettings.FIELD_LIMIT, "50");
+    east.promote(2);
+    createIndex(east, "orders", LIFECYCLE_NAME, isLongerOnHome ? "short" : "long");
+    east.putIndexSetting("orders", IndexSettings.FIELD_LIMIT, "60");
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getIndex("orders").getMergedUuidsList()).hasSize(1);
+    assertThat(getHours(east, "orders")).isEqualTo(LONG);
+    assertThat(east.getIndex("orders").getSettingsMap())
+        .containsEntry(WINDOW, "5")
+        .containsEntry(IndexSettings.FIELD_LIMIT, "60");
+  }
+
+  @Test
+  void mergeWithAnIndexWithoutAPolicyEndsTheRetentionUntilAUserSetsOne() {
+    putPlainPolicies();
+    east.follow(home, "*");
+    home.create("orders");
+    east.promote(2);
+    createIndex(east, "orders", LIFECYCLE_NAME, "short");
+    exchangeCatalogs(east, home);
+    assertThat(getHours(east, "orders")).isEqualTo(UNLIMITED);
+
+    east.putIndexSetting("orders", LIFECYCLE_NAME, "short");
+    home.promote(3);
+    exchangeCatalogs(home, east);
+    assertThat(getHours(home, "orders")).isEqualTo(SHORT);
+  }
+
+  @Test
+  void templatesOfEqualPriorityFromTwoLeadersLeaveEachStreamItsOwnAndNewOnesTheLongerPolicy() {
+    putStreamPolicy(home, "short", SHORT);
+    putStreamPolicy(home, "long", LONG);
+    east.follow(home, "*");
+    putStreamTemplate(home, "a", "events-*", "short");
+    home.create("events-home");
+    east.promote(2);
+    putStreamTemplate(east, "b", "events-*", "long");
+    exchangeCatalogs(east, home);
+    east.create("events-new");
+
+    assertThat(listHours(east, "events-home")).containsOnly(SHORT);
+    assertThat(listHours(east, "events-new")).containsExactly(LONG);
+  }
+
+  private void putPlainPolicies() {
+    putPolicy(home, "short", SHORT);
+    putPolicy(home, "long", LONG);
+  }
+
+  private void createStreamAndFollow(String policy) {
+    putStreamPolicy(home, "short", SHORT);
+    putStreamPolicy(home, "long", LONG);
+    putStreamTemplate(home, "events", "events-*", policy);
+    home.createStreams(1);
+    east.follow(home, "*");
+  }
+
+  private static List<Integer> listHours(ControllerFixture cluster, String stream) {
+    return cluster.listBackingIndices(stream).stream()
+        .map(index -> getHours(cluster, index))
+        .toList();
+  }
+
+  private static int getHours(ControllerFixture cluster, String index) {
+    LifecyclePolicy policy =
+        new LifecyclePolicies(cluster.getState()).getPolicy(cluster.getIndex(index));
+    return Math.clamp(TimeUnit.MILLISECONDS.toHours(policy.retentionMillis()), 0, UNLIMITED);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.convoy.protocol.controller;
+
+import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.Resource;
+
+/** Two clusters, and the catalog changes that tests of mirroring and merging share. */
+abstract class TwoClusterTestCase {
+  final ControllerFixture home = new ControllerFixture("home", 3, "east");
+  final ControllerFixture east = new ControllerFixture("east", 3, "home");
+
+  void promoteEastAndMerge() {
+    east.promote(2);
+    exchangeCatalogs(east, home);
+  }
+
+  /** Runs the first step of a report, for which the write lease waits. */
+  void mergeChangesOfHome() {
+    var marks = east.getState().cluster().getCatalog().getSeenVersionsMap();
+    east.update(
+        transaction ->
+            CatalogAdoption.applyChanges(
+                transaction, CatalogExport.exportChanges(home.getState(), marks)));
+  }
+
+  /** Puts a policy without rollover, which deletes after {@code hours}. */
+  static void putPolicy(ControllerFixture cluster, String name, int hours) {
+    putPolicy(cluster, name, "", hours);
+  }
+
+  static void putStreamPolicy(ControllerFixture cluster, String name, int hours) {
+    putPolicy(cluster, name, "'hot':{'actions':{'rollover':{'max_age':'1h'}}},", hours);
+  }
+
+  static void putStreamTemplate(
+      ControllerFixture cluster, String name, String pattern, String policy) {
+    cluster.putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        name,
+        "{'index_patterns':'%s','data_stream':{},%s}".formatted(pattern, formatContent(policy)));
+  }
+
+  static void putPlainTemplate(ControllerFixture cluster, String pattern, String policy) {
+    cluster.putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        "plain",
+        "{'index_patterns':'%s',%s}".formatted(pattern, formatContent(policy)));
+  }
+
+  static void putComponent(ControllerFixture cluster, String name, String policy) {
+    cluster.putResource(Resource.Kind.COMPONENT_TEMPLATE, name, "{" + formatContent(policy) + "}");
+  }
+
+  /** Puts the template of the streams {@code events-*}. */
+  static void putComposedTemplate(ControllerFixture cluster, String componentsJson) {
+    cluster.putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        "events",
+        "{'index_patterns':'events-*','data_stream':{},'composed_of':" + componentsJson + "}");
+  }
+
+  static void createIndex(ControllerFixture cluster, String name, String key, String value) {
+    Command.Builder command = Command.newBuilder();
+    command.getCreateIndexBuilder().setName(name).putSettings(key, value);
+    cluster.execute(command);
+  }
+
+  static void deleteResource(ControllerFixture cluster, Resource.Kind kind, String name) {
+    cluster.execute(
+        Command.newBuilder().setDeleteResource(Resource.newBuilder().setKind(kind).setName(name)));
+  }
+
+  static void addAlias(ControllerFixture cluster, String alias, String target) {
+    Command.Builder command = Command.newBuilder();
+    command.getUpdateAliasesBuilder().addChangesBuilder().setAlias(alias).setTarget(target);
+    cluster.execute(command);
+  }
+
+  private static void putPolicy(ControllerFixture cluster, String name, String hot, int hours) {
+    cluster.putResource(
+        Resource.Kind.LIFECYCLE_POLICY,
+        name,
+        "{'policy':{'phases':{%s'delete':{'min_age':'%dh','actions':{'delete':{}}}}}}"
+            .formatted(hot, hours));
+  }
+
+  private static String formatContent(String policy) {
+    return "'template':{'settings':{'index':{'lifecycle':{'name':'%s'}}}}".formatted(policy);
+  }
+}
