@@ -96,6 +96,10 @@ final class ControllerProcess {
     return committedState;
   }
 
+  boolean isCommitting() {
+    return uncommittedDelta != null;
+  }
+
   /** Runs {@code task} in the next batch. */
   void submitTask(Runnable task) {
     queuedTasks.add(task);
@@ -241,16 +245,19 @@ final class ControllerProcess {
     failover.tick();
     MetadataDelta delta = controller.takeDelta();
     uncommittedDelta = delta;
+    List<Runnable> callbacks = new ArrayList<>(commitCallbacks);
+    commitCallbacks.clear();
     if (delta == null) {
-      drainTasks(commitCallbacks);
+      drainTasks(callbacks);
     } else {
       world.retention.checkDelta(committedState, delta);
       loop.schedule(
-          world.scheduler.sampleNanos(MILLISECOND, 30 * MILLISECOND), () -> finishCommit(delta));
+          world.scheduler.sampleNanos(MILLISECOND, 30 * MILLISECOND),
+          () -> finishCommit(delta, callbacks));
     }
   }
 
-  private void finishCommit(MetadataDelta delta) {
+  private void finishCommit(MetadataDelta delta, List<Runnable> callbacks) {
     if (isDeposed()) {
       return;
     }
@@ -263,7 +270,7 @@ final class ControllerProcess {
           machine.host,
           () -> machine.execute(node -> node.metadata.fetchState(delta.getVersion())));
     }
-    drainTasks(commitCallbacks);
+    drainTasks(callbacks);
     runBatch();
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.simulation;
 import static dev.convoy.simulation.Scheduler.MILLISECOND;
 import static dev.convoy.simulation.Scheduler.SECOND;
 
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardSample;
@@ -11,6 +12,7 @@ import dev.convoy.protocol.failover.EndSurvey;
 import dev.convoy.protocol.failover.FailoverAgent;
 import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.PeerRequest;
+import dev.convoy.protocol.failover.RenewalPipeline;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -27,6 +29,7 @@ final class FailoverHost {
   private final World world;
   private final EventLoop loop;
   private final FailoverAgent agent;
+  private final RenewalPipeline pipeline;
   private final Set<PeerRequest> pendingRequests =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private LeaderAuthority committedAuthority = LeaderAuthority.NONE;
@@ -36,6 +39,8 @@ final class FailoverHost {
     this.process = process;
     world = process.region.world;
     loop = process.loop;
+    pipeline =
+        new RenewalPipeline(() -> process.getCommittedState().cluster(), process::runAfterCommit);
     agent =
         process.controller.compute(
             loop.getWallTimeMillis(),
@@ -56,7 +61,9 @@ final class FailoverHost {
             loop.getWallTimeMillis(),
             transaction ->
                 agent.tick(transaction, loop.getNanoTime(), process.controller::isBehind));
-    process.runAfterCommit(
+    pipeline.releaseOutput(
+        getPendingCluster(),
+        RenewalPipeline.isRenewal(agent, requests),
         () -> {
           committedAuthority = agent.getAuthority();
           requests.forEach(this::sendRequest);
@@ -74,7 +81,8 @@ final class FailoverHost {
 
   private void answerRequest(FailoverHost sender, PeerRequest request) {
     long confirmedAtNanos = process.getConfirmedAtNanos();
-    process.submitTask(
+    submitMessageTask(
+        request,
         () -> {
           FailoverMessage response =
               process.controller.compute(
@@ -82,7 +90,9 @@ final class FailoverHost {
                   transaction ->
                       agent.handleRequest(
                           transaction, request.message(), loop.getNanoTime(), confirmedAtNanos));
-          process.runAfterCommit(
+          pipeline.releaseOutput(
+              getPendingCluster(),
+              RenewalPipeline.isRenewal(request.message()),
               () ->
                   world.network.send(
                       loop.host, sender.loop, () -> sender.completeRequest(request, response)));
@@ -91,13 +101,31 @@ final class FailoverHost {
 
   private void completeRequest(PeerRequest request, @Nullable FailoverMessage response) {
     if (pendingRequests.remove(request)) {
-      process.submitTask(
+      submitMessageTask(
+          request,
           () ->
               process.controller.update(
                   loop.getWallTimeMillis(),
                   transaction ->
                       agent.handleResponse(transaction, request, response, loop.getNanoTime())));
     }
+  }
+
+  private void submitMessageTask(PeerRequest request, Runnable task) {
+    if (process.isCommitting()
+        && RenewalPipeline.isRenewal(request.message())
+        && pipeline.isIndependentOfCommit(getPendingCluster())) {
+      world.countEvent("renewals during a commit");
+      process.controller.advanceTime(loop.getNanoTime());
+      task.run();
+      tick();
+    } else {
+      process.submitTask(task);
+    }
+  }
+
+  private ClusterInfo getPendingCluster() {
+    return process.controller.getState().cluster();
   }
 
   private void startSurveyIfNeeded() {

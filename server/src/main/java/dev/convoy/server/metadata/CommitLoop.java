@@ -66,10 +66,17 @@ final class CommitLoop {
 
   /**
    * Starts the thread. {@code onStart} precedes every task. {@code onBatch} runs at the end of
-   * every batch and at least every tick.
+   * every batch and at least every tick. {@code onSlowCommit} runs while a commit is delayed, and
+   * what it changes belongs to the next batch.
    */
-  void start(Consumer<Controller> onStart, Consumer<Controller> onBatch) {
-    Thread.ofPlatform().name("controller-leader").daemon().start(() -> run(onStart, onBatch));
+  void start(
+      Consumer<Controller> onStart,
+      Consumer<Controller> onBatch,
+      Consumer<Controller> onSlowCommit) {
+    Thread.ofPlatform()
+        .name("controller-leader")
+        .daemon()
+        .start(() -> run(onStart, onBatch, onSlowCommit));
   }
 
   boolean isRunning() {
@@ -127,8 +134,10 @@ final class CommitLoop {
   }
 
   void wakeUp() {
-    // If the queue is full, the loop is awake already.
-    var _ = queue.offer(_ -> {});
+    // If the queue holds a task, the loop starts another batch anyway.
+    if (queue.isEmpty()) {
+      var _ = queue.offer(_ -> {});
+    }
   }
 
   /** Starts the next batch within milliseconds even without a task. Loop thread only. */
@@ -162,7 +171,10 @@ final class CommitLoop {
     wakeUp();
   }
 
-  private void run(Consumer<Controller> onStart, Consumer<Controller> onBatch) {
+  private void run(
+      Consumer<Controller> onStart,
+      Consumer<Controller> onBatch,
+      Consumer<Controller> onSlowCommit) {
     try {
       var controller =
           new Controller(
@@ -176,7 +188,14 @@ final class CommitLoop {
         controller.advanceTime(System.nanoTime());
         runBatch(controller, task);
         runLogged(onBatch, controller);
-        commitBatch(controller.takeDelta());
+        commitBatch(
+            controller.takeDelta(),
+            () -> {
+              if (!stopped) {
+                controller.advanceTime(System.nanoTime());
+                runLogged(onSlowCommit, controller);
+              }
+            });
         task = queue.poll(tickIntervalMillis, TimeUnit.MILLISECONDS);
       }
     } catch (IOException | InterruptedException failure) {
@@ -198,7 +217,7 @@ final class CommitLoop {
     }
   }
 
-  private static void runLogged(Consumer<Controller> work, Controller controller) {
+  static void runLogged(Consumer<Controller> work, Controller controller) {
     try {
       work.accept(controller);
     } catch (RuntimeException failure) {
@@ -206,7 +225,10 @@ final class CommitLoop {
     }
   }
 
-  private void commitBatch(@Nullable MetadataDelta delta) throws IOException {
+  private void commitBatch(@Nullable MetadataDelta delta, Runnable onDelay)
+      throws IOException, InterruptedException {
+    List<Runnable> callbacks = List.copyOf(commitCallbacks);
+    commitCallbacks.clear();
     if (delta != null || commitRequired) {
       MetadataEntry.Builder entry = MetadataEntry.newBuilder().setRaftTerm(context.raftTerm());
       if (delta != null) {
@@ -214,12 +236,11 @@ final class CommitLoop {
       }
       batchResults.forEach(
           (id, result) -> entry.addReceiptsBuilder().setCommandId(id).setResult(result));
-      context.raft().commit(entry.build());
+      context.raft().commit(entry.build(), onDelay);
     }
     commitRequired = false;
     batchResults.clear();
-    commitCallbacks.forEach(Runnable::run);
-    commitCallbacks.clear();
+    callbacks.forEach(Runnable::run);
   }
 
   private String mergeMappings(

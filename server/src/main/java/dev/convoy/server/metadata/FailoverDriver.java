@@ -16,12 +16,19 @@ import dev.convoy.protocol.failover.FailoverAgent;
 import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.PeerRequest;
+import dev.convoy.protocol.failover.RenewalPipeline;
 import dev.convoy.transport.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +38,14 @@ final class FailoverDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverDriver.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final int MAX_QUEUED_RENEWALS = 1_000;
+
   private final CommitLoop loop;
+  private final RenewalPipeline pipeline;
+
+  /** The requests and responses that the next tick handles, which may be during a commit. */
+  private final Queue<Consumer<Controller>> renewals = new LinkedBlockingQueue<>();
+
   private final RemoteClusters remotes;
   private final ShardSurveyor surveyor;
   private @Nullable FailoverAgent agent;
@@ -39,8 +53,10 @@ final class FailoverDriver {
   private final List<CompletableFuture<CommandResult>> promotionResults = new ArrayList<>();
   private ClusterInfo loggedCluster = ClusterInfo.getDefaultInstance();
 
-  FailoverDriver(CommitLoop loop, RemoteClusters remotes, ShardSurveyor surveyor) {
+  FailoverDriver(
+      CommitLoop loop, StateHistory history, RemoteClusters remotes, ShardSurveyor surveyor) {
     this.loop = loop;
+    pipeline = new RenewalPipeline(() -> history.getState().cluster(), loop::runAfterCommit);
     this.remotes = remotes;
     this.surveyor = surveyor;
   }
@@ -58,13 +74,28 @@ final class FailoverDriver {
   }
 
   CompletableFuture<FailoverMessage> handleRequest(FailoverMessage request, long confirmedAtNanos) {
-    return loop.submit(
+    Function<Controller, FailoverMessage> handler =
         controller ->
             controller.compute(
                 System.currentTimeMillis(),
                 transaction ->
                     getAgent()
-                        .handleRequest(transaction, request, System.nanoTime(), confirmedAtNanos)));
+                        .handleRequest(transaction, request, System.nanoTime(), confirmedAtNanos));
+    if (!RenewalPipeline.isRenewal(request) || renewals.size() >= MAX_QUEUED_RENEWALS) {
+      return loop.submit(handler);
+    }
+    CompletableFuture<FailoverMessage> result = loop.createResult();
+    addRenewal(
+        controller -> {
+          try {
+            FailoverMessage response = handler.apply(controller);
+            pipeline.releaseOutput(
+                controller.getState().cluster(), true, () -> result.complete(response));
+          } catch (RuntimeException failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
   }
 
   /** Completes once this cluster leads. Concurrent requests share one attempt. */
@@ -82,13 +113,18 @@ final class FailoverDriver {
   }
 
   void tick(Controller controller) {
+    for (int count = renewals.size(); count > 0; count--) {
+      CommitLoop.runLogged(renewals.remove(), controller);
+    }
     List<PeerRequest> requests =
         controller.compute(
             System.currentTimeMillis(),
             transaction -> getAgent().tick(transaction, System.nanoTime(), controller::isBehind));
     ClusterState state = controller.getState();
 
-    loop.runAfterCommit(
+    pipeline.releaseOutput(
+        state.cluster(),
+        RenewalPipeline.isRenewal(getAgent(), requests) && promotionResults.isEmpty(),
         () -> {
           committedAuthority = getAgent().getAuthority();
           requests.forEach(this::sendRequest);
@@ -97,15 +133,28 @@ final class FailoverDriver {
         });
   }
 
+  /** Keeps renewing and granting leases while the loop waits for a disk. */
+  void tickDuringCommit(Controller controller) {
+    if (pipeline.isIndependentOfCommit(controller.getState().cluster())) {
+      tick(controller);
+    }
+  }
+
+  private void addRenewal(Consumer<Controller> renewal) {
+    renewals.add(renewal);
+    loop.wakeUp();
+  }
+
   private void sendRequest(PeerRequest request) {
     LeaderClient client = remotes.getClient(request.cluster());
-    loop.runOnCompletion(
+    CompletableFuture<FailoverMessage> pendingResponse =
         client
             .request(
                 Action.FAILOVER,
                 remotes.announceControllers(request).toByteArray(),
                 REQUEST_TIMEOUT)
-            .thenApply(bytes -> MetadataCodec.parse(FailoverMessage.parser(), bytes)),
+            .thenApply(bytes -> MetadataCodec.parse(FailoverMessage.parser(), bytes));
+    BiConsumer<Controller, Optional<FailoverMessage>> handler =
         (controller, response) -> {
           response.ifPresent(
               message -> client.setControllerAddresses(message.getControllerAddressesList()));
@@ -115,7 +164,15 @@ final class FailoverDriver {
                   getAgent()
                       .handleResponse(
                           transaction, request, response.orElse(null), System.nanoTime()));
-        });
+        };
+    if (RenewalPipeline.isRenewal(request.message())) {
+      Async.addCallbacks(
+          pendingResponse,
+          response -> addRenewal(controller -> handler.accept(controller, Optional.of(response))),
+          _ -> addRenewal(controller -> handler.accept(controller, Optional.empty())));
+    } else {
+      loop.runOnCompletion(pendingResponse, handler);
+    }
   }
 
   private FailoverAgent getAgent() {

@@ -44,10 +44,11 @@ final class LeaderSession implements Closeable {
     surveyor = new ShardSurveyor(context.transport(), loop);
     var remotes = new RemoteClusters(context);
     catalogFetcher = new CatalogFetcher(loop, remotes, context.executors());
-    failover = new FailoverDriver(loop, remotes, surveyor);
+    failover = new FailoverDriver(loop, context.history(), remotes, surveyor);
     loop.start(
         controller -> failover.startAgent(controller, BootPoll.detectBoot(context).join()),
-        this::runBackgroundWork);
+        this::runBackgroundWork,
+        failover::tickDuringCommit);
   }
 
   boolean isActive() {

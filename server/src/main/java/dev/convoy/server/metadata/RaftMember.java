@@ -15,8 +15,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -62,6 +65,7 @@ final class RaftMember implements Closeable {
   private static final int ENTRIES_PER_SNAPSHOT = 4_096;
   private static final int MAX_FOLLOWER_SILENCE_MILLIS = 3_000;
   private static final int MAX_FOLLOWER_LAG_ENTRIES = 200;
+  private static final int COMMIT_POLL_INTERVAL_MILLIS = 100;
 
   private final RaftRpc rpc;
   private final Set<String> initialMembers;
@@ -223,20 +227,25 @@ final class RaftMember implements Closeable {
     return new LogEntryId(entry.getTerm(), entry.getIndex());
   }
 
-  /** Blocks until {@code entry} is applied here. After a failure its outcome is unknown. */
-  void commit(MetadataEntry entry) throws IOException {
+  /**
+   * Blocks until {@code entry} is applied here. After a failure its outcome is unknown.
+   *
+   * @param onDelay runs on the calling thread, ten times a second, while a commit takes longer
+   */
+  void commit(MetadataEntry entry, Runnable onDelay) throws IOException, InterruptedException {
     Message outcome = Message.EMPTY;
     for (var part : stateMachine.encodeEntry(entry)) {
-      outcome = commitBytes(ByteString.copyFrom(part.asReadOnlyByteBuffer()));
+      outcome = commitBytes(ByteString.copyFrom(part.asReadOnlyByteBuffer()), onDelay);
     }
     if (!outcome.getContent().equals(MetadataStateMachine.APPLIED.getContent())) {
       throw new IOException("the entry of Raft term " + entry.getRaftTerm() + " was not applied");
     }
   }
 
-  private Message commitBytes(ByteString bytes) throws IOException {
-    RaftClientReply reply =
-        server.submitClientRequest(
+  private Message commitBytes(ByteString bytes, Runnable onDelay)
+      throws IOException, InterruptedException {
+    CompletableFuture<RaftClientReply> pendingReply =
+        server.submitClientRequestAsync(
             RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())
@@ -245,10 +254,25 @@ final class RaftMember implements Closeable {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(Message.valueOf(bytes))
                 .build());
+    RaftClientReply reply = waitForReply(pendingReply, onDelay);
     if (!reply.isSuccess()) {
       throw new IOException("Raft refused an entry: " + reply.getException(), reply.getException());
     }
     return reply.getMessage();
+  }
+
+  private static RaftClientReply waitForReply(
+      CompletableFuture<RaftClientReply> reply, Runnable onDelay)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return reply.get(COMMIT_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException stillPending) {
+        onDelay.run();
+      } catch (ExecutionException | CancellationException failure) {
+        throw new IOException("Raft failed to commit an entry: " + failure.getMessage(), failure);
+      }
+    }
   }
 
   /** Starts an election at once, as if {@code deadLeader} had transferred its leadership here. */
