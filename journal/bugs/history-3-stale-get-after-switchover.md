@@ -1,18 +1,15 @@
 # history-3: after a switchover, a node of the new leader answers a default get with an overwritten version
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of replication and failover.
-- **Kind.** Wrong answer. Trigger: a switchover, and a slow link to one node.
-- **Promise.** A default get on the leader sees every acknowledged write.
-- **How it shows.** One node of east has a 1.2 s round trip to east's Raft leader. After `promote` had returned `"writable": true` and
-  an update had got 200, a get on that node returned the previous version with 200.
-- **Cause.** `promote` returns once the requesting node has the new epoch. Another node still has `follow` on the index, so
-  `ReadCoordinator.listTargets` lets any copy answer, without the primary's confirmation.
-- **Suggested fix, untested.** Let the new leader acknowledge its first write only once every node has the new epoch or has stopped
-  answering such gets, for automatic failovers too. Or let a follower's default get wait for a state that its own Raft leader has
-  confirmed after the request.
-- **Same mistake.** By reading: `CatalogBarrier.poll` returns at once on that node, so it answers 404 for an index that the new leader
-  has created. Older generations keep `follow` on every node until their batch of `RoleChanges`, so a get there can read a backup that
-  lacks the former leader's last writes.
-- **Script.** `system-tests/cases/replication/history_3_stale_get_after_switchover.py`
+- **How it showed.** One node had a 1.2 s round trip to its Raft leader. After `promote` had returned and an update had got 200, a get on
+  that node returned the previous version.
+- **Cause.** The node still took its cluster for a follower, where any copy answers a get.
+- **Fix.** A promoted cluster acknowledges writes only once every node with a catalog lease knows the epoch
+  (`CatalogLeases.getAnnouncedEpoch`), also after an automatic failover. On a leader, a default get reads the confirmed primary even of an
+  index whose role has yet to change.
+- **Same mistake.** The same node answered 404 for a new index without a barrier; it now knows that it leads.
+- **Rejected.** Confirming the catalog before each get on a follower would cost every such get a heartbeat.
+- **Cost.** Writes resume up to one heartbeat (0.1 s) later, or up to 4 s if a node of the new leader has just failed.
+- **Tests.** `CatalogLeasesTest.promotedClusterTakesNoWriteUntilEveryHolderKnowsItsEpoch`.

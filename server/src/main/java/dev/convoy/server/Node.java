@@ -152,7 +152,7 @@ public final class Node implements Closeable {
                 transport,
                 metadata,
                 shards,
-                admin.getCopyClient()::waitUntilApplied,
+                admin.createWriteRefresher()::refreshCopies,
                 budgets,
                 executors));
     writes.registerMetrics(monitor);

@@ -194,6 +194,7 @@ final class ControllerProcess {
                     .getAuthority()
                     .createStatus(
                         committedState, confirmedAtNanos, catalog.getMirroredAtNanos(), nowNanos))
+        .setAnnouncedEpoch(catalogLeases.getAnnouncedEpoch(committedState, nowNanos))
         .build();
   }
 

@@ -41,6 +41,7 @@ public final class Nodes {
           node.toBuilder()
               .setAlive(alive)
               .setLost(false)
+              .setRevivalCount(node.getRevivalCount() + (alive ? 1 : 0))
               .setDeadSinceMillis(alive ? 0 : transaction.getRunningMillis())
               .build());
       replacePrimaries(transaction, "");

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.failover;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.Command;
@@ -31,6 +32,8 @@ public final class CatalogLeases {
   private final List<Waiter> waiters = new ArrayList<>();
   private long lastRemovalVersion;
   private long acknowledgedVersion;
+  private long latestEpoch;
+  private volatile long announcedEpoch;
 
   private record Holder(long appliedVersion, long expiresAtNanos) {}
 
@@ -86,6 +89,20 @@ public final class CatalogLeases {
     return isGranted ? status.setStateAgeNanos(Math.max(0, nowNanos - confirmedAtNanos)) : status;
   }
 
+  /**
+   * Returns the latest epoch that every holder of a lease knows, or 0. A promoted cluster takes no
+   * write before, because a node that still takes it for a follower answers gets from any copy.
+   *
+   * @param state the committed state
+   */
+  public long getAnnouncedEpoch(ClusterState state, long nowNanos) {
+    long epoch = state.cluster().getEpoch();
+    if (tryRecordEpoch(epoch)) {
+      waitUntilApplied(state.version(), nowNanos, () -> announceEpoch(epoch));
+    }
+    return announcedEpoch;
+  }
+
   /** Records that a process has applied {@code version}, sooner than its next heartbeat would. */
   public void recordAppliedVersion(long holderId, long version, long nowNanos) {
     recordHolder(holderId, new Holder(version, nowNanos), nowNanos);
@@ -118,6 +135,18 @@ public final class CatalogLeases {
         && (nowNanos < inheritedExpiryNanos || acknowledgedVersion < lastRemovalVersion)) {
       throw new ConvoyException(
           ErrorCode.WRITES_BLOCKED, "a removed node may still hold its catalog lease");
+    }
+  }
+
+  private synchronized boolean tryRecordEpoch(long epoch) {
+    boolean isNew = epoch != latestEpoch;
+    latestEpoch = epoch;
+    return isNew;
+  }
+
+  private synchronized void announceEpoch(long epoch) {
+    if (epoch == latestEpoch) {
+      announcedEpoch = epoch;
     }
   }
 

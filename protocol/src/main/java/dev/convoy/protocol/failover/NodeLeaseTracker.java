@@ -1,13 +1,17 @@
 package dev.convoy.protocol.failover;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.replication.CopyStatus;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's write lease, its catalog lease and the freshness of its catalog. All come in the Raft
@@ -15,6 +19,11 @@ import java.util.function.Supplier;
  * takes a lock.
  */
 public final class NodeLeaseTracker {
+  /**
+   * As long as a refresh waits for a copy. One that is cut off from its leader never catches up.
+   */
+  private static final long MAX_CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final VersionedTimes catalogFreshness = new VersionedTimes();
   private final VersionedTimes stateFreshness = new VersionedTimes();
 
@@ -26,6 +35,10 @@ public final class NodeLeaseTracker {
   private volatile Completion completion = new Completion("", 0, CopyStatus.NEVER);
   private volatile boolean bootWitnessed;
   private volatile boolean noWritableShard;
+  private volatile long resumedAtNanos = CopyStatus.NEVER;
+  private volatile long announcedEpoch;
+  private volatile long revivedAtNanos = CopyStatus.NEVER;
+  private volatile @Nullable NodeInfo ownNode;
   private long leaderTerm;
   private long firstStateVersion;
   private long stateVersion;
@@ -40,6 +53,9 @@ public final class NodeLeaseTracker {
 
   /** Records a Raft leader's answer to a heartbeat that was sent at {@code sentAtNanos}. */
   public synchronized void recordStatus(ControllerStatus status, long sentAtNanos, long nowNanos) {
+    if (sentAtNanos < resumedAtNanos) {
+      return;
+    }
     leaderHeardAtNanos = nowNanos;
     noWritableShard = status.getNoWritableShard();
     if (status.getBootWitnessed()) {
@@ -48,6 +64,9 @@ public final class NodeLeaseTracker {
     if (status.getRaftTerm() >= leaderTerm) {
       leaderTerm = status.getRaftTerm();
       requiresCatalogLease = status.getGrantsCatalogLeases();
+      if (status.getAnnouncedEpoch() != 0) {
+        announcedEpoch = status.getAnnouncedEpoch();
+      }
     }
     if (status.hasCatalogAgeNanos()) {
       catalogFreshness.addTime(
@@ -69,6 +88,47 @@ public final class NodeLeaseTracker {
             && offered.expiresAtNanos() > lease.expiresAtNanos())) {
       lease = offered;
     }
+  }
+
+  /**
+   * Discards the leases and the freshness from before {@code nanos}, because the monotonic clock
+   * may have stood still until then. Call it before every query.
+   */
+  public void recordResumption(long nanos) {
+    if (nanos > resumedAtNanos) {
+      discardTimesBefore(nanos);
+    }
+  }
+
+  /** Returns the latest argument of {@link #recordResumption}, or {@link CopyStatus#NEVER}. */
+  public long getResumedAtNanos() {
+    return resumedAtNanos;
+  }
+
+  /** Records this node's own entry in a new state. Call it before {@link #recordState}. */
+  public synchronized void recordOwnNode(NodeInfo node, long nowNanos) {
+    NodeInfo previous = ownNode;
+    if (previous != null && previous.getRevivalCount() != node.getRevivalCount()) {
+      revivedAtNanos = nowNanos;
+    }
+    ownNode = node;
+  }
+
+  /**
+   * Returns the freshness that a copy on this node needs to answer any read: {@link
+   * CopyStatus#NEVER} for none, and {@link Long#MAX_VALUE} if no copy may answer. A refresh skips a
+   * node that counts as dead, so that node first catches up with the time of its return.
+   */
+  public long getMinServingFreshAtNanos(long nowNanos) {
+    if (!hasCatalogLease(nowNanos)) {
+      return Long.MAX_VALUE;
+    }
+    NodeInfo node = ownNode;
+    if (node != null && !node.getAlive()) {
+      return Long.MAX_VALUE;
+    }
+    long sinceNanos = revivedAtNanos;
+    return sinceNanos > nowNanos - MAX_CATCH_UP_NANOS ? sinceNanos : CopyStatus.NEVER;
   }
 
   /** Call after {@code state} has become visible on this node. */
@@ -109,8 +169,19 @@ public final class NodeLeaseTracker {
 
   /** Returns whether a primary may take and acknowledge writes, which needs both leases. */
   public boolean hasWriteLease(Supplier<ClusterState> nodeState, long nowNanos) {
-    return hasCatalogLease(nowNanos)
-        && getWriteLeaseRemainingNanos(nodeState.get().cluster(), nowNanos) > 0;
+    if (!hasCatalogLease(nowNanos)) {
+      return false;
+    }
+    ClusterInfo cluster = nodeState.get().cluster();
+    return isEpochAnnounced(cluster) && getWriteLeaseRemainingNanos(cluster, nowNanos) > 0;
+  }
+
+  /** See {@link CatalogLeases#getAnnouncedEpoch}. */
+  boolean isEpochAnnounced(ClusterInfo cluster) {
+    return cluster.getEpoch() == announcedEpoch
+        || cluster.getEpoch() == Epochs.FIRST
+        || !Leadership.isLeader(cluster)
+        || !requiresCatalogLease;
   }
 
   /**
@@ -167,6 +238,15 @@ public final class NodeLeaseTracker {
    */
   public boolean hasWitnessedBoot() {
     return bootWitnessed;
+  }
+
+  private synchronized void discardTimesBefore(long nanos) {
+    if (nanos > resumedAtNanos) {
+      lease = WriteLease.NONE;
+      catalogFreshness.clear();
+      stateFreshness.clear();
+      resumedAtNanos = nanos;
+    }
   }
 
   private void applyReachedVersions() {

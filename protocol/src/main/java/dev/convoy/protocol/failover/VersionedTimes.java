@@ -26,6 +26,11 @@ final class VersionedTimes {
     }
   }
 
+  void clear() {
+    pendingNanosByVersion.clear();
+    reachedNanos = CopyStatus.NEVER;
+  }
+
   /** Counts the times up to {@code lastVersion}, and discards those before {@code firstVersion}. */
   void applyVersions(long firstVersion, long lastVersion) {
     pendingNanosByVersion.headMap(firstVersion).clear();

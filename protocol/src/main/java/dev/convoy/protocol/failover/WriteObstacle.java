@@ -13,6 +13,7 @@ public enum WriteObstacle {
   BOOT_WAIT("this cluster has booted, and waits until its earlier leases have expired"),
   HANDOVER("this cluster has stopped writes for a successor"),
   NO_LEASE("no majority of the failover group grants the write lease"),
+  NEW_EPOCH("this cluster was promoted, and waits until each of its nodes knows that"),
   NO_WRITABLE_SHARD(
       "no shard of a write index is known to have an active primary and a majority with working disks and free space");
 
@@ -42,6 +43,9 @@ public enum WriteObstacle {
     }
     if (tracker.getWriteLeaseRemainingNanos(cluster, nowNanos) == 0) {
       return NO_LEASE;
+    }
+    if (!tracker.isEpochAnnounced(cluster)) {
+      return NEW_EPOCH;
     }
     return tracker.lacksWritableShard() ? NO_WRITABLE_SHARD : null;
   }

@@ -16,15 +16,34 @@ import java.util.function.Supplier;
  *
  * @param catalogFreshAtNanos from {@link NodeLeaseTracker#getCatalogFreshAtNanos}
  * @param minFreshAtNanos from {@link NodeLeaseTracker#getMinFreshAtNanos}
+ * @param resumedAtNanos from {@link NodeLeaseTracker#getResumedAtNanos}
+ * @param minServingFreshAtNanos from {@link NodeLeaseTracker#getMinServingFreshAtNanos}
  */
 public record ReadAdmission(
-    long catalogFreshAtNanos, ClusterState state, long minFreshAtNanos, long nowNanos) {
+    long catalogFreshAtNanos,
+    ClusterState state,
+    long minFreshAtNanos,
+    long resumedAtNanos,
+    long minServingFreshAtNanos,
+    long nowNanos) {
+  /** Creates the admission of a node that holds the catalog lease and was never absent. */
+  public ReadAdmission(
+      long catalogFreshAtNanos, ClusterState state, long minFreshAtNanos, long nowNanos) {
+    this(catalogFreshAtNanos, state, minFreshAtNanos, CopyStatus.NEVER, CopyStatus.NEVER, nowNanos);
+  }
+
   public static ReadAdmission create(
       NodeLeaseTracker tracker, Supplier<ClusterState> nodeState, LongSupplier clock) {
     long catalogFreshAtNanos = tracker.getCatalogFreshAtNanos();
+    long minServingFreshAtNanos = tracker.getMinServingFreshAtNanos(clock.getAsLong());
     ClusterState state = nodeState.get();
     return new ReadAdmission(
-        catalogFreshAtNanos, state, tracker.getMinFreshAtNanos(state.cluster()), clock.getAsLong());
+        catalogFreshAtNanos,
+        state,
+        tracker.getMinFreshAtNanos(state.cluster()),
+        tracker.getResumedAtNanos(),
+        minServingFreshAtNanos,
+        clock.getAsLong());
   }
 
   /**
@@ -89,10 +108,7 @@ public record ReadAdmission(
    */
   public Freshness assessCopy(
       IndexInfo index, long copyStalenessNanos, boolean stale, FreshnessPromise promise) {
-    long freshAtNanos =
-        copyStalenessNanos == Freshness.UNBOUNDED
-            ? CopyStatus.NEVER
-            : nowNanos - copyStalenessNanos;
+    long freshAtNanos = computeFreshAtNanos(copyStalenessNanos);
     // Until the new leader confirms it, a copy can still hold a tail whose duplicates were removed.
     // A read with a bound waits for that confirmation instead.
     boolean mayHoldMergedTail =
@@ -106,6 +122,18 @@ public record ReadAdmission(
         stale,
         index.getIncomplete() || mayHoldMergedTail,
         promise);
+  }
+
+  /** Returns whether a copy must answer no read, because a refresh may have skipped this node. */
+  public boolean mayLackRefreshedWrites(long copyStalenessNanos) {
+    return computeFreshAtNanos(copyStalenessNanos) < minServingFreshAtNanos;
+  }
+
+  private long computeFreshAtNanos(long copyStalenessNanos) {
+    return copyStalenessNanos == Freshness.UNBOUNDED
+            || nowNanos - copyStalenessNanos < resumedAtNanos
+        ? CopyStatus.NEVER
+        : nowNanos - copyStalenessNanos;
   }
 
   private Freshness assess(

@@ -56,6 +56,14 @@ public interface ReplicationHost {
 
   boolean hasWriteLease();
 
+  /**
+   * Returns a time before which {@link #getNanoTime} may have stood still, or {@link
+   * CopyStatus#NEVER}.
+   */
+  default long getResumedAtNanos() {
+    return CopyStatus.NEVER;
+  }
+
   /** Returns whether received history is piling up, so that sources should slow down. */
   boolean isCongested();
 }

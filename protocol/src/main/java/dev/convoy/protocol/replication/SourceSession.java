@@ -318,6 +318,7 @@ final class SourceSession {
   /** Freshness from before this node had its completion id may stem from a source with another. */
   private boolean canVouch(long freshAtNanos, long newestNanos) {
     return freshAtNanos > node.completeSinceNanos
+        && freshAtNanos >= node.host.getResumedAtNanos()
         && newestNanos - freshAtNanos <= MAX_VOUCH_SPREAD_NANOS;
   }
 }

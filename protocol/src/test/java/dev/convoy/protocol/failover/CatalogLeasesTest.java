@@ -9,9 +9,14 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.PutMapping;
 import dev.convoy.model.proto.RepairShards;
+import dev.convoy.protocol.read.Freshness;
+import dev.convoy.protocol.read.FreshnessPromise;
+import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.replication.CopyStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,6 +144,74 @@ class CatalogLeasesTest {
         .isFalse();
   }
 
+  @Test
+  void promotedClusterTakesNoWriteUntilEveryHolderKnowsItsEpoch() {
+    ClusterState promoted = createState(2, 2);
+    sendHeartbeat(OTHER_HOLDER_ID, 1, 0);
+    leaderVersion = 2;
+    tracker.recordState(promoted, 0);
+    Runnable renewLease =
+        () ->
+            tracker.recordStatus(
+                sendHeartbeat(HOLDER_ID, 2, 0).toBuilder()
+                    .setAnnouncedEpoch(leases.getAnnouncedEpoch(promoted, 0))
+                    .build(),
+                0,
+                0);
+
+    renewLease.run();
+    assertThat(tracker.hasWriteLease(() -> promoted, 0)).isFalse();
+
+    leases.recordAppliedVersion(OTHER_HOLDER_ID, 2, 0);
+    renewLease.run();
+    assertThat(tracker.hasWriteLease(() -> promoted, 0)).isTrue();
+  }
+
+  @Test
+  void suspensionVoidsLeasesAndFreshnessFromBeforeIt() {
+    tracker.recordState(createState(1), 0);
+    ControllerStatus status =
+        sendHeartbeat(HOLDER_ID, 1, 0).toBuilder().setCatalogAgeNanos(0).build();
+    tracker.recordStatus(status, 0, 0);
+
+    tracker.recordResumption(10);
+    tracker.recordStatus(status, 9, 11);
+    assertThat(tracker.hasCatalogLease(11)).isFalse();
+    assertThat(tracker.getCatalogFreshAtNanos()).isEqualTo(CopyStatus.NEVER);
+
+    tracker.recordStatus(status, 12, 12);
+    assertThat(tracker.hasCatalogLease(12)).isTrue();
+    assertThat(List.of(2L, 3L))
+        .map(
+            ageNanos ->
+                admitRead(12)
+                    .assessCopy(
+                        IndexInfo.getDefaultInstance(), ageNanos, false, FreshnessPromise.NONE)
+                    .stalenessNanos())
+        .containsExactly(2L, Freshness.UNBOUNDED);
+  }
+
+  @Test
+  void copyAnswersNoReadFromItsNodesDeathUntilItHasCaughtUp() {
+    NodeInfo.Builder node = NodeInfo.newBuilder().setAlive(true);
+    tracker.recordOwnNode(node.build(), 0);
+    tracker.recordState(createState(1), 0);
+    assertThat(admitRead(0).mayLackRefreshedWrites(0)).isTrue();
+    tracker.recordStatus(sendHeartbeat(HOLDER_ID, 1, 0), 0, 0);
+    assertThat(admitRead(0).mayLackRefreshedWrites(Freshness.UNBOUNDED)).isFalse();
+
+    tracker.recordOwnNode(node.setAlive(false).build(), SECOND);
+    assertThat(admitRead(SECOND).mayLackRefreshedWrites(0)).isTrue();
+
+    tracker.recordOwnNode(node.setAlive(true).setRevivalCount(1).build(), 2 * SECOND);
+    assertThat(admitRead(3 * SECOND).mayLackRefreshedWrites(SECOND + 1)).isTrue();
+    assertThat(admitRead(3 * SECOND).mayLackRefreshedWrites(SECOND)).isFalse();
+  }
+
+  private ReadAdmission admitRead(long nowNanos) {
+    return ReadAdmission.create(tracker, () -> createState(1), () -> nowNanos);
+  }
+
   private void commitChange(long nowNanos) {
     long version = ++leaderVersion;
     leases.waitUntilApplied(version, nowNanos, () -> acknowledgedVersions.add(version));
@@ -163,10 +236,14 @@ class CatalogLeasesTest {
   }
 
   private static ClusterState createState(long version) {
+    return createState(version, 1);
+  }
+
+  private static ClusterState createState(long version, long epoch) {
     return ClusterState.EMPTY.apply(
         MetadataDelta.newBuilder()
             .setVersion(version)
-            .setCluster(ClusterInfo.newBuilder().setName("home").setLeader("home").setEpoch(1))
+            .setCluster(ClusterInfo.newBuilder().setName("home").setLeader("home").setEpoch(epoch))
             .build());
   }
 }

@@ -45,8 +45,12 @@ public final class AdminModule {
             CompletableFuture.completedFuture(nodeStatistics.readLocalStatistics().toByteArray()));
   }
 
-  public CopyClient getCopyClient() {
-    return copies;
+  public WriteRefresher createWriteRefresher() {
+    return new WriteRefresher(
+        metadata,
+        copies::waitUntilApplied,
+        executors.getDelayedExecutor(WriteRefresher.RETRY_DELAY),
+        CopyService.APPLY_TIMEOUT);
   }
 
   public NodeMetrics getMetrics() {

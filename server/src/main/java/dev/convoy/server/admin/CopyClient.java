@@ -1,7 +1,9 @@
 package dev.convoy.server.admin;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CopyRequest;
 import dev.convoy.model.proto.CopyRequest.Operation;
@@ -24,10 +26,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Runs an operation on every copy of some shards, with one request per node. */
-public final class CopyClient {
+final class CopyClient {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MAINTENANCE_TIMEOUT = Duration.ofHours(12);
   private static final Comparator<CopyReport> REPORT_ORDER =
@@ -44,9 +47,20 @@ public final class CopyClient {
     this.nodes = nodes;
   }
 
-  /** Completes once every serving copy in this cluster has reached the token, or has failed to. */
-  public CompletableFuture<?> waitUntilApplied(CheckpointToken token) {
-    return run(Operation.WAIT_UNTIL_APPLIED, token.committedEnds());
+  /** Makes one attempt to bring every copy to {@code token}. Never fails, as {@link #run}. */
+  CompletableFuture<List<CopyReport>> waitUntilApplied(CheckpointToken token) {
+    ClusterState state = metadata.getState();
+    return sendRequests(
+        Operation.WAIT_UNTIL_APPLIED,
+        token.committedEnds(),
+        shardId -> {
+          // Only a follower's copy serves a forked log, which reaches the end with other records.
+          IndexInfo index = state.indices().get(shardId.indexUuid());
+          HighWaterMarks marks = token.marks().get(shardId);
+          return index != null && index.hasFollow() && marks != null
+              ? ByteString.copyFrom(marks.toBytes())
+              : ByteString.EMPTY;
+        });
   }
 
   /** Runs on the shards of the request's target. */
@@ -68,6 +82,13 @@ public final class CopyClient {
   /** Never fails: the report of a copy that did not answer holds the error. */
   CompletableFuture<List<CopyReport>> run(
       Operation operation, Map<ShardId, Long> argumentsByShard) {
+    return sendRequests(operation, argumentsByShard, _ -> ByteString.EMPTY);
+  }
+
+  private CompletableFuture<List<CopyReport>> sendRequests(
+      Operation operation,
+      Map<ShardId, Long> argumentsByShard,
+      Function<ShardId, ByteString> marksEncoder) {
     ClusterState state = metadata.getState();
     Map<String, NodeRequest> requests = new HashMap<>();
     argumentsByShard.forEach(
@@ -76,7 +97,10 @@ public final class CopyClient {
             NodeRequest request = requests.computeIfAbsent(copy.node(), NodeRequest::new);
             request.copies.add(copy);
             request.message.addTargets(
-                CopyRequest.Target.newBuilder().setKey(shardId.toKey()).setArgument(argument));
+                CopyRequest.Target.newBuilder()
+                    .setKey(shardId.toKey())
+                    .setArgument(argument)
+                    .setMarks(marksEncoder.apply(shardId)));
           }
         });
     return Futures.collectResults(

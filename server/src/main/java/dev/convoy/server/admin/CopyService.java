@@ -1,8 +1,10 @@
 package dev.convoy.server.admin;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardStatistics;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
@@ -128,7 +130,7 @@ final class CopyService implements Transport.RequestHandler {
         switch (operation) {
           case READ_STATE, READ_CHECKPOINT, READ_STATISTICS, READ_ERASURE ->
               CompletableFuture.completedFuture(copy);
-          case WAIT_UNTIL_APPLIED -> copy.refresh(target.getArgument(), APPLY_TIMEOUT);
+          case WAIT_UNTIL_APPLIED -> refreshCopy(copy, target);
           case FLUSH -> copy.flush();
           case FORCE_MERGE -> copy.forceMerge(Math.toIntExact(target.getArgument()));
           case FORCE_COMPACTION -> compactCopy(copy, /* isForced= */ true);
@@ -136,6 +138,29 @@ final class CopyService implements Transport.RequestHandler {
           case UNRECOGNIZED -> throw ConvoyException.illegalArgument("unknown copy operation");
         };
     return completion.thenApply(_ -> describeCopy(operation, copy));
+  }
+
+  private CompletableFuture<?> refreshCopy(LocalCopy copy, CopyRequest.Target target) {
+    CompletableFuture<?> applied = copy.refresh(target.getArgument(), APPLY_TIMEOUT);
+    return target.getMarks().isEmpty()
+        ? applied
+        : applied.thenRunAsync(
+            () -> checkMarks(copy, HighWaterMarks.parse(target.getMarks().toByteArray())),
+            blockingExecutor);
+  }
+
+  /** The caller repeats its request until a copy with a forked log has been replaced. */
+  private static void checkMarks(LocalCopy copy, HighWaterMarks marks) {
+    if (copy.getState() == ShardService.State.RECOVERING) {
+      return;
+    }
+    try (ShardSnapshot snapshot = copy.getIndex().acquireSnapshot()) {
+      if (!snapshot.getLineage().getMarks().covers(marks)) {
+        throw ConvoyException.shardUnavailable("the copy has a forked log, which lacks the write");
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** A failure is usually an outage of the store, and the node retries the compaction by itself. */

@@ -59,6 +59,7 @@ final class CommitLoop {
   private boolean commitRequired;
   private long tickIntervalMillis;
   private volatile boolean stopped;
+  private volatile boolean terminated;
 
   CommitLoop(LeaderContext context) {
     this.context = context;
@@ -81,6 +82,11 @@ final class CommitLoop {
 
   boolean isRunning() {
     return !stopped;
+  }
+
+  /** Returns whether the thread has ended, so that no commit is in flight. */
+  boolean hasTerminated() {
+    return terminated;
   }
 
   void stop() {
@@ -201,6 +207,7 @@ final class CommitLoop {
     } catch (IOException | InterruptedException failure) {
       LOGGER.warn("stopped leading in Raft term {}: {}", context.raftTerm(), failure.toString());
     } finally {
+      terminated = true;
       stop();
     }
   }

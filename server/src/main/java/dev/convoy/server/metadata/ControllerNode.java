@@ -46,6 +46,7 @@ final class ControllerNode implements Closeable {
   private final StopWitness stopWitness = new StopWitness();
   private final RaftSupervisor supervisor;
   private final FailureDetector detector;
+  private final SuspensionDetector suspensions;
   private volatile @Nullable LeaderSession session;
   private volatile Upgrades upgrades = new Upgrades(System.nanoTime());
   private volatile List<String> upgradeBlockers = List.of();
@@ -57,8 +58,10 @@ final class ControllerNode implements Closeable {
       NodeConfig config,
       ControllerDirectory controllers,
       Transport transport,
+      SuspensionDetector suspensions,
       NodeExecutors executors)
       throws IOException {
+    this.suspensions = suspensions;
     this.executors = executors;
     publisher = new StatePublisher(history, executors);
     timer = new Async(executors, "controller-timer");
@@ -184,8 +187,13 @@ final class ControllerNode implements Closeable {
     supervisor.tick();
     RaftMember raft = supervisor.findMember();
     if (findSession() == null) {
-      closeSession();
       long term = raft == null ? 0 : raft.getLeaderTerm();
+      LeaderSession previous = session;
+      if (previous != null && previous.mayCommitInTerm(term)) {
+        previous.close();
+        return;
+      }
+      closeSession();
       if (raft != null && term != 0) {
         upgrades = new Upgrades(System.nanoTime());
         session =
@@ -198,6 +206,7 @@ final class ControllerNode implements Closeable {
                     raft,
                     history,
                     detector,
+                    suspensions,
                     executors));
       }
     } else if (raft != null) {

@@ -1,7 +1,9 @@
 package dev.convoy.server.metadata;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.failover.NodeLeaseTracker;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
@@ -27,6 +29,7 @@ final class Heartbeats {
   private final Set<String> startedControllers = ConcurrentHashMap.newKeySet();
   private final LeaderClient client;
   private final StateReplica replica;
+  private final SuspensionDetector suspensions;
   private final Async timer;
   private final Supplier<@Nullable LeaderSession> localSession;
 
@@ -42,6 +45,7 @@ final class Heartbeats {
       ControllerDirectory controllers,
       LeaderClient client,
       StateReplica replica,
+      SuspensionDetector suspensions,
       Async timer,
       Supplier<@Nullable LeaderSession> localSession) {
     this.nodeName = nodeName;
@@ -49,6 +53,7 @@ final class Heartbeats {
     this.controllers = controllers;
     this.client = client;
     this.replica = replica;
+    this.suspensions = suspensions;
     this.timer = timer;
     this.localSession = localSession;
   }
@@ -66,8 +71,16 @@ final class Heartbeats {
     sessionId = newSessionId;
   }
 
+  /** Call it for each query, because a timer could fire too late after a suspension. */
   NodeLeaseTracker getTracker() {
+    tracker.recordResumption(suspensions.getResumedAtNanos());
     return tracker;
+  }
+
+  void recordState(ClusterState state) {
+    tracker.recordOwnNode(
+        state.nodes().getOrDefault(nodeName, NodeInfo.getDefaultInstance()), System.nanoTime());
+    tracker.recordState(state, System.nanoTime());
   }
 
   /** A node that hears no responses learns of no placement, so it must not count as alive. */
@@ -105,7 +118,7 @@ final class Heartbeats {
 
   /** Returns whether the sender is the newest leader that this node has heard from. */
   private synchronized boolean recordLeaderStatus(ControllerStatus status, long sentAtNanos) {
-    tracker.recordStatus(status, sentAtNanos, System.nanoTime());
+    getTracker().recordStatus(status, sentAtNanos, System.nanoTime());
 
     leaderTerm = Math.max(leaderTerm, status.getRaftTerm());
     return status.getRaftTerm() == leaderTerm;

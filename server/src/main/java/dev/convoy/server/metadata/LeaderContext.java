@@ -13,4 +13,5 @@ record LeaderContext(
     RaftMember raft,
     StateHistory history,
     FailureDetector detector,
+    SuspensionDetector suspensions,
     NodeExecutors executors) {}

@@ -34,6 +34,7 @@ final class LeaderSession implements Closeable {
   private final LeadershipConfirmation confirmation;
   private final CatalogLeases catalogLeases;
   private final RolloverPacer rolloverPacer = new RolloverPacer(System.nanoTime());
+  private final long startNanos = System.nanoTime();
   private long lastMaintenanceNanos = System.nanoTime();
 
   LeaderSession(LeaderContext context) {
@@ -51,8 +52,18 @@ final class LeaderSession implements Closeable {
         failover::tickDuringCommit);
   }
 
+  /**
+   * A session ends with a suspension, because all its times then seem more recent than they are.
+   */
   boolean isActive() {
-    return loop.isRunning() && context.raft().getLeaderTerm() == context.raftTerm();
+    return loop.isRunning()
+        && context.suspensions().getResumedAtNanos() < startNanos
+        && context.raft().getLeaderTerm() == context.raftTerm();
+  }
+
+  /** Returns whether a commit of this session could still follow one of a successor's. */
+  boolean mayCommitInTerm(long term) {
+    return term == context.raftTerm() && !loop.hasTerminated();
   }
 
   CompletableFuture<CommandResult> execute(CommandRequest request) {
@@ -134,7 +145,9 @@ final class LeaderSession implements Closeable {
 
   /** Records another controller's answer to a heartbeat that was sent at {@code sentAtNanos}. */
   void recordPeerTerm(String peer, long term, long sentAtNanos) {
-    confirmation.recordPeerTerm(peer, term, sentAtNanos);
+    if (sentAtNanos >= context.suspensions().getResumedAtNanos()) {
+      confirmation.recordPeerTerm(peer, term, sentAtNanos);
+    }
   }
 
   boolean needsConfirmationFrom(String peer) {
@@ -171,6 +184,8 @@ final class LeaderSession implements Closeable {
                     mirroredAtNanos,
                     System.nanoTime()))
         .setRaftTerm(context.raftTerm())
+        .setAnnouncedEpoch(
+            catalogLeases.getAnnouncedEpoch(context.history().getState(), System.nanoTime()))
         .setNoWritableShard(surveyor.lacksWritableShard())
         .build();
   }

@@ -56,6 +56,8 @@ public final class MetadataNode implements MetadataService, Closeable {
   private final LeaderClient client;
   private final StateReplica replica;
   private final Heartbeats heartbeats;
+  private final SuspensionDetector suspensions =
+      new SuspensionDetector(System::currentTimeMillis, System::nanoTime);
   private final SearchCounts searchCounts = new SearchCounts();
   private final ControllerAdministration administration;
 
@@ -72,13 +74,20 @@ public final class MetadataNode implements MetadataService, Closeable {
     this.transport = transport;
     controller =
         controllers.getConfiguredNames().contains(config.nodeName())
-            ? new ControllerNode(config, controllers, transport, executors)
+            ? new ControllerNode(config, controllers, transport, suspensions, executors)
             : null;
     client = new LeaderClient(transport, List.copyOf(controllers.getAddresses().values()));
     replica = new StateReplica(client, executors);
     heartbeats =
         new Heartbeats(
-            config.nodeName(), transport, controllers, client, replica, timer, this::findSession);
+            config.nodeName(),
+            transport,
+            controllers,
+            client,
+            replica,
+            suspensions,
+            timer,
+            this::findSession);
     administration = new ControllerAdministration(transport, controllers, controller);
   }
 
@@ -88,8 +97,7 @@ public final class MetadataNode implements MetadataService, Closeable {
     var controllers = new ControllerDirectory(config);
     var node = new MetadataNode(config, transport, controllers, executors);
     node.registerHandlers();
-    node.replica.addListener(
-        (state, _) -> node.heartbeats.getTracker().recordState(state, System.nanoTime()));
+    node.replica.addListener((state, _) -> node.heartbeats.recordState(state));
     node.replica.addListener(
         (state, _) -> {
           controllers.recordState(state);
@@ -202,6 +210,11 @@ public final class MetadataNode implements MetadataService, Closeable {
   @Override
   public boolean hasCatalogLease() {
     return heartbeats.getTracker().hasCatalogLease(System.nanoTime());
+  }
+
+  @Override
+  public long getResumedAtNanos() {
+    return suspensions.getResumedAtNanos();
   }
 
   @Override

@@ -47,6 +47,14 @@ public interface MetadataService {
    */
   long getCatalogFreshAtNanos();
 
+  /**
+   * Returns a {@link System#nanoTime} after this machine's last suspension, or {@link
+   * CopyStatus#NEVER}. The age of an earlier time is unknown.
+   */
+  default long getResumedAtNanos() {
+    return CopyStatus.NEVER;
+  }
+
   /** Returns what reads on this node may claim now. */
   ReadAdmission createReadAdmission();
 

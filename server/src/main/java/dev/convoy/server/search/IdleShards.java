@@ -72,7 +72,9 @@ final class IdleShards {
     long nowNanos = admission.nowNanos();
     long stalenessNanos =
         Freshness.computeStalenessNanos(watch.getFreshAtNanos(nowNanos), nowNanos);
-    if (distinctIndices.isEmpty() || stalenessNanos == Freshness.UNBOUNDED) {
+    if (distinctIndices.isEmpty()
+        || stalenessNanos == Freshness.UNBOUNDED
+        || admission.mayLackRefreshedWrites(stalenessNanos)) {
       return null;
     }
     // With a bounded staleness, only the incomplete flag of an index matters, and none has it.

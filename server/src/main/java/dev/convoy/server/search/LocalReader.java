@@ -287,10 +287,14 @@ record LocalReader(
       return createStaleFailure(target, "is catching up", true);
     }
     // The staleness bound holds only for a snapshot that is acquired after it was read.
+    long stalenessNanos = copy.getStalenessNanos();
+    if (admission.mayLackRefreshedWrites(stalenessNanos)) {
+      return createUnavailableFailure(
+          target, "has not caught up since its node lost contact with the controllers");
+    }
     FreshnessPromise promise = requirements.promise();
     Freshness freshness =
-        admission.assessCopy(
-            index, copy.getStalenessNanos(), state == ShardService.State.STALE, promise);
+        admission.assessCopy(index, stalenessNanos, state == ShardService.State.STALE, promise);
     Violation violation = promise.findViolation(freshness);
     if (violation != null) {
       return createViolationFailure(target, violation, promise, freshness);

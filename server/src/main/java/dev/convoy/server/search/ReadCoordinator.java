@@ -7,6 +7,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.MinCheckpoint;
@@ -184,7 +185,10 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
                   shardId,
                   checkpoint.getMinEnd(state.cluster(), shardId),
                   checkpoint.getMarks(index, shardId.shard()),
-                  options.isRealtime() && !index.hasFollow()));
+                  // After a promotion, another node may already know that the index has its new
+                  // role.
+                  options.isRealtime()
+                      && (!index.hasFollow() || Leadership.isLeader(state.cluster()))));
     }
     return targets;
   }

@@ -13,6 +13,7 @@ import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.metadata.CommandBatches;
 import dev.convoy.server.metadata.MetadataService;
 import java.util.List;
 import java.util.Set;
@@ -55,8 +56,12 @@ record ApiKeyEndpoints(MetadataService metadata) {
     ObjectNode response =
         describeKey(name, credential).put("api_key", key.secret()).put("encoded", key.encode());
     Resource.Builder resource = createResource(name).setJson(credential.formatStoredJson());
-    return metadata
-        .submit(Command.newBuilder().setPutResource(resource).build())
+    // Only the controller's check excludes a concurrent creation of the same name.
+    return CommandBatches.submitAll(
+            metadata,
+            List.of(
+                Command.newBuilder().setCheckResourceAbsent(createResource(name)).build(),
+                Command.newBuilder().setPutResource(resource).build()))
         .thenApply(_ -> RestResponse.ofJson(response));
   }
 

@@ -154,7 +154,9 @@ final class HostedCopy implements ShardService.LocalCopy {
       return Long.MAX_VALUE;
     }
     long freshAtNanos = status.getFreshAtNanos(index.getAppliedEnd());
-    return freshAtNanos == CopyStatus.NEVER ? Long.MAX_VALUE : System.nanoTime() - freshAtNanos;
+    return freshAtNanos <= context.metadata.getResumedAtNanos()
+        ? Long.MAX_VALUE
+        : System.nanoTime() - freshAtNanos;
   }
 
   @Override

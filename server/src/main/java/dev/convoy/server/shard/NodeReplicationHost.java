@@ -114,6 +114,11 @@ final class NodeReplicationHost implements ReplicationHost {
   }
 
   @Override
+  public long getResumedAtNanos() {
+    return context.metadata.getResumedAtNanos();
+  }
+
+  @Override
   public boolean hasWriteLease() {
     return context.metadata.hasWriteLease();
   }

@@ -53,7 +53,7 @@ public final class LeaderForwarder {
 
   private final Set<RunningForward> runningForwards = ConcurrentHashMap.newKeySet();
 
-  /** {@code refresher} completes once the copies in this cluster have reached a checkpoint. */
+  /** {@code refresher} completes once the copies in this cluster show a checkpoint, or fails. */
   LeaderForwarder(
       WriteCoordinator coordinator,
       MetadataService metadata,
@@ -81,11 +81,16 @@ public final class LeaderForwarder {
     return waitForUnknownTargets(items)
         .thenCompose(_ -> coordinator.write(items, options, executor))
         .thenCompose(token -> forwardItems(items, options, token))
-        .thenCompose(token -> refreshIfRequested(token, options, executor));
+        .thenCompose(token -> refreshIfRequested(items, token, options, executor));
   }
 
-  /** Completes with {@code token} once this cluster's copies show it. Never fails. */
+  /** Completes with {@code token} once this cluster's copies show it, or at a timeout. */
   public CompletableFuture<CheckpointToken> refreshCopies(CheckpointToken token) {
+    return tryRefreshCopies(token).thenApply(_ -> token);
+  }
+
+  /** Completes with whether this cluster's copies have reached {@code token}. Never fails. */
+  private CompletableFuture<Boolean> tryRefreshCopies(CheckpointToken token) {
     long startNanos = System.nanoTime();
     // The leader may have written to an index that this cluster has yet to hear of.
     Predicate<ClusterState> knowsIndices =
@@ -93,8 +98,8 @@ public final class LeaderForwarder {
             metadata.getCatalogFreshAtNanos() >= startNanos
                 || state.shards().keySet().containsAll(token.committedEnds().keySet());
     return waitForState(knowsIndices, startNanos)
-        .thenCompose(_ -> refresher.apply(token))
-        .handle((_, _) -> token);
+        .thenCompose(state -> refresher.apply(token).thenApply(_ -> knowsIndices.test(state)))
+        .exceptionally(_ -> false);
   }
 
   long getForwardedItemCount() {
@@ -102,9 +107,17 @@ public final class LeaderForwarder {
   }
 
   private CompletableFuture<CheckpointToken> refreshIfRequested(
-      CheckpointToken token, WriteOptions options, Executor executor) {
+      List<BulkItem> items, CheckpointToken token, WriteOptions options, Executor executor) {
     return options.refresh()
-        ? refreshCopies(token).thenApplyAsync(Function.identity(), executor)
+        ? tryRefreshCopies(token)
+            .thenApplyAsync(
+                isRefreshed -> {
+                  if (!isRefreshed) {
+                    items.forEach(BulkItem::markRefreshFailed);
+                  }
+                  return token;
+                },
+                executor)
         : CompletableFuture.completedFuture(token);
   }
 
@@ -180,7 +193,7 @@ public final class LeaderForwarder {
               forwarded.admitItems(state.cluster());
               return coordinator.write(items, options);
             })
-        .thenCompose(token -> refreshIfRequested(token, options, executors.requestWorkers))
+        .thenCompose(token -> refreshIfRequested(items, token, options, executors.requestWorkers))
         .thenApplyAsync(
             token -> LeaderWriteCodec.encodeResponse(items, token), executors.requestWorkers);
   }

@@ -102,7 +102,9 @@ final class WriteResponses {
       }
       case WriteResult.Success success -> {
         appendSuccess(json, Objects.requireNonNull(destination), id, success);
-        if (forcedRefresh && success.outcome() != WriteResult.Outcome.NOOP) {
+        if (forcedRefresh
+            && !item.hasRefreshFailed()
+            && success.outcome() != WriteResult.Outcome.NOOP) {
           json.append(",\"forced_refresh\":true");
         }
       }

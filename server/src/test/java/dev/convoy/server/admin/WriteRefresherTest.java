@@ -1,0 +1,92 @@
+package dev.convoy.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.ScriptedMetadata;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WriteRefresherTest {
+  private static final ShardId SHARD_ID = new ShardId(1, 0);
+  private static final CheckpointToken TOKEN = new CheckpointToken(1, Map.of(SHARD_ID, 5L));
+  private static final CopyStatus SERVING =
+      CopyStatus.newBuilder().setState(CopyStatus.State.STARTED).build();
+  private static final CopyStatus FAILED = CopyStatus.newBuilder().setError("reset").build();
+
+  private final ScriptedMetadata metadata = new ScriptedMetadata("a");
+  private final Deque<CopyStatus> answers = new ArrayDeque<>();
+  private final WriteRefresher refresher =
+      new WriteRefresher(metadata, _ -> answerAttempt(), Runnable::run, Duration.ofMinutes(1));
+
+  @BeforeEach
+  void createIndex() {
+    metadata.addIndex(1, "orders", "", "a");
+  }
+
+  @Test
+  void copyOnALiveNodeIsAskedUntilItHasTheWrite() {
+    refresh(FAILED, FAILED, SERVING);
+  }
+
+  @Test
+  void recoveringCopyIsAskedOnceMore() {
+    refresh(CopyStatus.getDefaultInstance(), FAILED, SERVING);
+  }
+
+  @Test
+  void everyNodeLearnsOfAShardBeforeItsFirstRefresh() {
+    refresh(SERVING);
+    refresh(SERVING);
+    assertThat(metadata.getSynchronizationCount()).isOne();
+  }
+
+  @Test
+  void deadNodeIsSkippedOnlyAfterItHasStoppedServing() {
+    refresh(SERVING);
+    metadata.applyDelta(MetadataDelta.newBuilder().addNodes(NodeInfo.newBuilder().setName("a")));
+
+    refresh(FAILED);
+
+    assertThat(metadata.getSynchronizationCount()).isEqualTo(2);
+  }
+
+  @Test
+  void refreshFailsAtItsTimeout() {
+    var unanswered =
+        new WriteRefresher(
+            metadata, _ -> new CompletableFuture<>(), Runnable::run, Duration.ofMillis(1));
+    assertThatThrownBy(() -> unanswered.refreshCopies(TOKEN).join())
+        .isInstanceOf(CompletionException.class);
+  }
+
+  /** Requires exactly one attempt per status. */
+  private void refresh(CopyStatus... statuses) {
+    answers.addAll(List.of(statuses));
+    refresher.refreshCopies(TOKEN).join();
+    assertThat(answers).isEmpty();
+  }
+
+  private CompletableFuture<List<CopyReport>> answerAttempt() {
+    return CompletableFuture.completedFuture(
+        List.of(
+            new CopyReport(
+                metadata.getState().indices().get(1L),
+                SHARD_ID,
+                "a",
+                CopyReport.Role.BACKUP,
+                answers.remove())));
+  }
+}
