@@ -3,10 +3,10 @@
 Status: open
 
 - **Found by** a model tester of replication and failover.
-- **Kind.** Lost data. Trigger: the controllers lose their majority for longer than the bulk's `timeout`.
+- **Kind.** Lost data. Trigger: a mapping update takes longer than the bulk's `timeout`.
 - **Promise.** Items with the same id run in request order, and an acknowledged write is kept.
-- **How it shows.** A bulk has 10,001 items; the first and the last index one id, and the first has a new field. With two controllers
-  paused, the first got 503 and the last 201. After the controllers returned, the document had the first item's source.
+- **How it shows.** A bulk has 10,001 items; the first and the last index one id, and the first has a new field. While another request's mapping update
+  waited for a slow disk under the controller, the first got 503 and the last 201. Once the mapping had committed, the document had the first item's source.
 - **Cause.** A bulk runs in steps of 10,000 items or 4 MiB. `BulkWrite.finishStep` starts the next step although a batch of the last
   one ended with an unknown outcome. That batch still waits on the primary, in `PrimaryWrites.resubmitAfter`, and is logged when its
   mapping update commits. Nothing cancels it at its deadline.

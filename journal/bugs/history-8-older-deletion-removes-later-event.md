@@ -14,7 +14,7 @@ Status: open
   the event. `accept_loss` makes `DuplicateRemoval` scan the whole log.
 - **Suggested fix, untested.** Return the branch with each id check, and let the write index refuse the create with a retry until its
   node has reached that branch. For data that is already stored, order two copies of one epoch by generation unless a loss or restore
-  lies between their incarnations. A lease for every node is not enough, since elections do not wait for it.
+  lies between their incarnations. The catalog lease is not enough, since elections do not wait for it.
 - **Same mistake.** By reading: the same removal runs without `accept_loss` if the two operations are in a tail, or after two
   promotions in quick succession. `EventCopy.isLater` orders the erasure of conflict entries in the same way.
 - **Script.** `system-tests/cases/replication/history_8_older_deletion_removes_later_event.py`

@@ -1,11 +1,13 @@
 """history-3: after a switchover, a node of the new leader still reads as a follower, and returns an overwritten version.
 
-One node of east has a slow link to east's Raft leader. A document is written and updated after promote has returned,
-and then read through that node. --control waits until the node knows of the promotion.
+One node of east has a slow link to east's Raft leader. A document is updated as soon as east takes writes, and then
+read through that node. As in an automatic failover, no client waits for the response of promote. --control waits until
+the node knows of the promotion.
 
 This case depends on timing.
 """
 import sys
+import threading
 import time
 
 from common import call_api, is_writable, log_message, send_request, wait_until
@@ -29,7 +31,12 @@ def switch_over(cluster):
     index = next(copy["index"] for copy in copies if copy["role"] == "primary" and copy["node"] in (raft_leader, other_node))
     cluster.run_command("link", raft_leader, slow_node, "--round-trip", "1200ms")
     time.sleep(2)
-    log_message("promote", call_api(leader_port, "POST", "/_failover/promote"))
+    threading.Thread(target=send_request, args=(leader_port, "POST", "/_failover/promote"), daemon=True).start()
+    deadline = time.monotonic() + 40
+    while not is_writable(leader_port):
+        if time.monotonic() > deadline:
+            raise RuntimeError("east did not become writable within 40 s")
+        time.sleep(0.01)
     if IS_CONTROL:
         wait_until(lambda: call_api(slow_port, "GET", "/_failover")["leader"] == "east", 30, "the node knows the new leader")
     call_api(leader_port, "PUT", f"/{index}/_doc/1", {"status": "delivered"})

@@ -8,6 +8,7 @@ This case depends on timing.
 """
 import json
 import sys
+import threading
 import time
 
 from common import (
@@ -37,7 +38,7 @@ def send_items(port, target, action, event_ids, source=None):
     """Returns the successful items by id."""
     body = "".join(json.dumps({action: {"_id": event_id}}) + "\n" + (json.dumps(source) + "\n" if source else "")
                    for event_id in event_ids)
-    items = [item[action] for item in send_request(port, "POST", f"/{target}/_bulk?timeout=400ms", body)[1].get("items", [])]
+    items = [item[action] for item in send_request(port, "POST", f"/{target}/_bulk?timeout=300ms", body)[1].get("items", [])]
     return {item["_id"]: item for item in items if item["status"] in (200, 201)}
 
 
@@ -66,13 +67,20 @@ def correct_events(cluster):
     wait_until(lambda: get_health(port) == "green" and read_incarnations(), 30, "home is green")
     time.sleep(3)
     old_incarnations = read_incarnations()
-    cluster.run_command("partition", raft_leader, stale_node)
-    wait_until(lambda: read_incarnations() - old_incarnations, 10, "an election has begun an incarnation")
+    # The node acknowledges writes until its catalog lease ends, 4 s after the cut. Its shards elect after 2 s.
+    partition = threading.Thread(target=cluster.run_command, args=("partition", raft_leader, stale_node))
+    partition.start()
+    deadline = time.monotonic() + 30
+    while not read_incarnations() - old_incarnations:
+        if time.monotonic() > deadline:
+            raise RuntimeError("no election began an incarnation within 30 s")
     deleted = send_items(port, first_generation, "delete", EVENT_IDS)
     if IS_CONTROL:
+        partition.join()
         cluster.run_command("heal")
         wait_until(lambda: get_health(port) == "green" and len(list_backing_indices(stale_port, stream)) > 2, 30, "home is green")
     created = send_items(stale_port, stream, "create", deleted, {"@timestamp": 1799020860000})
+    partition.join()
     inverted_count = sum(item["_primary_term"] < deleted[event_id]["_primary_term"] for event_id, item in created.items())
     log_message(f"{inverted_count} of {len(created)} creates have an older _primary_term than the delete before them")
     cluster.run_command("heal")
