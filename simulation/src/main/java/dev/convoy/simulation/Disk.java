@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** What a data node has made durable. */
@@ -104,18 +105,18 @@ final class Disk {
   }
 
   List<RecoveredCopy> recoverCopies() {
-    return replayCopies().listCopies();
+    return replayCopies(_ -> true).listCopies();
   }
 
-  private List<RecoveredCopy> scanDamagedLog() {
-    LogReplay replay = replayCopies();
+  private List<RecoveredCopy> scanDamagedLog(LongPredicate loadsRecords) {
+    LogReplay replay = replayCopies(loadsRecords);
     replay.recordGap();
     framesAfterDamage.forEach(replay::replay);
     return replay.listCopies();
   }
 
-  private LogReplay replayCopies() {
-    var replay = new LogReplay();
+  private LogReplay replayCopies(LongPredicate loadsRecords) {
+    var replay = new LogReplay(loadsRecords);
     flushedCopies.forEach(
         (copyId, copy) ->
             replay.addFlushedCopy(
@@ -125,15 +126,15 @@ final class Disk {
     return replay;
   }
 
-  DiskContents readContents() {
+  DiskContents readContents(LongPredicate loadsRecords) {
     return new DiskContents(
         bootRecord,
-        recoverCopies(),
+        replayCopies(loadsRecords).listCopies(),
         corruptCopyIds.stream()
             .collect(Collectors.toMap(copyId -> copyId, _ -> "checksum mismatch")),
         setAsideCopies.stream().map(SetAsideCopy::copyId).collect(Collectors.toSet()),
         isLogCorrupt,
-        isLogCorrupt ? scanDamagedLog() : List.of(),
+        isLogCorrupt ? scanDamagedLog(loadsRecords) : List.of(),
         Set.copyOf(lostLogs.keySet()));
   }
 

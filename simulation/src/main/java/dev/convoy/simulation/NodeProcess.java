@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -79,13 +81,16 @@ final class NodeProcess implements ReplicationHost {
     replication = node;
     lastCopyId = registration.getSessionId() << 24;
     Disk disk = machine.disk;
-    var validator =
-        new BootValidator(
-            disk.readContents(),
-            getState(),
-            machine.host.name,
-            registration.getSessionId(),
-            registration.getDiskIsCurrent());
+    Function<LongPredicate, BootValidator> validateDisk =
+        loadsRecords ->
+            new BootValidator(
+                disk.readContents(loadsRecords),
+                getState(),
+                machine.host.name,
+                registration.getSessionId(),
+                registration.getDiskIsCurrent());
+    BootValidator validator =
+        validateDisk.apply(validateDisk.apply(_ -> false).listCurrentCopyIds()::contains);
     disk.retainCopies(validator.listCurrentCopies());
     validator
         .listShardsWithUnknownLoss()

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
  * order, and makes each durable before the next:
  *
  * <ol>
+ *   <li>It replays the records of {@link #listCurrentCopyIds} alone, and creates a new validator.
  *   <li>It deletes the files of every copy that {@link #listCurrentCopies} omits.
  *   <li>It records {@link LostLog#UNKNOWN} for {@link #listShardsWithUnknownLoss}.
  *   <li>It writes {@link #getBootRecord}, after which a crash counts as unclean.
@@ -66,6 +67,11 @@ public final class BootValidator {
                 isPlacedHere(copy.getShardId())
                     && !disk.excludedCopyIds().contains(copy.getCopyId()))
         .toList();
+  }
+
+  /** The result does not depend on which records the replay has loaded. */
+  public Set<Long> listCurrentCopyIds() {
+    return listCurrentCopies().stream().map(RecoveredCopy::getCopyId).collect(Collectors.toSet());
   }
 
   /** Lists the shards for which an earlier boot may have acknowledged what this disk never held. */

@@ -8,20 +8,29 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /** Rebuilds the copies of a node from their flushed prefixes and the frames of its log. */
 public final class LogReplay {
   private final Map<Long, RecoveredCopy> copiesById = new TreeMap<>();
   private final boolean discoversCopies;
+  private final LongPredicate loadsRecords;
 
-  /** Creates a replay of every copy that the log mentions. */
-  public LogReplay() {
+  /**
+   * Creates a replay of every copy that the log mentions. A deleted or replaced copy has no files,
+   * so all its records count as unflushed, and they can exceed the heap.
+   *
+   * @param loadsRecords selects copy ids. Of the other copies, only the ids are valid.
+   */
+  public LogReplay(LongPredicate loadsRecords) {
     discoversCopies = true;
+    this.loadsRecords = loadsRecords;
   }
 
   /** Creates a replay into {@code copies} alone, which ignores the entries of all others. */
   public LogReplay(Collection<RecoveredCopy> copies) {
     discoversCopies = false;
+    loadsRecords = _ -> true;
     copies.forEach(this::addFlushedCopy);
   }
 
@@ -43,7 +52,7 @@ public final class LogReplay {
               new RecordBatch(input.readVarLong(), input.readVarInt(), input.readByteArray());
           long committedEnd = batch.end() - input.readVarLong();
           RecoveredCopy copy = copiesById.get(copyId);
-          if (copy != null) {
+          if (copy != null && loadsRecords.test(copyId)) {
             copy.replayAppend(batch, committedEnd);
           }
         }

@@ -22,7 +22,7 @@ class FormatVersionTest {
 
   @Test
   void logFrameOfALaterVersionIsRefused() {
-    assertThatThrownBy(() -> new LogReplay().replay(new byte[] {2}))
+    assertThatThrownBy(() -> new LogReplay(_ -> true).replay(new byte[] {2}))
         .isInstanceOf(UnsupportedFormatException.class);
   }
 

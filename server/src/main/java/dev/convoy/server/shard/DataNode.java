@@ -110,7 +110,7 @@ public final class DataNode implements ShardService, Closeable {
         new TermIndexer(context.terms, registry, executors.createScheduler("term-directory"));
   }
 
-  /** Replays the log and returns. Copies appear once the controller has registered this boot. */
+  /** Checks the log and returns. Copies appear once the controller has registered this boot. */
   public static DataNode start(
       NodeConfig config,
       Transport transport,
@@ -144,7 +144,7 @@ public final class DataNode implements ShardService, Closeable {
             loop.execute(() -> node.callDriver(driver -> driver.onStateChanged(state, delta))));
     var _ =
         metadata
-            .register(requireNonNull(node.recovery).getContents().bootRecord().sessionId())
+            .register(requireNonNull(node.recovery).getPreviousSessionId())
             .thenAcceptAsync(node::completeBoot, node.diskThread);
     loop.start();
     return node;
@@ -319,13 +319,15 @@ public final class DataNode implements ShardService, Closeable {
     try {
       DiskRecovery disk = requireNonNull(recovery);
       ClusterState state = context.metadata.getState();
-      var validator =
-          new BootValidator(
-              disk.getContents(),
-              state,
-              context.nodeName,
-              registration.sessionId(),
-              registration.diskIsCurrent());
+      BootValidator validator =
+          disk.loadCurrentCopies(
+              contents ->
+                  new BootValidator(
+                      contents,
+                      state,
+                      context.nodeName,
+                      registration.sessionId(),
+                      registration.diskIsCurrent()));
       disk.deleteObsoleteCopies(validator);
       WriteAheadLog startedLog = log != null ? log : disk.startLog(validator, new LogListener());
       log = startedLog;

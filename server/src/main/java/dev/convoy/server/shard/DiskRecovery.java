@@ -14,10 +14,14 @@ import dev.convoy.storage.wal.FileWriteAheadLog;
 import dev.convoy.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +40,15 @@ final class DiskRecovery implements Closeable {
   private final DataDirectory directory;
   private final DamageDirectory damage;
   private final Map<Long, ShardIndex> indicesByCopyId = new HashMap<>();
-  private final DiskContents contents;
+  private final List<RecoveredCopy> flushedCopies = new ArrayList<>();
+  private final Map<Long, String> unreadableCopies = new HashMap<>();
+  private final Set<Long> excludedCopyIds;
+  private final BootRecord bootRecord;
+
+  /** The copies whose records {@link #contents} holds. */
+  private final Set<Long> loadedCopyIds = new HashSet<>();
+
+  private DiskContents contents;
 
   /** Null while a corrupt log is in place. */
   private FileWriteAheadLog.@Nullable ReplayedLog replayedLog;
@@ -47,41 +59,14 @@ final class DiskRecovery implements Closeable {
     this.context = context;
     this.directory = context.directory;
     this.damage = directory.getDamageDirectory();
-    BootRecord bootRecord = readBootRecord(directory);
+    bootRecord = readBootRecord(directory);
     lostLogs = damage.readLostLogs();
-    var replay = new LogReplay();
-    var scan = new LogReplay();
-    Map<Long, String> unreadableCopies = new HashMap<>();
+    excludedCopyIds = damage.listCopyIds();
     for (DataDirectory.CopyLocation location :
         DataDirectory.listCopies(directory.getShardsDirectory())) {
-      RecoveredCopy copy = openCopy(location, unreadableCopies);
-      replay.addFlushedCopy(copy);
-      scan.addFlushedCopy(copy.copyFlushedPrefix());
+      flushedCopies.add(openCopy(location));
     }
-    // A boot starts its log before it writes its record.
-    boolean isLogDamaged =
-        damage.hasUnprocessedLog()
-            || (bootRecord.sessionId() != 0
-                && !FileWriteAheadLog.hasSegments(directory.getLogDirectory()));
-    try {
-      replayedLog =
-          FileWriteAheadLog.replay(directory.getLogDirectory(), (_, frame) -> replay.replay(frame));
-    } catch (CorruptDataException corruption) {
-      LOGGER.error("the write-ahead log is corrupt; copies recover from their peers", corruption);
-      isLogDamaged = true;
-      FileWriteAheadLog.scanDamagedLog(
-          directory.getLogDirectory(), (_, frame) -> scan.replay(frame), scan::recordGap);
-    }
-
-    contents =
-        new DiskContents(
-            bootRecord,
-            replay.listCopies(),
-            unreadableCopies,
-            damage.listCopyIds(),
-            isLogDamaged,
-            scan.listCopies(),
-            lostLogs.keySet());
+    contents = replayLog();
   }
 
   /** Describes the flushed prefix in {@code index}, which reads the trailers of all its files. */
@@ -92,8 +77,23 @@ final class DiskRecovery implements Closeable {
         shardId, copyId, end, Objects.requireNonNull(index.readHistory(end, 0)).digestBefore());
   }
 
-  DiskContents getContents() {
-    return contents;
+  long getPreviousSessionId() {
+    return bootRecord.sessionId();
+  }
+
+  /**
+   * Loads the records of the current copies, and returns their validator. The constructor has
+   * loaded none, because only the cluster state tells which copies are current.
+   */
+  BootValidator loadCurrentCopies(Function<DiskContents, BootValidator> createValidator)
+      throws IOException {
+    BootValidator validator = createValidator.apply(contents);
+    // On a faulty disk, a replay can find other copies than the previous one.
+    while (loadedCopyIds.addAll(validator.listCurrentCopyIds())) {
+      contents = replayLog();
+      validator = createValidator.apply(contents);
+    }
+    return validator;
   }
 
   /** Frees the space of deleted and replaced copies, which needs no space itself. */
@@ -101,10 +101,14 @@ final class DiskRecovery implements Closeable {
     Map<Long, ShardId> currentCopies =
         validator.listCurrentCopies().stream()
             .collect(Collectors.toMap(RecoveredCopy::getCopyId, RecoveredCopy::getShardId));
+    // They stay obsolete if the boot is repeated with a later state.
+    contents.copies().stream()
+        .map(RecoveredCopy::getCopyId)
+        .filter(copyId -> !currentCopies.containsKey(copyId))
+        .forEach(excludedCopyIds::add);
     for (DataDirectory.CopyLocation location :
         DataDirectory.listCopies(directory.getShardsDirectory())) {
       if (!currentCopies.containsKey(location.copyId())) {
-        contents.excludedCopyIds().add(location.copyId());
         IOUtils.close(indicesByCopyId.remove(location.copyId()));
         IOUtils.rm(location.path());
       }
@@ -148,6 +152,38 @@ final class DiskRecovery implements Closeable {
     IOUtils.closeWhileHandlingException(indicesByCopyId.values());
   }
 
+  private DiskContents replayLog() throws IOException {
+    var replay = new LogReplay(loadedCopyIds::contains);
+    var scan = new LogReplay(loadedCopyIds::contains);
+    for (RecoveredCopy copy : flushedCopies) {
+      replay.addFlushedCopy(copy.copyFlushedPrefix());
+      scan.addFlushedCopy(copy.copyFlushedPrefix());
+    }
+    // A boot starts its log before it writes its record.
+    boolean isLogDamaged =
+        damage.hasUnprocessedLog()
+            || (bootRecord.sessionId() != 0
+                && !FileWriteAheadLog.hasSegments(directory.getLogDirectory()));
+    try {
+      replayedLog =
+          FileWriteAheadLog.replay(directory.getLogDirectory(), (_, frame) -> replay.replay(frame));
+    } catch (CorruptDataException corruption) {
+      LOGGER.error("the write-ahead log is corrupt; copies recover from their peers", corruption);
+      replayedLog = null;
+      isLogDamaged = true;
+      FileWriteAheadLog.scanDamagedLog(
+          directory.getLogDirectory(), (_, frame) -> scan.replay(frame), scan::recordGap);
+    }
+    return new DiskContents(
+        bootRecord,
+        replay.listCopies(),
+        unreadableCopies,
+        excludedCopyIds,
+        isLogDamaged,
+        scan.listCopies(),
+        lostLogs.keySet());
+  }
+
   private static BootRecord readBootRecord(DataDirectory directory) throws IOException {
     try {
       return directory.readBootRecord();
@@ -157,8 +193,7 @@ final class DiskRecovery implements Closeable {
     }
   }
 
-  private RecoveredCopy openCopy(
-      DataDirectory.CopyLocation location, Map<Long, String> unreadableCopies) {
+  private RecoveredCopy openCopy(DataDirectory.CopyLocation location) {
     ShardIndex index = null;
     try {
       index = context.openIndex(location.path(), location.shardId());
