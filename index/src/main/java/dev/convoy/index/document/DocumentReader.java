@@ -130,7 +130,7 @@ final class DocumentReader {
       throw new IllegalArgumentException(
           operation.kind() + " at seqNo " + operation.seqNo() + " has no document");
     }
-    remainingBytes = Math.max(Operation.MAX_SMALL_SOURCE_BYTES, operation.largeSourceLength());
+    remainingBytes = operation.maxSourceLength();
     if (remainingBytes > DocumentParser.MAX_SOURCE_BYTES) {
       throw new CorruptDataException("invalid source length " + remainingBytes);
     }

@@ -181,6 +181,11 @@ public final class Operation {
         : new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo).toString();
   }
 
+  /** Returns an upper bound of the source length. */
+  public int maxSourceLength() {
+    return Math.max(MAX_SMALL_SOURCE_BYTES, largeSourceLength());
+  }
+
   /**
    * Returns the source length, rounded up, or 0 if it is at most {@value #MAX_SMALL_SOURCE_BYTES}.
    */

@@ -3,12 +3,14 @@ package dev.convoy.index.engine;
 import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.engine.column.ColumnSet;
+import dev.convoy.index.engine.column.History;
 import dev.convoy.index.engine.segment.SealedContent;
 import dev.convoy.index.engine.segment.SealedSegment;
 import dev.convoy.index.engine.segment.Segment;
 import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.index.engine.tail.TailIndexer;
 import dev.convoy.index.rows.Row;
+import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.model.Branch;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
@@ -18,9 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Writes the sealed files that replace everything before one reset. */
@@ -113,6 +117,38 @@ final class Compactor {
   }
 
   private int writeFile(Path path, List<Source> sources) throws IOException {
+    return resources.segmentWriter.writeSealedFile(
+        path,
+        () -> createContent(sources),
+        sources.stream().mapToLong(source -> source.size.maxValueCount()).sum(),
+        computeMaxBlockSourceBytes(sources));
+  }
+
+  /** Bounds the sources of a row block without decoding one, or returns the largest long. */
+  private long computeMaxBlockSourceBytes(List<Source> sources) {
+    var lengths = new LongSummaryStatistics();
+    for (Source source : sources) {
+      // A sealed file does not record the lengths of its rows.
+      if (!(source.columns instanceof Segment segment) || hasLongOperation(segment.getHistory())) {
+        return Long.MAX_VALUE;
+      }
+      for (long seqNo = source.name.firstSeqNo(); seqNo < source.name.end(); ) {
+        seqNo =
+            records.visitUnreplacedOperations(
+                seqNo, PAGE_BYTES, (operation, _) -> lengths.accept(operation.maxSourceLength()));
+      }
+    }
+    return Math.min(
+        lengths.getSum(), RowBlockWriter.MAX_SOURCE_BYTES + Math.max(0, lengths.getMax()));
+  }
+
+  /** Returns whether the copy of one operation would exceed a page, and so needs a budget. */
+  private static boolean hasLongOperation(History history) {
+    return LongStream.range(history.firstSeqNo(), history.end())
+        .anyMatch(seqNo -> history.getOffset(seqNo + 1) - history.getOffset(seqNo) > PAGE_BYTES);
+  }
+
+  private SealedContent createContent(List<Source> sources) {
     long end = sources.getLast().name.end();
     List<ColumnSet> columns =
         sources.stream()
@@ -127,20 +163,17 @@ final class Compactor {
             .map(this::encodeOrigins)
             .collect(Collectors.toCollection(ArrayList::new));
     blocks.add(end == spec.end() ? encodeSummary() : new byte[0]);
-    var content =
-        new SealedContent(
-            shardId,
-            sources.getFirst().name.firstSeqNo(),
-            end,
-            lastSegment.getDecoder().getMapping(),
-            columns,
-            capture.deletions()::contains,
-            (source, document) -> readRow(columns.get(source), document),
-            spec.sortField(),
-            spec.keepsAllColumns(),
-            blocks.iterator());
-    return resources.segmentWriter.writeSealedFile(
-        path, content, sources.stream().mapToLong(source -> source.size.maxValueCount()).sum());
+    return new SealedContent(
+        shardId,
+        sources.getFirst().name.firstSeqNo(),
+        end,
+        lastSegment.getDecoder().getMapping(),
+        columns,
+        capture.deletions()::contains,
+        (source, document) -> readRow(columns.get(source), document),
+        spec.sortField(),
+        spec.keepsAllColumns(),
+        blocks.iterator());
   }
 
   private Row readRow(ColumnSet source, int document) {

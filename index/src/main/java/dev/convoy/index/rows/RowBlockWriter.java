@@ -25,7 +25,9 @@ import org.apache.lucene.util.BitUtil;
 public final class RowBlockWriter {
   public static final int MAX_ROW_COUNT = 128;
 
-  private static final int MAX_SOURCE_BYTES = 512 << 10;
+  /** A block ends with the row that reaches this. */
+  public static final int MAX_SOURCE_BYTES = 512 << 10;
+
   private static final int MAX_TEMPLATE_BYTES = 48 << 10;
 
   /** Reading one row can decompress all literals and shapes of its block. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RowVerifier {
   private static final int MAX_BATCH_BYTES = 2 << 20;
   private static final int ROW_HEAP_BYTES = 512;
+  private static final int VALUE_HEAP_BYTES = 16;
 
   private final RowBlockWriter writer;
   private final List<Row> rows = new ArrayList<>();
@@ -35,7 +36,10 @@ final class RowVerifier {
   void addRow(Row row) {
     rows.add(row);
     rowCount++;
-    batchBytes += ROW_HEAP_BYTES + row.source().getBytes().length;
+    batchBytes +=
+        ROW_HEAP_BYTES
+            + row.source().getBytes().length
+            + (long) VALUE_HEAP_BYTES * row.source().getValueCount();
   }
 
   /** Adds the block of the rows since the previous call. */

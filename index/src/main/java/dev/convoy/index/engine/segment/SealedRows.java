@@ -18,19 +18,20 @@ import dev.convoy.index.rows.RowBlockWriter;
 import dev.convoy.index.rows.RowDictionary;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.JsonTreeSize;
+import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** The row blocks of a sealed segment. A document's number is the index of its row. Thread-safe. */
 final class SealedRows {
-  /** An open block also holds its column readers and, once a row is read, its literals. */
-  private static final int BLOCK_HEAP_BYTES_PER_BYTE = 4;
-
-  private static final int BLOCK_HEAP_BASE_BYTES = 4 << 10;
+  private static final int BLOCK_HEAP_BASE_BYTES = 128;
   private static final int MAPPING_HEAP_BYTES_PER_FIELD = 256;
 
   private final BlockFile file;
@@ -39,15 +40,27 @@ final class SealedRows {
   /** The first document of each block, followed by the document count. */
   private final IntegerColumn firstRows;
 
-  /** A {@link RowBlock} is not thread-safe, so its readers lock it. */
-  private final CachedBlocks<RowBlock> cachedBlocks;
+  private final CachedBlocks<StoredBlock> cachedBlocks;
+
+  /**
+   * The cache owns only a block's bytes. An open block also refers to its decompressed literals and
+   * shapes, which can be thousands of times larger, and to the file's dictionary.
+   */
+  private static final class StoredBlock {
+    final ByteReader bytes;
+    volatile @Nullable WeakReference<RowBlock> openBlock;
+
+    StoredBlock(ByteReader bytes) {
+      this.bytes = bytes;
+    }
+  }
 
   SealedRows(BlockFile file) {
     this.file = file;
     ByteReader header = file.readHeader(SealedSections.ROWS, UNNAMED);
     blocks = BlockList.read(file, header);
     firstRows = IntegerLists.readList(header, blocks.blockCount() + 1);
-    cachedBlocks = new CachedBlocks<>(blocks, 0, this::decodeBlock);
+    cachedBlocks = new CachedBlocks<>(blocks, 0, this::readBlock);
   }
 
   /** Rows refer to fields by the ordinals of the log, which the JSON alone does not determine. */
@@ -65,7 +78,7 @@ final class SealedRows {
 
   Row readRow(int document) {
     int blockIndex = findBlock(document);
-    RowBlock block = cachedBlocks.getBlock(blockIndex);
+    RowBlock block = getBlock(blockIndex);
     synchronized (block) {
       return block.readRow(document - getFirstRow(blockIndex));
     }
@@ -78,12 +91,12 @@ final class SealedRows {
 
   long readSeqNo(int document) {
     int blockIndex = findBlock(document);
-    return cachedBlocks.getBlock(blockIndex).getSeqNo(document - getFirstRow(blockIndex));
+    return getBlock(blockIndex).getSeqNo(document - getFirstRow(blockIndex));
   }
 
   /** Returns the document of {@code seqNo}, which must be in the block {@code blockIndex}. */
   int findDocument(int blockIndex, long seqNo) {
-    RowBlock block = cachedBlocks.getBlock(blockIndex);
+    RowBlock block = getBlock(blockIndex);
     for (int row = 0; row < block.getRowCount(); row++) {
       if (block.getSeqNo(row) == seqNo) {
         return getFirstRow(blockIndex) + row;
@@ -105,7 +118,7 @@ final class SealedRows {
   private ValueCollector collectValue(String name, int document) {
     Mapping mapping = readMapping();
     int blockIndex = findBlock(document);
-    RowBlock block = cachedBlocks.getBlock(blockIndex);
+    RowBlock block = getBlock(blockIndex);
     var collector = new ValueCollector(1);
     synchronized (block) {
       block.visitField(
@@ -123,7 +136,7 @@ final class SealedRows {
             blocks,
             1 + field.ordinal(),
             blockIndex -> {
-              RowBlock block = decodeBlock(blockIndex).value();
+              RowBlock block = openBlock(blocks.readBlock(blockIndex));
               var collector = new ValueCollector(block.getRowCount());
               block.visitField(mapping, field, row -> collector.row = row, collector);
               return new Decoded<>(collector.values, (long) Long.BYTES * block.getRowCount());
@@ -161,13 +174,27 @@ final class SealedRows {
     return low;
   }
 
-  private Decoded<RowBlock> decodeBlock(int blockIndex) {
+  /** A {@link RowBlock} is not thread-safe, so its readers lock it. */
+  private RowBlock getBlock(int blockIndex) {
+    StoredBlock stored = cachedBlocks.getBlock(blockIndex);
+    WeakReference<RowBlock> reference = stored.openBlock;
+    RowBlock block = reference == null ? null : reference.get();
+    if (block == null) {
+      block = openBlock(stored.bytes);
+      stored.openBlock = new WeakReference<>(block);
+    }
+    return block;
+  }
+
+  private Decoded<StoredBlock> readBlock(int blockIndex) {
+    ByteReader bytes = blocks.readBlock(blockIndex);
+    return new Decoded<>(new StoredBlock(bytes), (long) BLOCK_HEAP_BASE_BYTES + bytes.remaining());
+  }
+
+  private RowBlock openBlock(ByteReader bytes) {
     RowDictionary dictionary =
         file.decodeHeader(SealedSections.ROW_DICTIONARY, UNNAMED, SealedRows::decodeDictionary);
-    ByteReader bytes = blocks.readBlock(blockIndex);
-    return new Decoded<>(
-        new RowBlock(dictionary, bytes.array(), 0, bytes.remaining()),
-        BLOCK_HEAP_BASE_BYTES + (long) BLOCK_HEAP_BYTES_PER_BYTE * bytes.remaining());
+    return new RowBlock(dictionary, bytes.array(), 0, bytes.remaining());
   }
 
   private static Decoded<RowDictionary> decodeDictionary(ByteReader header) {
@@ -177,11 +204,14 @@ final class SealedRows {
 
   private static Decoded<Mapping> decodeMapping(ByteReader header) {
     ByteReader content = CompressedBlock.readFrom(header);
-    Mapping parsed = Mapping.parse(content.readString());
+    String json = content.readString();
     List<String> names =
         IntStream.range(0, content.readCount()).mapToObj(_ -> content.readString()).toList();
     return new Decoded<>(
-        parsed.withOrdinals(names), (long) MAPPING_HEAP_BYTES_PER_FIELD * names.size());
+        Mapping.parse(json).withOrdinals(names),
+        (long) MAPPING_HEAP_BYTES_PER_FIELD * names.size()
+            + json.length()
+            + JsonTreeSize.estimateBytes(json.getBytes(StandardCharsets.UTF_8)));
   }
 
   /** Stores the number of each row as a column has it, or the last keyword. */

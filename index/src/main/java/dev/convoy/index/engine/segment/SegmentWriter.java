@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -84,14 +85,22 @@ public final class SegmentWriter {
   }
 
   /**
-   * Writes a sealed file within the same budget, and returns its checksum. {@code valueCount} sums
-   * the sources' longest arrays.
+   * Writes a sealed file within the same budget, and returns its checksum.
+   *
+   * @param content is called once the budget has room
+   * @param valueCount sums the sources' longest arrays
+   * @param blockSourceBytes bounds the sources of one row block. A byte of an array of digits takes
+   *     about as much heap as a value of a column.
    */
-  public int writeSealedFile(Path path, SealedContent content, long valueCount) throws IOException {
-    int permitCount = (int) Math.min(maxValueCount, valueCount);
+  public int writeSealedFile(
+      Path path, Supplier<SealedContent> content, long valueCount, long blockSourceBytes)
+      throws IOException {
+    // The largest rows exclude each other, but leave room for flushes.
+    long rowPermitCount = Math.min(maxValueCount / 4 * 3L, blockSourceBytes);
+    int permitCount = (int) Math.min(maxValueCount, Math.max(valueCount, rowPermitCount));
     valuePermits.acquireUninterruptibly(permitCount);
     try {
-      return SealedSegmentWriter.writeFile(path, content);
+      return SealedSegmentWriter.writeFile(path, content.get());
     } finally {
       valuePermits.release(permitCount);
     }
