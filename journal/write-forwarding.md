@@ -39,7 +39,7 @@ the leader's name races with the failover under test. A forwarded result therefo
 
 Failing whenever the lease is absent would fail writes during every switchover and during the wait after a boot, which
 both end in success. The node therefore distinguishes a lease that is lost from one that is pending. A lost lease fails the
-whole request with 503, because load balancers and rsyslog act on the HTTP status and not on items.
+whole request with 503, because load balancers act on the HTTP status and not on items. rsyslog acts on neither (bugs/clients-1-rsyslog-discards-events.md).
 
 ## The token of `_delete_by_query`
 

@@ -1,6 +1,6 @@
 # documents-2: a later template drops the fields or the parameters of an object that an earlier one defines
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of documents and searches.
 - **Kind.** Wrong answer, and lost data through `_delete_by_query`.
@@ -12,6 +12,7 @@ Status: open
   dynamically with other types, or not indexed under `dynamic: false`, or refused under `strict`. The script's `must_not` deletes 10 documents instead of 5.
   If the earlier layer has no `properties`, its `enabled: false` or `dynamic` is lost. OpenSearch 3.5 keeps both in each case.
 - **Cause.** `Indices.overrideFields` merges two definitions only if both have the key `properties`.
-- **Suggested fix.** Merge whenever both definitions are objects, that is, have no `type` or the type `object`. Drop `type` once there are properties.
-- **Same mistake.** The root's `_meta` is replaced, where OpenSearch merges it. `PUT _mapping` merges objects correctly.
-- **Script.** `system-tests/cases/documents/documents_2_template_drops_object_fields.py`
+- **Fix.** Two definitions are merged whenever both are objects.
+- **Same mistake.** `PUT _mapping` already merged objects. The root's `_meta` is still replaced as a whole, which changes no result.
+- **Cost.** An index that was created from such templates keeps its mapping. A stream gets the merged one at its next rollover.
+- **Test.** `TemplateCompositionTest`.

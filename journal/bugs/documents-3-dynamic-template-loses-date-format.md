@@ -1,6 +1,6 @@
 # documents-3: a dynamic template gives a detected `yyyy/MM/dd` date the default format, which cannot parse it
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of documents and searches.
 - **Kind.** Wrong answer; valid documents are refused.
@@ -10,6 +10,7 @@ Status: open
 - **How it shows.** With `ignore_malformed` in the template, documents get 201 and the field is never indexed. Without it, each gets 400.
   OpenSearch 3.5 adds the format `yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis` to the field and indexes them.
 - **Cause.** `DynamicRules.inferDefinition` sets the detected format only if no template matches.
-- **Suggested fix.** Also set it on a template's definition of type `date` that has no `format`.
+- **Fix.** The detected format is set on every new definition of type `date` that has no `format`.
 - **Same mistake.** None found.
-- **Script.** `system-tests/cases/documents/documents_3_dynamic_template_loses_date_format.py`
+- **Cost.** A field that is already mapped keeps its format, until the next rollover in a stream.
+- **Test.** `DynamicFieldTest`.

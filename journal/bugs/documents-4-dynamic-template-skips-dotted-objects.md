@@ -1,6 +1,6 @@
 # documents-4: dynamic templates are not applied to the objects of a dotted field name
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of documents and searches.
 - **Kind.** Broken promise; valid documents are refused, and shippers drop them.
@@ -9,7 +9,8 @@ Status: open
 - **How it shows.** After `{"raw.value": 1}` the object `raw` is a plain dynamic object for the life of the index. `{"raw": {"value": "open"}}` then gets 400,
   and every key below `raw` counts toward the field limit. OpenSearch 3.5 applies the template and accepts both.
 - **Cause.** For a name with several components, `StructureParser.parseUnmapped` adds an empty definition and never asks `DynamicRules`.
-- **Suggested fix.** Infer the definition of that component as for `START_OBJECT`, if the result is an object. For a template that gives a leaf type,
-  OpenSearch refuses the document and Convoy accepts it; keep that, so that such documents stay valid.
-- **Same mistake.** See documents-3 and documents-5 for other gaps in `DynamicRules`.
-- **Script.** `system-tests/cases/documents/documents_4_dynamic_template_skips_dotted_objects.py`
+- **Fix.** `DynamicRules.inferObjectDefinition` applies the matching template if it gives an object. One that gives a leaf type is ignored,
+  so documents that were valid stay valid; OpenSearch refuses them.
+- **Same mistake.** See documents-3 and documents-5.
+- **Cost.** None.
+- **Test.** `DynamicFieldTest`.

@@ -1,6 +1,6 @@
 # documents-5: `{name}` in the multi-field of a dynamic template is not replaced
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of documents and searches.
 - **Kind.** Wrong answer.
@@ -9,6 +9,8 @@ Status: open
 - **How it shows.** With `"fields": {"{name}": {"type": "keyword"}}`, the field `depot` gets the multi-field `depot.{name}`. Queries on `depot.depot`
   get 200 and no hit; OpenSearch 3.5 finds the document.
 - **Cause.** `DynamicRules` replaces `{name}` only in `null_value`, and `{dynamic_type}` only as the whole top-level `type`.
-- **Suggested fix.** Replace both placeholders in every key and string of the definition, or refuse such a template.
-- **Same mistake.** The same holds for `meta` and for the `null_value` of a multi-field.
-- **Script.** `system-tests/cases/documents/documents_5_dynamic_template_name_placeholder.py`
+- **Fix.** Both placeholders are replaced in every key and string of a new field's definition.
+- **Same mistake.** That covers `meta` and the `null_value` of a multi-field. A placeholder as a multi-field's `type` or as an analyzer still
+  gets 400 with the template, since nodes of earlier releases could not read such a mapping.
+- **Cost.** A field that is already mapped keeps its multi-field's name.
+- **Test.** `DynamicFieldTest`.

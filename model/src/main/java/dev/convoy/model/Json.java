@@ -14,14 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Json {
   public static final int MAX_NESTING_DEPTH = 200;
 
-  public static final JsonMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
-                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                  .build())
-          .build();
+  public static final JsonMapper MAPPER = createMapper(MAX_NESTING_DEPTH);
 
   /** The parts of Jackson's messages that name its features, classes or redacted locations. */
   private static final Pattern PARSER_DETAILS =
@@ -30,6 +23,16 @@ public final class Json {
               + "| \\((start marker|for \\w+ starting) at \\[.*| \\(`JsonToken[^)]*\\)| \\(bound as .*");
 
   private Json() {}
+
+  public static JsonMapper createMapper(int maxNestingDepth) {
+    return JsonMapper.builder(
+            JsonFactory.builder()
+                .streamReadConstraints(
+                    StreamReadConstraints.builder().maxNestingDepth(maxNestingDepth).build())
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .build())
+        .build();
+  }
 
   /** Returns what is wrong with the input, without advice on configuring the parser. */
   public static String describeError(JacksonException error) {

@@ -4,6 +4,7 @@ import dev.convoy.index.document.Binding.Role;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
+import dev.convoy.index.mapping.MappingRequestLimits;
 import dev.convoy.index.mapping.ObjectField;
 import dev.convoy.index.mapping.ObjectField.Dynamic;
 import dev.convoy.model.ConvoyException;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -190,7 +192,9 @@ final class StructureParser {
     } else if (names.size() == 1) {
       inferFromValue(path);
     } else {
-      dynamicFields.putIfAbsent(path, Json.MAPPER.createObjectNode());
+      if (!dynamicFields.has(path)) {
+        addDynamicField(path, mapping.getDynamicRules().inferObjectDefinition(path));
+      }
       parser.skipChildren();
     }
   }
@@ -202,13 +206,18 @@ final class StructureParser {
         inferFromValue(path);
       }
     } else if (token != JsonToken.VALUE_NULL) {
-      dynamicFields.set(
+      addDynamicField(
           path,
           mapping
               .getDynamicRules()
               .extendDefinition(path, dynamicFields.get(path), token, parser.getString()));
     }
     parser.skipChildren();
+  }
+
+  private void addDynamicField(String path, JsonNode definition) {
+    MappingRequestLimits.checkPathLength(path);
+    dynamicFields.set(path, definition);
   }
 
   private void parseUnindexed(int pathHash) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class DateFormat {
   public static final DateFormat DEFAULT = of("strict_date_optional_time||epoch_millis");
 
+  private static final int MAX_SECTION_DEPTH = 64;
+
   private final String pattern;
   private final List<DateSyntax> alternatives;
   private final boolean isoFirst;
@@ -36,6 +38,27 @@ public final class DateFormat {
     } catch (ClassCastException paddedField) {
       // The JDK fails this way on a padded number that directly precedes another number.
       throw ConvoyException.illegalArgument("Invalid format: [" + pattern + "]: misplaced [p]");
+    }
+  }
+
+  /**
+   * Throws a 400 unless a request may use {@code pattern}. The JDK's formatter recurses once per
+   * optional section, and closes those that are left open.
+   */
+  public static void checkNesting(String pattern) {
+    for (String alternative : splitPattern(pattern)) {
+      int depth = 0;
+      boolean isQuoted = false;
+      for (int index = 0; index < alternative.length(); index++) {
+        char symbol = alternative.charAt(index);
+        isQuoted ^= symbol == '\'';
+        depth += isQuoted ? 0 : (symbol == '[' ? 1 : 0) - (symbol == ']' ? 1 : 0);
+        if (depth > MAX_SECTION_DEPTH) {
+          throw ConvoyException.illegalArgument(
+              "format [%.100s...] nests more than %d optional sections"
+                  .formatted(alternative, MAX_SECTION_DEPTH));
+        }
+      }
     }
   }
 

@@ -8,11 +8,14 @@ import dev.convoy.model.Wildcards;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /** Chooses the definition of an unmapped field from its values in one document. */
 public final class DynamicRules {
@@ -64,6 +67,17 @@ public final class DynamicRules {
         : current;
   }
 
+  /**
+   * Returns the definition for an object that a dotted name implies. A template that would make it
+   * a leaf is ignored.
+   */
+  public JsonNode inferObjectDefinition(String path) {
+    ObjectNode definition = selectDefinition(path, "object");
+    return MappingNormalizer.isObjectField(definition)
+        ? definition
+        : Json.MAPPER.createObjectNode();
+  }
+
   private ObjectNode inferDefinition(String path, JsonToken token, String text) {
     String detectedType =
         switch (token) {
@@ -73,29 +87,51 @@ public final class DynamicRules {
           case VALUE_TRUE, VALUE_FALSE -> "boolean";
           default -> detectStringType(text);
         };
+    ObjectNode definition = selectDefinition(path, detectedType);
+    if (detectedType.equals("date")
+        && MappingNormalizer.getTypeName(definition).equals("date")
+        && !definition.hasNonNull("format")
+        && !ISO_DATE.canParse(text)) {
+      definition.put("format", SLASH_DATE.getPattern());
+    }
+    return definition;
+  }
+
+  private ObjectNode selectDefinition(String path, String detectedType) {
     for (JsonNode namedTemplate : root.path("dynamic_templates")) {
       JsonNode template = namedTemplate.iterator().next();
       if (matchesTemplate(template, path, detectedType)) {
-        ObjectNode definition = applyTemplate(template, detectedType);
-        if (definition.path("null_value").isString()) {
-          definition.put(
-              "null_value",
-              definition
-                  .get("null_value")
-                  .stringValue()
-                  .replace("{name}", path.substring(path.lastIndexOf('.') + 1)));
-        }
-        return definition;
+        String name = path.substring(path.lastIndexOf('.') + 1);
+        return (ObjectNode)
+            replaceText(
+                applyTemplate(template, detectedType),
+                text ->
+                    text.replace("{dynamic_type}", getFieldType(detectedType))
+                        .replace("{name}", name));
       }
     }
     ObjectNode definition = Json.MAPPER.createObjectNode().put("type", getFieldType(detectedType));
     if (detectedType.equals("string")) {
       ObjectNode keyword = definition.putObject("fields").putObject("keyword");
       keyword.put("type", "keyword").put("ignore_above", 256);
-    } else if (detectedType.equals("date") && !ISO_DATE.canParse(text)) {
-      definition.put("format", SLASH_DATE.getPattern());
     }
     return definition;
+  }
+
+  /** Returns a copy of {@code node} with {@code replacer} applied to each key and string. */
+  private static JsonNode replaceText(JsonNode node, UnaryOperator<String> replacer) {
+    if (node.isObject()) {
+      ObjectNode copy = Json.MAPPER.createObjectNode();
+      node.forEachEntry(
+          (key, value) -> copy.set(replacer.apply(key), replaceText(value, replacer)));
+      return copy;
+    }
+    if (node.isArray()) {
+      ArrayNode copy = Json.MAPPER.createArrayNode();
+      node.forEach(element -> copy.add(replaceText(element, replacer)));
+      return copy;
+    }
+    return node.isString() ? StringNode.valueOf(replacer.apply(node.stringValue())) : node;
   }
 
   static void validateTemplates(JsonNode templates) {

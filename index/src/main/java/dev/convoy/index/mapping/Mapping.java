@@ -18,10 +18,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** An index's field definitions. Immutable. Invalid input throws a 400 {@link ConvoyException}. */
 public final class Mapping {
@@ -43,15 +45,19 @@ public final class Mapping {
           "_ignored");
   private static final int MAX_CACHED_TREE_BYTES = 32 << 20;
 
+  /** Earlier releases stored mappings whose dotted names had expanded past the usual limit. */
+  private static final JsonMapper STORED_MAPPER = Json.createMapper(2 * Json.MAX_NESTING_DEPTH);
+
   /** Thousands of backing indices have the same mapping and share one instance. */
   private static final Cache<String, Mapping> CACHE =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_TREE_BYTES)
           .<String, Mapping>weigher(
-              (json, _) ->
+              (json, mapping) ->
                   Math.clamp(
-                      JsonTreeSize.estimateBytes(json.getBytes(StandardCharsets.UTF_8)),
+                      JsonTreeSize.estimateBytes(json.getBytes(StandardCharsets.UTF_8))
+                          + mapping.estimatePathBytes(),
                       0,
                       Integer.MAX_VALUE))
           .build();
@@ -78,7 +84,7 @@ public final class Mapping {
   /** Parses the content of {@code mappings}; blank text is the empty mapping. Cached. */
   public static Mapping parse(String json) {
     try {
-      return json.isBlank() ? EMPTY : CACHE.get(json, key -> fromTree(Json.MAPPER.readTree(key)));
+      return json.isBlank() ? EMPTY : CACHE.get(json, key -> fromTree(STORED_MAPPER.readTree(key)));
     } catch (JacksonException e) {
       throw createParsingError("Failed to parse mapping: " + Json.describeError(e));
     }
@@ -217,6 +223,12 @@ public final class Mapping {
   /** Returns the canonical JSON, as {@code GET _mapping} shows it under {@code mappings}. */
   public String toJson() {
     return json;
+  }
+
+  private long estimatePathBytes() {
+    return Stream.concat(fieldsByName.keySet().stream(), objectsByName.keySet().stream())
+        .mapToLong(String::length)
+        .sum();
   }
 
   private static void checkInitialFormat(String pattern) {

@@ -28,8 +28,12 @@ final class MappingNormalizer {
   private MappingNormalizer() {}
 
   static ObjectNode normalizeRoot(JsonNode input) {
-    JsonNode root = input.size() == 1 && input.has("_doc") ? input.get("_doc") : input;
-    return normalizeObject("", requireObject("mappings", root));
+    return normalizeObject("", requireObject("mappings", unwrapRoot(input)));
+  }
+
+  /** Removes the type name that older clients put around a mapping. */
+  static JsonNode unwrapRoot(JsonNode input) {
+    return input.size() == 1 && input.has("_doc") ? input.get("_doc") : input;
   }
 
   static ObjectNode normalizeField(String path, JsonNode definition) {

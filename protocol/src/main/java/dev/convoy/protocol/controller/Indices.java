@@ -241,6 +241,10 @@ final class Indices {
     target.removeAll().addAll(templatesByName.values());
   }
 
+  private static boolean isObjectField(JsonNode definition) {
+    return definition.path("type").asString("object").equals("object");
+  }
+
   /** Merges object fields recursively and replaces every other field and parameter. */
   private static void overrideFields(ObjectNode target, JsonNode source) {
     for (Map.Entry<String, JsonNode> parameter : source.properties()) {
@@ -254,8 +258,8 @@ final class Indices {
     for (Map.Entry<String, JsonNode> field : source.path("properties").properties()) {
       ObjectNode properties = target.withObjectProperty("properties");
       if (properties.get(field.getKey()) instanceof ObjectNode existing
-          && existing.has("properties")
-          && field.getValue().has("properties")) {
+          && isObjectField(existing)
+          && isObjectField(field.getValue())) {
         overrideFields(existing, field.getValue());
       } else {
         properties.set(field.getKey(), field.getValue());

@@ -115,6 +115,11 @@ final class HttpExchange implements RequestContext {
   }
 
   @Override
+  public boolean retriesOnlyWholeRequests() {
+    return RsyslogRetries.isSentByRsyslog(head);
+  }
+
+  @Override
   public void reserveResponse(long byteCount) {
     responseMemory.resize(byteCount);
   }

@@ -23,6 +23,11 @@ public interface RequestContext {
   /** Returns whether the client of a read has disconnected. Other requests are never cancelled. */
   boolean isCancelled();
 
+  /** Returns whether the client retries whole requests, and would discard a failed bulk item. */
+  default boolean retriesOnlyWholeRequests() {
+    return false;
+  }
+
   /**
    * Reserves {@code byteCount} in total for the response, or throws a 429. The server otherwise
    * does this after the handler has finished, when it may already have allocated it or changed

@@ -83,6 +83,11 @@ final class ResponseEncoder implements AutoCloseable {
     return compressor != null || reformatter != null;
   }
 
+  /** Returns whether the transfer must fail; see {@link RsyslogRetries}. */
+  boolean failsTransfer() {
+    return RsyslogRetries.isRetryable(response.status()) && RsyslogRetries.isSentByRsyslog(request);
+  }
+
   int getSourceLength() {
     return response.length();
   }

@@ -51,7 +51,10 @@ final class ResponseWriter {
     }
     HttpResponse head = encoder.createHead();
     keepsAlive = mayKeepAlive;
-    if (!encoder.transformsBody()) {
+    if (encoder.failsTransfer() && encoder.isFinished()) {
+      HttpUtil.setContentLength(head, slice.readableBytes() + 1L);
+      keepsAlive = false;
+    } else if (!encoder.transformsBody()) {
       HttpUtil.setContentLength(head, encoder.getSourceLength());
     } else if (encoder.isFinished()) {
       HttpUtil.setContentLength(head, slice.readableBytes());

@@ -1,5 +1,6 @@
 package dev.convoy.server.rest;
 
+import dev.convoy.index.mapping.MappingRequestLimits;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.JsonTreeSize;
 import java.nio.charset.StandardCharsets;
@@ -19,9 +20,10 @@ public final class MappingSizeLimit {
 
   /**
    * Returns {@code mapping}, which may be missing, or throws a 400 if it is too large for its
-   * number of fields.
+   * number of fields or exceeds the {@link MappingRequestLimits}.
    */
   public static JsonNode checkMapping(JsonNode mapping) {
+    MappingRequestLimits.checkMapping(mapping);
     long treeBytes =
         JsonTreeSize.estimateBytes(mapping.toString().getBytes(StandardCharsets.UTF_8));
     long maxBytes = BASE_BYTES + BYTES_PER_FIELD * countFields(mapping);

@@ -13,6 +13,7 @@ import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
+import dev.convoy.server.http.RsyslogRetries;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import java.util.List;
@@ -90,6 +91,9 @@ final class WriteEndpoints {
         items,
         token -> {
           throwIfAllRefused(items);
+          if (request.context().retriesOnlyWholeRequests()) {
+            throwIfAnyIsRetryable(items);
+          }
           long elapsedNanos = System.nanoTime() - request.receivedNanos();
           return WriteResponses.formatBulk(
               items,
@@ -179,6 +183,17 @@ final class WriteEndpoints {
             || error.isResourceExhausted())
         && items.stream().allMatch(item -> WriteResponses.getStatus(item) == error.getStatus())) {
       throw error;
+    }
+  }
+
+  /** The status is 503 even for an item's 429, because other items may be stored. */
+  private static void throwIfAnyIsRetryable(List<BulkItem> items) {
+    for (BulkItem item : items) {
+      if (item.getResult() instanceof WriteResult.Failure(ConvoyException error)
+          && RsyslogRetries.isRetryable(error.getStatus())) {
+        throw ConvoyException.shardUnavailable(
+            "repeat the bulk, since an item failed: " + error.getReason());
+      }
     }
   }
 

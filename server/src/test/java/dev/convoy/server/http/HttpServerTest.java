@@ -156,6 +156,22 @@ class HttpServerTest {
         .contains(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"429,X: y,1", "503,X: y,1", "400,X: y,0", "200,X: y,0", "503,User-Agent: curl,0"})
+  void failsTheTransferOfAResponseThatRsyslogMustRetry(int status, String header, int missingBytes)
+      throws IOException, InterruptedException {
+    String contentType = "Content-Type: application/json; charset=utf-8";
+    try (Socket socket =
+        sendRequest(
+            formatRequest("POST /_deferred", "", "Accept: */*", contentType, header, CLOSE))) {
+      deferred.take().complete(RestResponse.ofJson(status, "{}".getBytes(ISO_8859_1)));
+      assertThat(readUntilClosed(socket))
+          .startsWith("HTTP/1.1 " + status)
+          .contains("content-length: " + (2 + missingBytes))
+          .endsWith("\r\n{}");
+    }
+  }
+
   @Test
   void answersHeadWithoutABodyOrAProductHeader() throws IOException {
     assertThat(exchange(formatRequest("HEAD /a/_doc/x", "", CLOSE)))

@@ -199,7 +199,11 @@ public final class Options {
 
   /** Returns the {@code format} option. */
   public @Nullable DateFormat findDateFormat() {
-    return has("format") ? DateFormat.of(getString("format")) : null;
+    if (!has("format")) {
+      return null;
+    }
+    DateFormat.checkNesting(getString("format"));
+    return DateFormat.of(getString("format"));
   }
 
   private static boolean isAbsent(JsonNode node) {

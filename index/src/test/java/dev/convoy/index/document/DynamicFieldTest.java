@@ -1,0 +1,81 @@
+package dev.convoy.index.document;
+
+import static dev.convoy.index.write.InMemoryShard.toJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.index.write.InMemoryShard;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DynamicFieldTest {
+  private InMemoryShard shard = new InMemoryShard("");
+
+  @Test
+  void dateTemplateWithoutAFormatTakesTheDetectedOne() {
+    useTemplate("date", "{'type':'date','ignore_malformed':true}");
+    assertThat(indexDocument("{'due':'1970/01/02','sent':'1970-01-03'}"))
+        .containsExactly("due=86400000", "sent=172800000");
+  }
+
+  @Test
+  void objectTemplateAppliesToADottedName() {
+    useTemplate("object", "{'type':'object','dynamic':false}");
+    assertThat(indexDocument("{'raw.value':1}")).isEmpty();
+    assertThat(indexDocument("{'raw':{'value':'open'}}")).isEmpty();
+  }
+
+  @Test
+  void leafTemplateDoesNotApplyToTheObjectOfADottedName() {
+    useTemplate("*", "{'type':'keyword'}");
+    assertThat(indexDocument("{'raw.value':1}")).containsExactly("raw.value=1");
+  }
+
+  @Test
+  void placeholdersAreReplacedInKeysAndNestedValues() {
+    useTemplate(
+        "string",
+        "{'fields':{'{name}':{'type':'keyword','null_value':'no {dynamic_type} {name}'}}}");
+    assertThat(indexDocument("{'depot':['Bergen',null]}"))
+        .containsExactly("depot=Bergen", "depot.depot=Bergen", "depot.depot=no text depot");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'%1$s':{'%1$s':1}}", "{'%1$s.%1$s.n':1}"})
+  void refusesANewFieldWithALongPath(String source) {
+    assertThatThrownBy(() -> indexDocument(source.formatted("n".repeat(2048))))
+        .hasMessageContaining("4097 characters; the limit is 4096");
+    assertThat(shard.getMapping().listFields()).isEmpty();
+  }
+
+  @Test
+  void longPathThatIsAlreadyMappedTakesValues() {
+    String name = "n".repeat(5000);
+    shard.putMapping(toJson("{'properties':{'%s':{'type':'long'}}}".formatted(name)));
+    assertThat(indexDocument("{'%s':1}".formatted(name))).containsExactly(name + "=1");
+  }
+
+  @Test
+  void storedMappingBeyondTheNestingLimitTakesDocuments() {
+    String meta = "{'m':".repeat(180) + "1" + "}".repeat(180);
+    shard.putMapping(
+        toJson(
+            "{'properties':{'%sa':{'type':'long','meta':%s}}}".formatted("a.".repeat(14), meta)));
+    assertThat(indexDocument("{'n':1}")).containsExactly("n=1");
+  }
+
+  private void useTemplate(String detectedType, String definition) {
+    shard =
+        new InMemoryShard(
+            toJson(
+                "{'dynamic_templates':[{'t':{'match_mapping_type':'%s','mapping':%s}}]}"
+                    .formatted(detectedType, definition)));
+  }
+
+  private List<String> indexDocument(String source) {
+    return shard.readValues(shard.appendDocument(toJson(source).getBytes(UTF_8)));
+  }
+}
