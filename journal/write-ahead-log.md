@@ -45,5 +45,6 @@ content cannot imitate one. Three cases needed more:
 After a failed fsync, Linux can keep the pages in memory and mark them clean. A restart would replay them, and another
 fsync would do nothing. Opening the log therefore writes the last group again before it syncs.
 
-Not detected: damage to the last group when a power loss also dropped its marker, and loss of the oldest segments, which
-looks like a deletion by the log itself.
+Two cases remain that the log does not detect. The loss of the oldest segments looks like a deletion by the log itself, and the boot finds
+it as a gap in each copy. Damage to the last group passes if a power loss also dropped both records of its sync, which is why a shard's only
+copy [syncs the second file](bugs/journal-6-last-log-group-lost-silently.md).

@@ -207,7 +207,7 @@ final class NodeProcess implements ReplicationHost {
   }
 
   @Override
-  public void writeLog(byte[] frame, long ticket) {
+  public void writeLog(byte[] frame, long ticket, boolean holdsOnlyCopy) {
     log.append(frame, ticket);
   }
 

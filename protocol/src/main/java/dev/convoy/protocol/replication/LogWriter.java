@@ -25,6 +25,7 @@ final class LogWriter {
   private long durableTicket;
   private long writtenBytes;
   private long nextSummaryOffset;
+  private boolean holdsOnlyCopy;
 
   private record Waiter(long ticket, Runnable action) {}
 
@@ -38,6 +39,11 @@ final class LogWriter {
     frame.writeVarLong(batch.operationCount());
     frame.writeByteArray(batch.bytes());
     frame.writeVarLong(batch.end() - committedEnd);
+  }
+
+  /** Notes that the open frame has records that no other node will hold. */
+  void markOnlyCopy() {
+    holdsOnlyCopy = true;
   }
 
   void writeReset(long copyId, ShardId shardId, long end, TermHistory history) {
@@ -74,8 +80,9 @@ final class LogWriter {
   void flush() {
     if (frame.length() > 0) {
       writtenBytes += frame.length();
-      host.writeLog(frame.toByteArray(), nextTicket++);
+      host.writeLog(frame.toByteArray(), nextTicket++, holdsOnlyCopy);
       frame.truncate(0);
+      holdsOnlyCopy = false;
     }
   }
 

@@ -23,8 +23,13 @@ public interface ReplicationHost {
     send(address, crossCluster, frame.bytes());
   }
 
-  /** Appends one atomic frame to the log; answered by {@link ReplicationNode#onDurable}. */
-  void writeLog(byte[] frame, long ticket);
+  /**
+   * Appends one atomic frame to the log; answered by {@link ReplicationNode#onDurable}.
+   *
+   * @param holdsOnlyCopy whether no other voter would reveal the loss of the frame, so that the
+   *     disk itself must, even after a power loss
+   */
+  void writeLog(byte[] frame, long ticket, boolean holdsOnlyCopy);
 
   /** Submits reports to the controller. They are repeated for as long as they are needed. */
   void report(List<ShardReport> reports);

@@ -233,6 +233,9 @@ final class ShardCopy {
   void append(RecordBatch batch) {
     checkActive();
     log.append(batch, durableListener);
+    if (CopyFailurePolicy.isOnlyCopy(placement, getIndex(), node.nodeName)) {
+      node.logWriter.markOnlyCopy();
+    }
     for (Feed feed : feeds) {
       // Other feeds are pulled by their probes, which batches them.
       if (feed.mode == Wire.Mode.VOTER) {

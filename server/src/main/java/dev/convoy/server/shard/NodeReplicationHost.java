@@ -62,8 +62,8 @@ final class NodeReplicationHost implements ReplicationHost {
   }
 
   @Override
-  public void writeLog(byte[] frame, long ticket) {
-    log.writeFrame(frame, ticket);
+  public void writeLog(byte[] frame, long ticket, boolean holdsOnlyCopy) {
+    log.writeFrame(frame, ticket, holdsOnlyCopy);
   }
 
   @Override

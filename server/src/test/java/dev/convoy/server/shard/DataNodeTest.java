@@ -55,6 +55,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +108,29 @@ class DataNodeTest {
         .allMatch(node -> node.findCopy(SHARD_ID).getState() == ShardService.State.RECOVERING);
     // The nodes still start other shards.
     addShard(new ShardId(2, 0), nodes);
+  }
+
+  /** A power loss could otherwise make damage to the last batch look like an interrupted write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyCopySyncsTheLogPositionBeforeItAcknowledges(boolean isOnlyCopy, @TempDir Path directory)
+      throws IOException {
+    DataNode node = startNode("a", directory);
+    addShard(SHARD_ID, isOnlyCopy ? List.of(node) : List.of(node, startNode("b", directory)));
+    Path events = directory.resolve("events.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      commitWrite(node.findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
+      recording.stop();
+      recording.dump(events);
+    }
+
+    String path = directory.resolve("a/wal/synced").toString();
+    assertThat(
+            RecordingFile.readAllEvents(events).stream()
+                .anyMatch(event -> event.hasField("path") && path.equals(event.getString("path"))))
+        .isEqualTo(isOnlyCopy);
   }
 
   @Test
@@ -482,7 +507,7 @@ class DataNodeTest {
                     .setKey(shardId.toKey())
                     .setTerm(1)
                     .setPrimary("a")
-                    .addAllVoters(List.of("a", "b"))));
+                    .addAllVoters(List.of("a", "b").subList(0, nodes.size()))));
     for (DataNode node : nodes) {
       await()
           .atMost(TIMEOUT)

@@ -40,7 +40,7 @@ public final class FileWriteAheadLog implements WriteAheadLog {
 
   private sealed interface Operation {}
 
-  private record Append(byte[] frame, long ticket) implements Operation {}
+  private record Append(byte[] frame, long ticket, boolean syncsPosition) implements Operation {}
 
   private record StartSegment(long segment) implements Operation {}
 
@@ -158,12 +158,12 @@ public final class FileWriteAheadLog implements WriteAheadLog {
 
   /** {@code frame} is not copied and must not be modified afterwards. */
   @Override
-  public void append(byte[] frame, long ticket) {
+  public void append(byte[] frame, long ticket, boolean syncsPosition) {
     if (queuedBytes.addAndGet(computeQueuedSize(frame)) > MAX_QUEUED_BYTES && failure == null) {
       failure = new IOException("the log backlog exceeds " + MAX_QUEUED_BYTES + " bytes");
       queue.add(new Close());
     }
-    enqueue(new Append(frame, ticket));
+    enqueue(new Append(frame, ticket, syncsPosition));
   }
 
   @Override
@@ -273,16 +273,28 @@ public final class FileWriteAheadLog implements WriteAheadLog {
     frames.add(first.frame());
     long batchBytes = computeQueuedSize(first.frame());
     long ticket = first.ticket();
+    boolean syncsPosition = first.syncsPosition();
     while (batchBytes < TARGET_BATCH_BYTES && queue.peek() instanceof Append next) {
       queue.remove();
       frames.add(next.frame());
       batchBytes += computeQueuedSize(next.frame());
       ticket = Math.max(ticket, next.ticket());
+      syncsPosition |= next.syncsPosition();
     }
     retryOnFullDisk(() -> writer.writeBatch(frames));
     queuedBytes.addAndGet(-batchBytes);
-    retryOnFullDisk(() -> writer.writeSyncMarker(synced));
+    recordSync(syncsPosition);
     listener.onDurable(ticket);
+  }
+
+  private void recordSync(boolean syncsPosition) throws IOException {
+    retryOnFullDisk(
+        () -> {
+          writer.writeSyncMarker(synced);
+          if (syncsPosition) {
+            synced.syncFile();
+          }
+        });
   }
 
   private void retryOnFullDisk(RepeatableWrite write) throws IOException {

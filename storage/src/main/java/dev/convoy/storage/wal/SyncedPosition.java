@@ -14,8 +14,8 @@ import java.nio.file.Path;
 
 /**
  * Names the last synced batch in a file of its own. A sync marker shares its sector with that
- * batch, so the loss of both looks like an interrupted write. The file is never synced: it may lag
- * or be missing, and then proves less.
+ * batch, so the loss of both looks like an interrupted write. Unless {@link #syncFile} was called,
+ * the file may lag or be missing, and then proves less.
  */
 final class SyncedPosition implements Closeable {
   private static final String FILE_NAME = "synced";
@@ -41,6 +41,10 @@ final class SyncedPosition implements Closeable {
 
   void recordBatch(long salt, long offset) throws IOException {
     DurableFiles.writeFully(channel, encodePosition(salt, offset), 0);
+  }
+
+  void syncFile() throws IOException {
+    channel.force(false);
   }
 
   @Override

@@ -13,7 +13,16 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface WriteAheadLog extends Closeable {
   /** Queues a frame. The listener later receives {@code ticket}, or a higher one. */
-  void append(byte[] frame, long ticket);
+  default void append(byte[] frame, long ticket) {
+    append(frame, ticket, /* syncsPosition= */ false);
+  }
+
+  /**
+   * With {@code syncsPosition}, the listener is called only after a second sync has recorded the
+   * first. Otherwise, damage to the last frames can pass for an interrupted write after a power
+   * loss.
+   */
+  void append(byte[] frame, long ticket, boolean syncsPosition);
 
   /** Directs later frames to a new segment, and returns its number. */
   long startSegment();
