@@ -10,7 +10,6 @@ import dev.convoy.model.proto.MetadataEntry;
 import dev.convoy.storage.DurableFiles;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,11 +34,15 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies committed {@link MetadataEntry}s. It runs no controller logic, so replicas cannot differ.
  */
 final class MetadataStateMachine extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataStateMachine.class);
+
   static final Message APPLIED = Message.valueOf("applied");
 
   /** Several times what the cluster can run within a client's retry timeout at peak. */
@@ -92,8 +95,9 @@ final class MetadataStateMachine extends BaseStateMachine {
               .map(peer -> peer.getId().toStringUtf8())
               .toList());
     } catch (IOException failure) {
-      // This stops Ratis before a snapshot can replace the entry.
-      throw new UncheckedIOException(failure);
+      // The supervisor restarts Raft. An exception here would keep a concurrent close from ending.
+      LOGGER.error("cannot store the Raft members: {}", failure.toString());
+      logFailed = true;
     }
   }
 
@@ -159,6 +163,10 @@ final class MetadataStateMachine extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
+    if (logFailed) {
+      throw new IOException(
+          "after a failed write, a snapshot could replace the only record of the members");
+    }
     TermIndex applied = getLastAppliedTermIndex();
     StateHistory.Step whole = history.getChangeSince(0);
     MetadataEntry.Builder snapshot =

@@ -9,6 +9,8 @@ import dev.convoy.server.metadata.RaftDirectory.RaftGroupInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +42,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -66,6 +69,7 @@ final class RaftMember implements Closeable {
   private static final int MAX_FOLLOWER_SILENCE_MILLIS = 3_000;
   private static final int MAX_FOLLOWER_LAG_ENTRIES = 200;
   private static final int COMMIT_POLL_INTERVAL_MILLIS = 100;
+  private static final Duration MAX_DISK_LAG = Duration.ofSeconds(3);
 
   private final RaftRpc rpc;
   private final Set<String> initialMembers;
@@ -261,18 +265,54 @@ final class RaftMember implements Closeable {
     return reply.getMessage();
   }
 
-  private static RaftClientReply waitForReply(
-      CompletableFuture<RaftClientReply> reply, Runnable onDelay)
+  private RaftClientReply waitForReply(CompletableFuture<RaftClientReply> reply, Runnable onDelay)
       throws IOException, InterruptedException {
+    long lagSinceNanos = System.nanoTime();
     while (true) {
       try {
         return reply.get(COMMIT_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException stillPending) {
         onDelay.run();
+        long nowNanos = System.nanoTime();
+        if (!isBehindFollowers(
+            division.getRaftLog().getFlushIndex(), division.getInfo().getFollowerMatchIndices())) {
+          lagSinceNanos = nowNanos;
+        } else if (nowNanos - lagSinceNanos > MAX_DISK_LAG.toNanos()) {
+          lagSinceNanos = nowNanos;
+          stepDown();
+        }
       } catch (ExecutionException | CancellationException failure) {
         throw new IOException("Raft failed to commit an entry: " + failure.getMessage(), failure);
       }
     }
+  }
+
+  /**
+   * Returns whether the followers alone are a majority that has stored more than this leader, so
+   * that a successor would commit sooner. Disks that are all slow therefore cause no election.
+   *
+   * @param matchIndices null unless this member leads
+   */
+  static boolean isBehindFollowers(long flushIndex, long @Nullable [] matchIndices) {
+    return matchIndices != null
+        && Arrays.stream(matchIndices).filter(index -> index > flushIndex).count()
+            > (matchIndices.length + 1) / 2;
+  }
+
+  /** Ratis commits nothing that the leader has not flushed, and keeps it as the leader anyway. */
+  private void stepDown() throws IOException {
+    LOGGER.warn(
+        "giving up the Raft leadership: the followers' logs have been ahead of this disk for {} s",
+        MAX_DISK_LAG.toSeconds());
+    var _ =
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                groupId,
+                lastCallId.incrementAndGet(),
+                /* newLeader= */ null,
+                MAX_DISK_LAG.toMillis()));
   }
 
   /** Starts an election at once, as if {@code deadLeader} had transferred its leadership here. */
