@@ -1,6 +1,6 @@
 # documents-1: `_exists_:"field"` matches nothing, so its negation deletes every document
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of documents and searches.
 - **Kind.** Lost data.
@@ -10,6 +10,6 @@ Status: open
   `_delete_by_query` with `NOT _exists_:"hold"` therefore deletes all 10 documents instead of 5.
 - **Cause.** Lucene's parser passes a quoted term to `getFieldQuery(field, text, slop)`. `QueryStringCompiler` tests for `_exists_` only in
   `getFieldQuery(field, text, quoted)`, so the quoted form is a phrase on an unmapped field named `_exists_`.
-- **Suggested fix.** Test for `_exists_` in both overloads.
-- **Same mistake.** `_exists_:k*` and `_exists_:o.*` go to `getPrefixQuery` and match nothing, but so they do in OpenSearch.
-- **Script.** `system-tests/cases/documents/documents_1_quoted_exists_matches_nothing.py`
+- **Fix.** Both overloads test for `_exists_`. It costs nothing.
+- **Same mistake.** A pattern or range after `_exists_:` matched nothing, as in OpenSearch. Its matches are unknown, so it now gets a 400.
+- **Test.** `UnsearchableFieldTest.searchesTheDocValuesOfAnUnindexedField`

@@ -1,6 +1,6 @@
 # documents-6: a `bool` with only `must_not` and a `minimum_should_match` matches nothing
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of documents and searches.
 - **Kind.** Wrong answer: an unlisted difference from OpenSearch. Below another `must_not` it makes `_delete_by_query` delete more than OpenSearch would.
@@ -8,6 +8,6 @@ Status: open
 - **Promise.** Listed queries answer as OpenSearch 3.5 does, apart from the listed differences.
 - **How it shows.** The query gets 200 with no hit. OpenSearch returns every document that is not excluded.
 - **Cause.** OpenSearch rebuilds a purely negative query with a `match_all` filter, and that drops the minimum. `QueryCompiler.compileBool` applies the minimum after it adds the filter.
-- **Suggested fix.** Skip `MinimumShouldMatch.apply` where the filter is added.
+- **Fix.** The minimum is skipped where the filter is added. It costs nothing.
 - **Same mistake.** None: with `must` or `filter`, both systems match nothing, and `query_string` agreed in the same comparison.
-- **Script.** `system-tests/cases/documents/documents_6_negative_bool_with_minimum_should_match.py`
+- **Test.** `UnsearchableFieldTest.searchesTheDocValuesOfAnUnindexedField`

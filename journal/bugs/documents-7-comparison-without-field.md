@@ -1,6 +1,6 @@
 # documents-7: a `query_string` with `fields` reads a word that starts with `<` or `>` as a range
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of documents and searches.
 - **Kind.** Wrong answer, and lost data through `_delete_by_query`.
@@ -9,6 +9,6 @@ Status: open
 - **How it shows.** `<nil>` matches every document with a word that sorts before `nil>`, and the script deletes 10 documents instead of 2. OpenSearch analyzes the
   word as text. It reads a comparison only if the term has a field: its own, or the default field, which is absent when `fields` is given.
 - **Cause.** `QueryStringCompiler.getFieldQuery` calls `getComparisonQuery` for `DEFAULT_FIELD` too, whether or not the request lists `fields`.
-- **Suggested fix.** Read no comparison for `DEFAULT_FIELD` if `fields` is given. Without `fields`, both systems read one.
-- **Same mistake.** Of 3,547 random query strings only one other differed: with `analyzer`, OpenSearch also normalizes the bounds of a range on a keyword field.
-- **Script.** `system-tests/cases/documents/documents_7_comparison_without_field.py`
+- **Fix.** A term without a field is no comparison if `fields` is given. Without `fields`, both systems read one. It costs nothing.
+- **Same mistake.** Of 3,547 random query strings only one other differed, and still does: with `analyzer`, OpenSearch also normalizes the bounds of a range on a keyword field.
+- **Test.** `UnsearchableFieldTest.searchesTheDocValuesOfAnUnindexedField`

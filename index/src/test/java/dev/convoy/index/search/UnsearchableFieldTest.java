@@ -52,6 +52,9 @@ final class UnsearchableFieldTest {
         "{'query_string':{'query':'hold:yes'}}",
         "{'query_string':{'query':'hold:[x TO z]'}}",
         "{'query_string':{'query':'ye*'}}",
+        "{'query_string':{'query':'<yes> OR hold:>x','fields':['hold']}}",
+        "{'query_string':{'query':'_exists_:\\'peer\\''}}",
+        "{'bool':{'must_not':{'term':{'hold':'no'}},'minimum_should_match':1}}",
         "{'query_string':{'query':'10.0.0.1'}}",
         "{'query_string':{'query':'code:404 OR code:abc'}}",
         "{'query_string':{'query':'hold:yes OR code:9*','lenient':true}}",
@@ -85,6 +88,7 @@ final class UnsearchableFieldTest {
           raw.hold   | {'term':{'raw.hold':'yes'}}
           raw.hold   | {'query_string':{'query':'NOT raw.hold:yes'}}
           raw        | {'exists':{'field':'raw'}}
+          _exists_   | {'query_string':{'query':'NOT _exists_:hol*'}}
           _id        | {'query_string':{'query':'NOT _id:he*'}}
           code       | {'query_string':{'query':'NOT code:40*'}}
           2027-13-01 | {'query_string':{'query':'NOT due:>=2027-13-01'}}

@@ -166,7 +166,8 @@ public final class QueryCompiler {
       return applyBoost(MatchAllDocsQuery.INSTANCE, options);
     }
     if (isPureNegative && options.getBoolean("adjust_pure_negative", true)) {
-      builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+      // As in OpenSearch, this drops minimum_should_match.
+      return applyBoost(builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER).build(), options);
     }
     return applyBoost(
         LongRangeQuery.addSetFilter(MinimumShouldMatch.apply(builder.build(), options)), options);

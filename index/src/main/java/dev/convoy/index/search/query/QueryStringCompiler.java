@@ -32,12 +32,14 @@ final class QueryStringCompiler extends QueryParser {
   /** The field that the parser reports for a term without one. No mapped field is blank. */
   private static final String DEFAULT_FIELD = "";
 
+  private static final String EXISTS_FIELD = "_exists_";
   private static final Pattern ERROR_POSITION = Pattern.compile(" at line \\d+, column \\d+");
 
   private final TermQueries terms;
   private final TextQueries texts;
   private final Map<String, Float> defaultFields;
   private final boolean searchesAllFields;
+  private final boolean listsFields;
   private final MatchMode mode;
   private final boolean requestsLeniency;
   private final float tieBreaker;
@@ -53,6 +55,7 @@ final class QueryStringCompiler extends QueryParser {
     this.texts = new TextQueries(terms);
     this.requestsLeniency = options.getBoolean("lenient", false);
     this.defaultFields = texts.expandFields(patterns, requestsLeniency);
+    this.listsFields = !listed.isEmpty();
     this.searchesAllFields = patterns.contains("*");
     this.mode = MatchMode.parse(options, "default_operator", searchesAllFields);
     this.tieBreaker = (float) options.getDouble("tie_breaker", 0);
@@ -102,20 +105,24 @@ final class QueryStringCompiler extends QueryParser {
 
   @Override
   protected @Nullable Query getFieldQuery(String field, String text, boolean quoted) {
-    if (field.equals("_exists_")) {
+    if (field.equals(EXISTS_FIELD)) {
       return terms.createExists(text);
     }
     if (quoted) {
       return getFieldQuery(field, text, 0);
     }
-    return text.length() > 1 && (text.startsWith(">") || text.startsWith("<"))
+    // As in OpenSearch, a comparison needs one field, which a list of [fields] is not.
+    boolean hasField = !field.equals(DEFAULT_FIELD) || !listsFields;
+    return hasField && text.length() > 1 && (text.startsWith(">") || text.startsWith("<"))
         ? getComparisonQuery(field, text)
         : combineFields(field, name -> texts.createMatch(name, text, mode));
   }
 
   @Override
   protected @Nullable Query getFieldQuery(String field, String text, int slop) {
-    return combineFields(field, name -> texts.createMatch(name, text, mode.toPhrase(slop)));
+    return field.equals(EXISTS_FIELD)
+        ? terms.createExists(text)
+        : combineFields(field, name -> texts.createMatch(name, text, mode.toPhrase(slop)));
   }
 
   @Override
@@ -227,6 +234,9 @@ final class QueryStringCompiler extends QueryParser {
   }
 
   private @Nullable Query combineFields(String field, Function<String, @Nullable Query> factory) {
+    if (field.equals(EXISTS_FIELD)) {
+      throw Options.createError("[_exists_] takes a field name, and no pattern or range");
+    }
     Map<String, Float> boosts =
         field.equals(DEFAULT_FIELD)
             ? defaultFields
