@@ -1,6 +1,6 @@
 # documents-8: `terms` rounds the keys of a `long` generation if another one is a `float`, and returns a key twice
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of documents and searches.
 - **Kind.** Wrong answer (minor).
@@ -9,6 +9,6 @@ Status: open
 - **How it shows.** 2^53 and 2^53 + 1 get separate buckets with the same key, `9.007199254740992E15`. A client that indexes buckets by key loses one, and a
   query for the key finds the wrong documents. OpenSearch returns one bucket for both.
 - **Cause.** `TermsAggregation.renderBuckets` converts every key to a double if the common type is floating-point, after the buckets were merged by their exact keys.
-- **Suggested fix.** Render a `Long` key as an integer unless a double holds it exactly.
+- **Fix.** A `Long` key is shown as an integer unless a double holds it exactly. It costs nothing.
 - **Same mistake.** None found: queries, `search_after`, `cardinality` and `collapse` agreed with an exact model over mixed numeric types.
-- **Script.** `system-tests/cases/documents/documents_8_terms_keys_rounded_across_types.py`
+- **Test.** `GenerationIndependenceTest.longKeysStayExactBesideAFloat`

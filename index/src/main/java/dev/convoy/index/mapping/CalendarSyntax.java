@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A date in calendar fields. Fields that the text omits are those of 1970-01-01T00:00. */
 record CalendarSyntax(DateTimeFormatter parser, DateTimeFormatter printer, Validation validation)
@@ -76,9 +75,15 @@ record CalendarSyntax(DateTimeFormatter parser, DateTimeFormatter printer, Valid
           || (validation == Validation.FIELDS_AND_ZONE && parsedZone == null)) {
         return OptionalLong.empty();
       }
-      LocalDateTime result = roundUp ? date.atTime(roundTimeUp(time, present)) : start;
-      return OptionalLong.of(
-          result.atZone(parsedZone == null ? zone : parsedZone).toInstant().toEpochMilli());
+      ZoneId resultZone = parsedZone == null ? zone : parsedZone;
+      if (roundUp && time == null) {
+        // The last hour of a local day can be repeated or skipped.
+        return OptionalLong.of(
+            date.plusDays(1).atStartOfDay(resultZone).toInstant().toEpochMilli() - 1);
+      }
+      LocalDateTime result =
+          roundUp ? date.atTime(roundTimeUp(start.toLocalTime(), present)) : start;
+      return OptionalLong.of(result.atZone(resultZone).toInstant().toEpochMilli());
     } catch (DateTimeException | ArithmeticException outOfRange) {
       return OptionalLong.empty();
     }
@@ -125,11 +130,10 @@ record CalendarSyntax(DateTimeFormatter parser, DateTimeFormatter printer, Valid
     return true;
   }
 
-  private static LocalTime roundTimeUp(@Nullable LocalTime time, TemporalAccessor present) {
-    if (time == null
-        || present.isSupported(ChronoField.MILLI_OF_DAY)
+  private static LocalTime roundTimeUp(LocalTime time, TemporalAccessor present) {
+    if (present.isSupported(ChronoField.MILLI_OF_DAY)
         || present.isSupported(ChronoField.NANO_OF_DAY)) {
-      return Objects.requireNonNullElse(time, LocalTime.MAX);
+      return time;
     }
     LocalTime rounded = time;
     for (ChronoField field : List.of(MINUTE_OF_HOUR, SECOND_OF_MINUTE, NANO_OF_SECOND)) {

@@ -152,6 +152,51 @@ final class GenerationIndependenceTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"asc", "desc"})
+  void longsNearTheMissingMarkersSkipNoHits(String order) throws IOException {
+    List<SearchableShard> generations = List.of(openShard("long"), openShard("double"));
+    long[] values = {
+      Long.MIN_VALUE,
+      Long.MIN_VALUE + 1,
+      Long.MIN_VALUE + 9,
+      0,
+      Long.MAX_VALUE - 9,
+      Long.MAX_VALUE - 1,
+      Long.MAX_VALUE
+    };
+    for (int number = 0; number < values.length; number++) {
+      writeDocument(generations.getFirst(), number, Long.toString(values[number]));
+    }
+    List<String> ascending = List.of("0", "1", "2", "3", "4", "5", "6");
+
+    assertThat(readPages(List.of(generations), "'sort':{'v':'" + order + "'}", values.length))
+        .isEqualTo(order.equals("asc") ? ascending : ascending.reversed());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "keyword, 'a', 'b', ip",
+        "keyword, 'a', 'b', long",
+        "float, 0.5, 1.5, date",
+        "double, 0.5, 2147483647, boolean",
+        "double, 2147483647, 1e30, date"
+      })
+  void everyGenerationAcceptsTheSortValuesOfTheOthers(
+      String type, String low, String high, String newestType) throws IOException {
+    List<SearchableShard> generations =
+        List.of(openShard("absent"), openShard(type), openShard(newestType));
+    writeDocument(generations.get(1), 0, low);
+    writeDocument(generations.get(1), 1, high);
+    writeDocument(generations.get(0), 2, "null");
+    writeDocument(generations.get(2), 3, "null");
+
+    assertThat(readPages(List.of(generations), "'sort':['v','n']", 4))
+        .containsExactly("0", "1", "2", "3");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "{'term':{'v':'2027-01-04'}}",
@@ -169,6 +214,19 @@ final class GenerationIndependenceTest {
     JsonNode response =
         SearchableShard.searchNodes(List.of(generations), "{'query':" + query + "}");
     assertThat(response.findValuesAsString("_id")).containsExactly("0", "1");
+  }
+
+  @Test
+  void longKeysStayExactBesideAFloat() throws IOException {
+    List<SearchableShard> generations = List.of(openShard("long"), openShard("float"));
+    writeDocument(generations.get(0), 0, "9007199254740993");
+    writeDocument(generations.get(0), 1, "9223372036854775807");
+    writeDocument(generations.get(1), 2, "2");
+
+    JsonNode response =
+        SearchableShard.searchNodes(List.of(generations), "{'aggs':{'a':{'terms':{'field':'v'}}}}");
+    assertThat(response.findValuesAsString("key"))
+        .containsExactly("2.0", "9007199254740993", "9223372036854775807");
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.Values;
 import dev.convoy.model.Json;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -176,12 +177,18 @@ final class TermsAggregation extends BucketAggregation {
       context.json.writeName("key");
       Values.render(
           context.json,
-          type.isFloatingPoint() && key instanceof Number number
+          type.isFloatingPoint() && key instanceof Number number && isExactDouble(number)
               ? (Object) number.doubleValue()
               : key);
       source.renderText(context, "key", key);
       entry.getValue().renderAndClose(context);
     }
     context.endContainerAndResult(false);
+  }
+
+  /** Returns false for a long, of another generation, that a double would round. */
+  private static boolean isExactDouble(Number key) {
+    return !(key instanceof Long integer)
+        || new BigDecimal(integer.doubleValue()).compareTo(BigDecimal.valueOf(integer)) == 0;
   }
 }

@@ -114,6 +114,7 @@ public final class HitPlan {
       return compareBound(bound, cursor) >= 0;
     }
     return afterValues.length == 0
+        || !Values.areComparable(bound.sortValues()[0], afterValues[0])
         || request.sort().getFirst().compare(bound.sortValues()[0], afterValues[0]) >= 0;
   }
 

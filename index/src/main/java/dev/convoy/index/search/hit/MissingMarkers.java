@@ -15,6 +15,11 @@ import tools.jackson.databind.JsonNode;
  * the markers of the other types. A real value that equals one of those is shown as a string.
  */
 final class MissingMarkers {
+  private static final List<Double> ESCAPED_NUMBERS =
+      List.of((double) Integer.MAX_VALUE, (double) Integer.MIN_VALUE, 0x1p63, -0x1p63);
+  private static final List<String> ESCAPED_VALUES =
+      ESCAPED_NUMBERS.stream().map(Object::toString).toList();
+
   private final FieldType type;
   private final boolean isLargest;
   private final boolean acceptsIntegerMarker;
@@ -50,33 +55,39 @@ final class MissingMarkers {
     if (node.isString()) {
       return type.isStoredAsLong() && node.asString().equals(isLargest ? "Infinity" : "-Infinity");
     }
-    // JavaScript clients return the marker of a long rounded to a double.
-    return node.isIntegralNumber() && equalsOtherMarker(node.bigIntegerValue().doubleValue());
+    if (!node.isIntegralNumber()) {
+      return false;
+    }
+    // JavaScript clients return the marker of a long rounded to a double, which is out of range.
+    return node.canConvertToLong()
+        ? equalsOtherMarker(node.longValue())
+        : node.bigIntegerValue().doubleValue() == (double) getLongMarker()
+            && equalsOtherMarker(getLongMarker());
   }
 
   /** Returns a real value in a form that {@link #renderValue} does not show as a marker. */
   Object escapeValue(Object value) {
-    return value instanceof Long number
-            && (number == getIntegerMarker() || number == getLongMarker())
-            && equalsOtherMarker(number.doubleValue())
+    return value instanceof Long number && equalsOtherMarker(number)
         ? (Object) number.doubleValue()
         : value;
   }
 
+  /** Returns whether {@code text} is a real value that {@link #renderValue} showed as a string. */
+  static boolean isEscapedValue(String text) {
+    return ESCAPED_VALUES.contains(text);
+  }
+
   static void renderValue(JsonGenerator json, @Nullable Object value) {
-    if (value instanceof Double number
-        && (number == Integer.MAX_VALUE
-            || number == Integer.MIN_VALUE
-            || Math.abs(number) == 0x1p63)) {
+    if (value instanceof Double number && ESCAPED_NUMBERS.contains(number)) {
       json.writeString(number.toString());
     } else {
       Values.render(json, value);
     }
   }
 
-  private boolean equalsOtherMarker(double value) {
-    return (acceptsIntegerMarker && value == (double) getIntegerMarker())
-        || (type != FieldType.LONG && type != FieldType.DATE && value == (double) getLongMarker());
+  private boolean equalsOtherMarker(long value) {
+    return (acceptsIntegerMarker && value == getIntegerMarker())
+        || (type != FieldType.LONG && type != FieldType.DATE && value == getLongMarker());
   }
 
   private long getIntegerMarker() {

@@ -81,7 +81,7 @@ final class SortSource {
         key.missing().equals(SortKey.FIRST) || key.missing().equals(SortKey.LAST)
             ? new MissingMarkers(key, commonType, definitions)
             : null;
-    this.missingValue = markers == null ? parseText(key.missing()) : markers.getMarker();
+    this.missingValue = markers == null ? parseMissingValue(key.missing()) : markers.getMarker();
   }
 
   /** Converts an element of {@code search_after}. */
@@ -89,13 +89,25 @@ final class SortSource {
     if (node.isNull() || (markers != null && markers.isOtherMarker(node))) {
       return missingValue;
     }
+    String text = Options.toText("search_after", node);
     // Hits show dates and booleans as integers, whatever the field's format is.
-    if ((field.type() == FieldType.DATE || field.type() == FieldType.BOOLEAN)
-        && node.isIntegralNumber()
-        && node.canConvertToLong()) {
-      return node.longValue();
+    if (field.type() == FieldType.DATE || field.type() == FieldType.BOOLEAN) {
+      if (node.isNumber() && node.canConvertToExactIntegral() && node.canConvertToLong()) {
+        return node.longValue();
+      }
+      if (MissingMarkers.isEscapedValue(text) || (node.isNumber() && commonType != field.type())) {
+        return ValueParser.parseDouble(field.name(), text);
+      }
     }
-    return parseText(Options.toText("search_after", node));
+    try {
+      return parseText(text);
+    } catch (ConvoyException invalid) {
+      // The value is of another generation. The documents without one still sort beside it.
+      if (commonType == FieldType.KEYWORD && markers != null) {
+        return text;
+      }
+      throw invalid;
+    }
   }
 
   ValueReader openReader(SnapshotSearcher searcher, LeafReader reader, Scores scores)
@@ -270,6 +282,14 @@ final class SortSource {
         / key.unitMeters();
   }
 
+  private Object parseMissingValue(String text) {
+    return field.type() == FieldType.DATE && isLong(text) ? Long.valueOf(text) : parseText(text);
+  }
+
+  private static boolean isLong(String text) {
+    return INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
+  }
+
   private Object parseText(String text) {
     return switch (field.type()) {
       case KEYWORD, TEXT -> text;
@@ -287,10 +307,7 @@ final class SortSource {
   private Object parseNumber(String text) {
     double value = ValueParser.parseDouble(field.name(), text) + 0.0;
     if (value == Math.rint(value) && Math.abs(value) <= 0x1p63) {
-      long integer =
-          INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE
-              ? Long.parseLong(text)
-              : (long) value;
+      long integer = isLong(text) ? Long.parseLong(text) : (long) value;
       if (field.type().isIntegral() || (hasSeveralTypes && integer != (long) value)) {
         return integer;
       }

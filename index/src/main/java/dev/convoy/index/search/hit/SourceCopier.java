@@ -59,7 +59,8 @@ final class SourceCopier {
     }
     boolean isObject = parser.isExpectedStartObjectToken();
     containers.add(new Container(name, isObject));
-    if (included) {
+    // As in OpenSearch, an array whose content is filtered loses its empty elements.
+    if (included && (name != null || !filter.mayExcludeBelow(path))) {
       openContainers();
     }
     if (isObject) {

@@ -50,7 +50,7 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
   /** Returns {@code document} with the filtered source, which is empty if it is disabled. */
   public StoredDocument apply(StoredDocument document) {
     byte[] source = new byte[0];
-    if (enabled && includes.isEmpty() && excludes.isEmpty()) {
+    if (keepsEverything()) {
       // Earlier releases stored sources that start with a mark, which is invalid within a response.
       int start = ByteOrderMark.skipMark(document.source(), 0, document.source().length);
       if (start == 0) {
@@ -83,6 +83,24 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
 
   boolean excludesPath(String path) {
     return matchesPathOrParent(excludes, path);
+  }
+
+  /** Returns whether an exclusion matches some path that starts with {@code path} and a dot. */
+  boolean mayExcludeBelow(String path) {
+    String prefix = path + ".";
+    for (String pattern : excludes) {
+      int wildcard = pattern.indexOf('*');
+      if (pattern.startsWith(prefix)
+          || (wildcard >= 0 && prefix.regionMatches(0, pattern, 0, wildcard))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@link #apply} keeps the whole source. */
+  public boolean keepsEverything() {
+    return enabled && includes.isEmpty() && excludes.isEmpty();
   }
 
   /** Parents are checked too because a property name may itself contain dots. */

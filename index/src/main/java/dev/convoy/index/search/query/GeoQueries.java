@@ -13,7 +13,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.document.LatLonDocValuesField;
@@ -106,24 +105,17 @@ public final class GeoQueries {
     };
   }
 
-  /** Matches by decoded coordinates. Decoding rounds down, as Lucene's box queries assume. */
+  /**
+   * Matches the same encoded edges as Lucene's box queries. For those, no point is at a latitude of
+   * exactly 90 or a longitude of exactly 180.
+   */
   private static ValuePredicate createBoxPredicate(Rectangle box) {
-    long bottom = findFirstCode(GeoEncodingUtils::decodeLatitude, box.minLat);
-    long top = findFirstCode(GeoEncodingUtils::decodeLatitude, Math.nextUp(box.maxLat));
-    long left = findFirstCode(GeoEncodingUtils::decodeLongitude, box.minLon);
-    long right = findFirstCode(GeoEncodingUtils::decodeLongitude, Math.nextUp(box.maxLon));
+    long bottom = box.minLat == 90 ? 1L << 31 : GeoEncodingUtils.encodeLatitudeCeil(box.minLat);
+    long top = GeoEncodingUtils.encodeLatitude(box.maxLat) + 1L;
+    long left = box.minLon == 180 ? 1L << 31 : GeoEncodingUtils.encodeLongitudeCeil(box.minLon);
+    long right = GeoEncodingUtils.encodeLongitude(box.maxLon) + 1L;
     long wrapCount = box.crossesDateline() ? 1L << Integer.SIZE : 0;
     return new ValuePredicate.Box((int) bottom, top - bottom, (int) left, right - left + wrapCount);
-  }
-
-  /** Returns the least int that decodes to at least {@code degrees}, or 2^31 if there is none. */
-  private static long findFirstCode(IntToDoubleFunction decoder, double degrees) {
-    long code = (long) Math.ceil(degrees / decoder.applyAsDouble(1)) - 1;
-    code = Math.max(Integer.MIN_VALUE, code);
-    while (code <= Integer.MAX_VALUE && decoder.applyAsDouble((int) code) < degrees) {
-      code++;
-    }
-    return code;
   }
 
   private static FieldClause parseClause(String type, JsonNode body, String... specificKeys) {
