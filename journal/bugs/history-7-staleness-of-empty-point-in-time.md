@@ -1,6 +1,6 @@
 # history-7: a point in time that matched no index reports the staleness of the current catalog
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of replication and failover.
 - **Kind.** Wrong answer. Trigger: plain use.
@@ -9,8 +9,6 @@ Status: open
   seconds later its page has no hit and `staleness_ms` 51.
 - **Cause.** `PinRead` keeps the catalog's staleness only in the pinned shards. Without one, `ReadCoordinator.runAttempt` reports the
   freshness of the node's current catalog.
-- **Suggested fix, untested.** Report an unbounded staleness for a page of a point in time without shards, or keep the time of opening
-  in its id.
-- **Same mistake.** By reading: later pages of a scroll over no shards. With shards, the time between the coordinator's plan and a
-  node's pin is not added to the catalog's staleness.
-- **Script.** `system-tests/cases/replication/history_7_staleness_of_point_in_time.py`
+- **Fix.** A page without shards reports an unbounded staleness. The time of opening in the id would need a clock that all nodes share.
+- **Same mistake.** The pages of a scroll over no shards are covered too.
+- **Test.** `PinnedPagingTest.pointInTimeWithoutShardsClaimsNoFreshness`

@@ -1,11 +1,13 @@
 package dev.convoy.index.search;
 
+import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.mapping.DateFormat;
 import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.FieldLookup;
+import dev.convoy.index.search.common.ShardReadException;
 import dev.convoy.index.search.query.QuerySize;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -53,20 +55,30 @@ public final class FieldResolver {
     }
     for (IndexInfo index : indices) {
       if (!index.getMappingJson().equals(indices.getFirst().getMappingJson())) {
-        var resolver =
-            new FieldResolver(
-                indices.reversed().stream()
-                    .map(IndexInfo::getMappingJson)
-                    .distinct()
-                    .map(Mapping::parse)
-                    .toList());
-        resolver.resolveDateFormats();
-        request.hits().sort().forEach(key -> resolver.listDefinitions(key.field()));
-        resolver.validateRequest(request);
-        return request.withTargetFields(resolver.definitions);
+        return resolveFields(
+            request,
+            indices.reversed().stream().map(IndexInfo::getMappingJson).distinct().toList());
       }
     }
     return request;
+  }
+
+  /** Like the other overload, for the JSON of a target's distinct mappings. */
+  public static SearchRequest resolveFields(SearchRequest request, List<String> newestFirst) {
+    if (newestFirst.size() < 2) {
+      return request;
+    }
+    var resolver = new FieldResolver(newestFirst.stream().map(Mapping::parse).toList());
+    resolver.resolveDateFormats();
+    request.hits().sort().forEach(key -> resolver.listDefinitions(key.field()));
+    resolver.validateRequest(request);
+    return request.withResolution(resolver.definitions, request.aliases());
+  }
+
+  /** Returns the mapping under which {@code snapshot} is searched. */
+  public static Mapping getSearchMapping(IndexInfo index, ShardSnapshot snapshot) {
+    return ShardReadException.attributeFailure(
+        snapshot.getShardId(), () -> ShardLayout.getOrCreate(index, snapshot).mapping());
   }
 
   /** Returns the indices of {@code shardIds} in an order that {@link #resolveFields} accepts. */

@@ -60,7 +60,7 @@ record SearchPlan(
     } catch (ConvoyException rejection) {
       var size = new QuerySize();
       return create(
-          COUNT_REQUEST,
+          COUNT_REQUEST.withResolution(null, request.aliases()),
           lookup,
           QueryCompiler.compileSuperset(request.query(), lookup, request.nowMillis(), size),
           size,
@@ -87,9 +87,15 @@ record SearchPlan(
         rejection);
   }
 
-  /** Hits have no stored fields, which is the right result only if the request selects none. */
+  /**
+   * Hits have no stored fields. A request may select some only by a wildcard, and beside the whole
+   * source, which holds their values.
+   */
   private static void checkStoredFields(SearchRequest request, Mapping mapping) {
     for (JsonNode pattern : Options.toList(request.body().path("stored_fields"))) {
+      if (pattern.asString().contains("*") && request.hits().source().keepsEverything()) {
+        continue;
+      }
       for (MappedField field : mapping.listFields()) {
         if (Wildcards.matches(pattern.asString(), field.name())
             && mapping.getParameter(field, "store").asBoolean(false)) {

@@ -32,9 +32,11 @@ public record SearchRequest(
     List<JsonNode> searchAfter,
     long countLimit,
     Aggregations aggregations,
-    @Nullable FieldDefinitions targetFields) {
+    @Nullable FieldDefinitions targetFields,
+    IndexAliases aliases) {
   private static final int CURSOR_FLAG = 1;
   private static final int TARGET_FIELDS_FLAG = 2;
+  private static final int ALIASES_FLAG = 4;
   private static final int DEFAULT_COUNT_LIMIT = 10_000;
   private static final List<String> EMPTY_ONLY_OPTIONS =
       List.of("fields", "docvalue_fields", "script_fields");
@@ -91,7 +93,8 @@ public record SearchRequest(
         searchAfter,
         parseCountLimit(options),
         Aggregations.parse(body, nowMillis),
-        null);
+        null,
+        IndexAliases.NONE);
   }
 
   public static SearchRequest readFrom(ByteReader input) {
@@ -100,21 +103,26 @@ public record SearchRequest(
     int flags = input.readByte();
     SearchRequest request =
         parse(body, nowMillis, (flags & CURSOR_FLAG) != 0 ? Hit.readFrom(input) : null);
-    return (flags & TARGET_FIELDS_FLAG) != 0
-        ? request.withTargetFields(FieldDefinitions.readFrom(input))
-        : request;
+    return request.withResolution(
+        (flags & TARGET_FIELDS_FLAG) != 0 ? FieldDefinitions.readFrom(input) : null,
+        (flags & ALIASES_FLAG) != 0 ? IndexAliases.readFrom(input) : IndexAliases.NONE);
   }
 
   public void writeTo(ByteWriter output) {
     output.writeByteArray(Json.MAPPER.writeValueAsBytes(body));
     output.writeZigZag(nowMillis);
     output.writeByte(
-        (cursor != null ? CURSOR_FLAG : 0) | (targetFields != null ? TARGET_FIELDS_FLAG : 0));
+        (cursor != null ? CURSOR_FLAG : 0)
+            | (targetFields != null ? TARGET_FIELDS_FLAG : 0)
+            | (aliases.isEmpty() ? 0 : ALIASES_FLAG));
     if (cursor != null) {
       cursor.writeTo(output);
     }
     if (targetFields != null) {
       targetFields.writeTo(output);
+    }
+    if (!aliases.isEmpty()) {
+      aliases.writeTo(output);
     }
   }
 
@@ -129,12 +137,23 @@ public record SearchRequest(
         searchAfter,
         Long.MAX_VALUE,
         aggregations,
-        targetFields);
+        targetFields,
+        aliases);
   }
 
-  SearchRequest withTargetFields(FieldDefinitions fields) {
+  /** Returns this request with what its coordinator has resolved. */
+  public SearchRequest withResolution(@Nullable FieldDefinitions fields, IndexAliases newAliases) {
     return new SearchRequest(
-        body, nowMillis, cursor, query, hits, searchAfter, countLimit, aggregations, fields);
+        body,
+        nowMillis,
+        cursor,
+        query,
+        hits,
+        searchAfter,
+        countLimit,
+        aggregations,
+        fields,
+        newAliases);
   }
 
   private static long parseCountLimit(Options options) {

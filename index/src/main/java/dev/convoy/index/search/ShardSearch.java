@@ -135,7 +135,9 @@ final class ShardSearch {
 
   private Prepared prepare() throws IOException {
     if (prepared == null) {
-      var searcher = new SnapshotSearcher(snapshot, layout.index(), budget);
+      var searcher =
+          new SnapshotSearcher(
+              snapshot, layout.index(), request.aliases().listAliases(layout.index()), budget);
       Aggregations aggregations = request.aggregations();
       prepared =
           new Prepared(

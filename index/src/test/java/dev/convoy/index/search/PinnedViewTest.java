@@ -85,7 +85,8 @@ final class PinnedViewTest {
     JsonNode expected = current.search(body);
     shard.engine().flush();
     try (ShardSnapshot snapshot = pin.tryAcquire()) {
-      var searcher = new SnapshotSearcher(snapshot, shard.index(), SearchableShard.createBudget());
+      var searcher =
+          new SnapshotSearcher(snapshot, shard.index(), List.of(), SearchableShard.createBudget());
       var _ = searcher.collectionStatistics("later");
     }
 

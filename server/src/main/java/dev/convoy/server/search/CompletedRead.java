@@ -25,6 +25,12 @@ record CompletedRead<R>(
     return new CompletedRead<>(state, shardCount, List.of(merged), freshness, failures, budget);
   }
 
+  /** Returns this outcome with the worse of its freshness and {@code other}. */
+  CompletedRead<R> addFreshness(Freshness other) {
+    return new CompletedRead<>(
+        state, shardCount, results, freshness.combine(other), failures, budget);
+  }
+
   /** Returns the argument of {@link #withResult}. */
   R getResult() {
     return results.getFirst();

@@ -5,11 +5,13 @@ import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.hit.Hit;
 import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestErrors;
@@ -24,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,7 +36,10 @@ import tools.jackson.databind.node.ObjectNode;
  * document has changed since.
  */
 record DeleteByQueryEndpoint(
-    SearchService searches, PointInTimeService pointsInTime, LeaderForwarder writes) {
+    SearchService searches,
+    PointInTimeService pointsInTime,
+    Writer writer,
+    Function<CheckpointToken, CompletableFuture<CheckpointToken>> refresher) {
   private static final int DEFAULT_BATCH_SIZE = 1_000;
   private static final Duration KEEP_ALIVE = Duration.ofMinutes(15);
   private static final byte[] NO_SOURCE = new byte[0];
@@ -41,6 +48,13 @@ record DeleteByQueryEndpoint(
    * A position of an epoch that no cluster is in makes a read wait for every acknowledged write.
    */
   private static final long NO_EPOCH = 0;
+
+  /** See {@link LeaderForwarder#write}. */
+  @FunctionalInterface
+  interface Writer {
+    CompletableFuture<CheckpointToken> write(
+        List<BulkItem> items, WriteOptions options, Executor executor);
+  }
 
   void registerRoutes(ReadRoutes routes) {
     routes
@@ -80,7 +94,7 @@ record DeleteByQueryEndpoint(
       if (!request.getBoolean("wait_for_completion", true)) {
         throw ConvoyException.illegalArgument("[wait_for_completion] must be [true]");
       }
-      ObjectNode body = SearchParameters.buildBody(request);
+      ObjectNode body = SearchParameters.buildBodyWithOneQuery(request);
       Options options =
           SearchParameters.parseWithParameters(request, body, "query", "conflicts", "max_docs");
       ObjectNode search = Json.MAPPER.createObjectNode().put("sort", "_doc").put("_source", false);
@@ -89,10 +103,17 @@ record DeleteByQueryEndpoint(
       this.request = request;
 
       this.firstPage = Scroll.parseFirstPage(search.set("query", options.require("query")));
-      this.proceedsOnConflict =
-          options.getChoice("conflicts", "abort", "proceed").equals("proceed");
       this.maxDocuments = options.getCount("max_docs", Integer.MAX_VALUE);
       this.refreshes = request.getBoolean("refresh", false);
+      if (request.getInt("max_docs", maxDocuments) != maxDocuments) {
+        throw ConvoyException.illegalArgument(
+            "[max_docs] has different values in the URL and in the request body");
+      }
+      // As in OpenSearch, the parameter overrides the body.
+      body.put(
+          "conflicts", request.getParameter("conflicts", options.getString("conflicts", "abort")));
+      this.proceedsOnConflict =
+          options.getChoice("conflicts", "abort", "proceed").equals("proceed");
     }
 
     /** A match that the search misses would survive, so it fails on a stale or incomplete copy. */
@@ -107,7 +128,8 @@ record DeleteByQueryEndpoint(
               false)
           .thenCompose(
               opened ->
-                  deleteMatches(Scroll.start(opened, firstPage))
+                  CompletableFuture.completedFuture(opened)
+                      .thenCompose(this::deleteMatches)
                       .whenComplete(
                           (_, _) -> {
                             var _ = services.pointsInTime.release(opened.getResult());
@@ -115,7 +137,7 @@ record DeleteByQueryEndpoint(
           .thenCompose(
               _ ->
                   refreshes
-                      ? services.writes.refreshCopies(token.build(/* usesMarks= */ true))
+                      ? services.refresher.apply(token.build(/* usesMarks= */ true))
                       : CompletableFuture.completedFuture(token.build(/* usesMarks= */ true)))
           .thenApply(this::renderResponse);
     }
@@ -124,30 +146,47 @@ record DeleteByQueryEndpoint(
      * The response also stands for the matches that earlier requests deleted. Those can be in any
      * shard, and a token that named all shards would not fit into a URL.
      */
-    private CompletableFuture<Scroll> deleteMatches(Scroll scroll) {
+    private CompletableFuture<Scroll> deleteMatches(CompletedRead<PointInTime> opened) {
+      ClusterState state = opened.state();
+      if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster())
+          && SearchRead.mayQueryAliases(firstPage, state)
+          && firstPage.query().toString().contains("_index")) {
+        throw ConvoyException.illegalArgument(
+            "a query on [_index] does not match aliases until every node is upgraded; name the indices in the target instead");
+      }
+      Scroll scroll = Scroll.start(opened, firstPage);
       scroll.pointInTime().nodesByShard().keySet().stream()
           .findAny()
           .ifPresent(shardId -> token.addShard(shardId, null, 0));
-      return deleteRemaining(scroll);
+      return services
+          .searches
+          .resolveSearch(createTarget(scroll), scroll.nextPage())
+          .thenCompose(resolved -> deleteRemaining(scroll.withNextPage(resolved)));
     }
 
     /** Skips the indices that were deleted meanwhile. Each batch has its own {@code timeout}. */
-    private CompletableFuture<Scroll> deleteRemaining(Scroll scroll) {
+    private PinnedTarget createTarget(Scroll scroll) {
       RestRequest batchRequest =
           ReadRoutes.deriveRequest(
               request, Map.of("allow_partial_search_results", "false"), System.nanoTime());
+      return new PinnedTarget(batchRequest, scroll.pointInTime(), KEEP_ALIVE, true);
+    }
+
+    private CompletableFuture<Scroll> deleteRemaining(Scroll scroll) {
       return services
           .searches
-          .searchRemainingIndices(batchRequest, scroll.nextPage(), scroll.pointInTime(), KEEP_ALIVE)
+          .searchPinnedTarget(createTarget(scroll), scroll.nextPage(), CompletedRead::getResult)
           .thenCompose(
               page -> {
-                Scroll next = scroll.advance(page);
-                matchCount = next.matchCount();
+                Scroll advanced = scroll.advance(page);
+                matchCount = advanced.matchCount();
                 List<Hit> hits =
                     page.hits().hits().stream().limit(maxDocuments - deletedCount).toList();
                 if (hits.isEmpty() || !failures.isEmpty()) {
-                  return CompletableFuture.completedFuture(next);
+                  return CompletableFuture.completedFuture(advanced);
                 }
+                // After a conflict, the hits beyond max_docs are needed.
+                Scroll next = advanced.moveTo(hits.getLast().withDocument(null));
                 return deleteHits(hits)
                     .thenComposeAsync(
                         _ -> deleteRemaining(next), services.searches.coordinator().executor());
@@ -172,7 +211,7 @@ record DeleteByQueryEndpoint(
       batchCount++;
       Duration timeout = ReadOptions.parse(request, false).timeout();
       return services
-          .writes
+          .writer
           .write(
               items,
               new WriteOptions(timeout, false, request.permittedNames()),

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -115,18 +116,22 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
         });
   }
 
-  /** A blank line in place of a header is an empty header only if a search follows it. */
+  /**
+   * A blank line in place of a header is an empty header if every second line is a search, as
+   * OpenSearch requires. Otherwise it is one only if a line that cannot be a header follows it.
+   */
   private static List<Item> parseItems(byte[] body) {
     List<Item> items = new ArrayList<>();
     Map<String, String> header = null;
     boolean followsBlankLine = false;
+    boolean hasLinePairs = hasLinePairs(body);
     int end;
     for (int start = 0; start < body.length; start = end + 1) {
       end = findLineEnd(body, start);
       JsonNode line = Json.MAPPER.readTree(body, start, end - start);
       if (!line.isMissingNode()) {
         var object = (ObjectNode) Options.requireObject("_msearch line", line);
-        if (header == null && (!followsBlankLine || isHeader(object))) {
+        if (header == null && (!followsBlankLine || (!hasLinePairs && isHeader(object)))) {
           header = parseHeader(object);
         } else {
           NumericIds.restoreText(object, body, start, end - start);
@@ -142,6 +147,26 @@ record MultiSearchEndpoint(SearchEndpoints endpoints, ReadExecutor executor) {
     }
     ReadRoutes.checkItemCount("searches", items.size());
     return items;
+  }
+
+  /** Returns whether headers and searches alternate, and only later headers are blank. */
+  private static boolean hasLinePairs(byte[] body) {
+    int lineCount = 0;
+    int lastContentLine = 0;
+    int end;
+    for (int start = 0; start < body.length; start = end + 1) {
+      end = findLineEnd(body, start);
+      lineCount++;
+      if (IntStream.range(start, end).anyMatch(index -> (body[index] & 0xff) > ' ')) {
+        // A blank line may directly follow only a search.
+        if (lineCount - lastContentLine
+            > (lastContentLine > 0 && lastContentLine % 2 == 0 ? 2 : 1)) {
+          return false;
+        }
+        lastContentLine = lineCount;
+      }
+    }
+    return lastContentLine % 2 == 0;
   }
 
   private static int findLineEnd(byte[] body, int start) {

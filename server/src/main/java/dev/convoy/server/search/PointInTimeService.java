@@ -4,6 +4,7 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.WireLists;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
@@ -15,6 +16,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.rest.TargetResolver;
 import dev.convoy.transport.Action;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -36,6 +39,7 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
     remoteReader.registerRead(
         Action.PIN_SNAPSHOTS,
         input -> new PinRead(localReader, Pin.readFrom(input), input.readVarLong()));
+    remoteReader.registerRead(Action.PINNED_MAPPINGS, _ -> new MappingRead());
     remoteReader.registerHandler(
         Action.RELEASE_SNAPSHOTS,
         input -> {
@@ -102,14 +106,23 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
           new Pin(pointInTime.id(), Duration.ZERO).writeTo(output);
           WireLists.writeList(output, indexUuids, (uuid, _) -> output.writeLong(uuid));
         };
-    for (String name : Set.copyOf(pointInTime.nodesByShard().values())) {
-      NodeInfo node = coordinator.metadata().getState().nodes().get(name);
+    ClusterState state = coordinator.metadata().getState();
+    Set<String> holders = Set.copyOf(pointInTime.nodesByShard().values());
+    // A hedged or repeated request can have pinned other copies too.
+    Set<String> names = new HashSet<>(holders);
+    pointInTime.nodesByShard().keySet().stream()
+        .flatMap(shardId -> Stream.ofNullable(state.shards().get(shardId)))
+        .forEach(placement -> names.addAll(Preference.listCopies(placement)));
+    for (String name : names) {
+      NodeInfo node = state.nodes().get(name);
       if (node != null) {
         CompletableFuture<Boolean> released =
             remoteReader
                 .sendRequest(node, Action.RELEASE_SNAPSHOTS, RELEASE_TIMEOUT, payloadWriter)
                 .handle((response, _) -> response != null && response[0] != 0);
-        anyReleased = anyReleased.thenCombine(released, Boolean::logicalOr);
+        if (holders.contains(name)) {
+          anyReleased = anyReleased.thenCombine(released, Boolean::logicalOr);
+        }
       }
     }
     return anyReleased;

@@ -120,7 +120,7 @@ record ReadDispatcher(
                         }
                       });
         };
-    // The snapshots that a losing node pins stay until their keep-alive ends.
+    // The snapshots that a losing node pins stay until the point in time is closed or expires.
     long delayNanos =
         attempt.isHedge || request.read() instanceof PinRead
             ? LATER_HEDGE_DELAY_NANOS

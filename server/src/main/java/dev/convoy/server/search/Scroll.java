@@ -13,6 +13,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.IndexInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -74,6 +75,15 @@ record Scroll(PointInTime pointInTime, SearchRequest nextPage, long matchCount) 
     output.writeZigZag(matchCount);
   }
 
+  Scroll withNextPage(SearchRequest search) {
+    return new Scroll(pointInTime, search, matchCount);
+  }
+
+  /** Returns the position after the hit {@code cursor}, with the same resolved search. */
+  Scroll moveTo(@Nullable Hit cursor) {
+    return withNextPage(createPage(nextPage.body(), cursor));
+  }
+
   /** Returns the position after {@code page}. Later pages neither count nor aggregate. */
   Scroll advance(PartialResult page) {
     List<Hit> hits = page.hits().hits();
@@ -81,8 +91,11 @@ record Scroll(PointInTime pointInTime, SearchRequest nextPage, long matchCount) 
     ObjectNode body = ((ObjectNode) nextPage.body()).deepCopy();
     body.put("track_total_hits", false).remove(List.of("aggs", "aggregations"));
     return new Scroll(
-        pointInTime,
-        SearchRequest.parse(body, nextPage.nowMillis(), cursor),
-        matchCount < 0 ? page.matchCount() : matchCount);
+        pointInTime, createPage(body, cursor), matchCount < 0 ? page.matchCount() : matchCount);
+  }
+
+  private SearchRequest createPage(JsonNode body, @Nullable Hit cursor) {
+    return SearchRequest.parse(body, nextPage.nowMillis(), cursor)
+        .withResolution(nextPage.targetFields(), nextPage.aliases());
   }
 }

@@ -1,16 +1,18 @@
 package dev.convoy.server.search;
 
-import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.MemoryAccount;
 import dev.convoy.model.Quantities;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.transport.Action;
@@ -22,8 +24,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -47,26 +49,44 @@ final class ScrollService {
     CREATE,
     LOAD,
     UPDATE,
+    /** An update with a page count. A late or repeated one has no effect. */
+    ADVANCE,
     REMOVE
   }
 
-  private record StoredPosition(AtomicReference<byte[]> bytes, MemoryAccount memory) {}
+  /** Guarded by its own monitor. */
+  private static final class StoredPosition {
+    final MemoryAccount memory;
+    byte[] bytes;
+    long pageCount;
 
-  private record Page(RestResponse response, Scroll next) {}
+    StoredPosition(MemoryAccount memory, byte[] bytes) {
+      this.memory = memory;
+      this.bytes = bytes;
+    }
+  }
 
-  private record ScrollId(UUID id, String node) {
+  private record Page(RestResponse response, ScrollPosition next) {}
+
+  /** The text is {@code UUID_NODE}, and after the first page {@code UUID.PAGE_NODE}. */
+  private record ScrollId(UUID id, long pageNumber, String node) {
     static ScrollId parse(String text) {
       try {
         String[] parts = text.split("_", 2);
-        return new ScrollId(UUID.fromString(parts[0]), parts[parts.length - 1]);
+        String[] prefix = parts[0].split("\\.", 2);
+        long pageNumber =
+            prefix.length == 1 ? ScrollPosition.FIRST_PAGE : Long.parseLong(prefix[1]);
+        if (pageNumber >= ScrollPosition.FIRST_PAGE) {
+          return new ScrollId(UUID.fromString(prefix[0]), pageNumber, parts[parts.length - 1]);
+        }
       } catch (IllegalArgumentException malformed) {
-        throw ConvoyException.illegalArgument("invalid [scroll_id] [%.128s]".formatted(text));
+        // Reported below, like a page number that is too small.
       }
+      throw ConvoyException.illegalArgument("invalid [scroll_id] [%.128s]".formatted(text));
     }
 
-    @Override
-    public String toString() {
-      return id + "_" + node;
+    String format(long pageCount) {
+      return id + (pageCount > ScrollPosition.FIRST_PAGE ? "." + pageCount : "") + "_" + node;
     }
   }
 
@@ -100,10 +120,28 @@ final class ScrollService {
         .thenCompose(
             opened -> {
               PointInTime pointInTime = opened.getResult();
-              var id = new ScrollId(pointInTime.id(), remoteReader.localReader().nodeName());
+              var id =
+                  new ScrollId(
+                      pointInTime.id(),
+                      ScrollPosition.FIRST_PAGE,
+                      remoteReader.localReader().nodeName());
+              long pageCount =
+                  FeatureLevel.SAFETY_RULES.isActive(opened.state().cluster())
+                      ? ScrollPosition.FIRST_PAGE
+                      : ScrollPosition.UNNUMBERED;
               return CompletableFuture.completedFuture(opened)
                   .thenCompose(
-                      _ -> readPage(request, id, Scroll.start(opened, firstPage), keepAlive))
+                      _ ->
+                          readPage(
+                              createTarget(request, pointInTime, keepAlive),
+                              id,
+                              Scroll.start(opened, firstPage),
+                              true,
+                              next -> new ScrollPosition(next, pageCount, null, false)))
+                  .thenCompose(
+                      page ->
+                          sendOperation(Operation.CREATE, id, keepAlive, page.next)
+                              .thenApply(_ -> page.response))
                   .exceptionallyCompose(
                       failure ->
                           pointsInTime
@@ -118,37 +156,77 @@ final class ScrollService {
     ScrollId id = ScrollId.parse(body.getString("scroll_id"));
     Duration keepAlive = Quantities.parseDuration("scroll", body.getString("scroll", "0"));
     return sendOperation(Operation.LOAD, id, keepAlive, null)
-        .thenCompose(scroll -> readPage(request, id, scroll, keepAlive));
+        .thenCompose(
+            stored -> {
+              PinnedTarget target = createTarget(request, stored.scroll().pointInTime(), keepAlive);
+              target
+                  .pointInTime()
+                  .checkAccess(searches.coordinator().metadata().getState(), request);
+              ScrollPosition position = stored.rewindTo(id.pageNumber);
+              // A node of an earlier release drops the resolved fields of an unnumbered scroll.
+              return readPage(
+                  target, id, position.scroll(), !position.isNumbered(), position::advance);
+            })
+        .thenCompose(page -> storePosition(request, id, keepAlive, page));
   }
 
-  private CompletableFuture<RestResponse> readPage(
-      RestRequest request, ScrollId id, Scroll scroll, Duration keepAlive) {
-    SearchRequest search = scroll.nextPage();
-    Operation operation = scroll.matchCount() < 0 ? Operation.CREATE : Operation.UPDATE;
-    return searches
-        .searchPointInTime(
-            request,
-            search,
-            scroll.pointInTime(),
-            keepAlive,
-            read -> {
-              // The position would pass the hits of a shard that did not answer.
-              read.requireAllShards();
-              PartialResult page = read.getResult();
-              Scroll next = scroll.advance(page);
-              RestResponse response =
-                  SearchService.renderResponse(
-                      request,
-                      search.withExactCount(),
-                      read.withResult(page.withMatchCount(next.matchCount())),
-                      Map.of("_scroll_id", id.toString()));
-              // A refusal after the position has moved would make a retry skip this page.
-              request.context().reserveResponse(response.buffer().length);
-              return new Page(response, next);
-            })
-        .thenCompose(
-            page ->
-                sendOperation(operation, id, keepAlive, page.next).thenApply(_ -> page.response));
+  /** The position would pass the hits of a shard that did not answer, so no page is partial. */
+  private static PinnedTarget createTarget(
+      RestRequest request, PointInTime pointInTime, Duration keepAlive) {
+    Map<String, String> overrides = Map.of("allow_partial_search_results", "false");
+    return new PinnedTarget(
+        ReadRoutes.deriveRequest(request, overrides, request.receivedNanos()),
+        pointInTime,
+        keepAlive,
+        false);
+  }
+
+  private CompletableFuture<Page> readPage(
+      PinnedTarget target,
+      ScrollId id,
+      Scroll scroll,
+      boolean needsResolution,
+      Function<Scroll, ScrollPosition> positionFactory) {
+    CompletableFuture<SearchRequest> resolution =
+        needsResolution
+            ? searches.resolveSearch(target, scroll.nextPage())
+            : CompletableFuture.completedFuture(scroll.nextPage());
+    return resolution.thenCompose(
+        search ->
+            searches.searchPinnedTarget(
+                target,
+                search,
+                read -> {
+                  Scroll next = scroll.withNextPage(search).advance(read.getResult());
+                  ScrollPosition position = positionFactory.apply(next);
+                  RestResponse response =
+                      SearchService.renderResponse(
+                          target.request(),
+                          search.withExactCount(),
+                          read.withResult(read.getResult().withMatchCount(next.matchCount())),
+                          Map.of("_scroll_id", id.format(position.pageCount())));
+                  // A refusal after the position has moved could make a retry skip this page.
+                  target.request().context().reserveResponse(response.buffer().length);
+                  return new Page(response, position);
+                }));
+  }
+
+  /** The first id always advances, so a request with it must not be retried once it may have. */
+  private CompletableFuture<RestResponse> storePosition(
+      RestRequest request, ScrollId id, Duration keepAlive, Page page) {
+    if (request.context().isCancelled()) {
+      throw new ConvoyException(ErrorCode.SEARCH_CANCELLED, "the client has disconnected");
+    }
+    Operation operation = page.next.isNumbered() ? Operation.ADVANCE : Operation.UPDATE;
+    return sendOperation(operation, id, keepAlive, page.next)
+        .thenApply(_ -> page.response)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    id.pageNumber == ScrollPosition.FIRST_PAGE
+                            && RestErrors.translate(failure).isServerFailure()
+                        ? ScrollPosition.createLostPageError()
+                        : failure));
   }
 
   private CompletableFuture<RestResponse> clearScrolls(RestRequest request) {
@@ -173,7 +251,7 @@ final class ScrollService {
               if (found.isEmpty()) {
                 return CompletableFuture.completedFuture(false);
               }
-              PointInTime pointInTime = found.get().pointInTime();
+              PointInTime pointInTime = found.get().scroll().pointInTime();
               pointInTime.checkAccess(searches.coordinator().metadata().getState(), request);
               return sendOperation(Operation.REMOVE, id, Duration.ZERO, null)
                   .thenCompose(_ -> pointsInTime.release(pointInTime))
@@ -181,8 +259,8 @@ final class ScrollService {
             });
   }
 
-  private CompletableFuture<Scroll> sendOperation(
-      Operation operation, ScrollId id, Duration keepAlive, @Nullable Scroll position) {
+  private CompletableFuture<ScrollPosition> sendOperation(
+      Operation operation, ScrollId id, Duration keepAlive, @Nullable ScrollPosition position) {
     NodeInfo owner = searches.coordinator().metadata().getState().nodes().get(id.node);
     if (owner == null) {
       return CompletableFuture.failedFuture(Pin.createMissingError());
@@ -192,18 +270,22 @@ final class ScrollService {
           output.writeString(operation.name());
           new Pin(id.id, keepAlive).writeTo(output);
           if (position != null) {
+            if (operation == Operation.ADVANCE) {
+              output.writeVarLong(position.pageCount());
+            }
             position.writeTo(output);
           }
         };
     return remoteReader
         .sendRequest(owner, Action.SCROLL_POSITION, STORE_TIMEOUT, payloadWriter)
         .thenApplyAsync(
-            payload -> Scroll.readFrom(new ByteReader(payload)), remoteReader.executor());
+            payload -> ScrollPosition.readFrom(new ByteReader(payload)), remoteReader.executor());
   }
 
   private byte[] serveOperation(ByteReader input) {
     Operation operation = Operation.valueOf(input.readString());
     Pin pin = Pin.readFrom(input);
+    long pageCount = operation == Operation.ADVANCE ? input.readVarLong() : 0;
     byte[] position = Arrays.copyOfRange(input.array(), input.position(), input.array().length);
     if (operation == Operation.CREATE) {
       positions.addIfAbsent(
@@ -211,16 +293,20 @@ final class ScrollService {
           () -> {
             var memory = new MemoryAccount(remoteReader.executor().getBudgets().searchContexts);
             memory.reserve(position.length);
-            return new StoredPosition(new AtomicReference<>(position), memory);
+            return new StoredPosition(memory, position);
           });
     }
     StoredPosition stored = positions.renew(pin);
-    if (operation == Operation.UPDATE) {
-      stored.memory.resize(position.length);
-      stored.bytes.set(position);
-    } else if (operation == Operation.REMOVE) {
+    if (operation == Operation.REMOVE) {
       positions.remove(pin.id());
     }
-    return stored.bytes.get();
+    synchronized (stored) {
+      if (operation == Operation.UPDATE || pageCount > stored.pageCount) {
+        stored.memory.resize(position.length);
+        stored.bytes = position;
+        stored.pageCount = pageCount;
+      }
+      return stored.bytes;
+    }
   }
 }

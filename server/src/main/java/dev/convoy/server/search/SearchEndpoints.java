@@ -80,16 +80,24 @@ record SearchEndpoints(SearchService searches, ScrollService scrolls, SearchWarm
     SearchRequest search = SearchRequest.parse(body, System.currentTimeMillis(), null);
     Map<String, Object> properties = new HashMap<>(extraProperties);
     properties.put("pit_id", pit.getString("id"));
-    return searches.searchPointInTime(
-        request,
-        search,
-        PointInTime.parse(pit.getString("id")),
-        Quantities.parseDuration("keep_alive", pit.getString("keep_alive", "0")),
-        read -> SearchService.renderResponse(request, search, read, properties));
+    var target =
+        new PinnedTarget(
+            request,
+            PointInTime.parse(pit.getString("id")),
+            Quantities.parseDuration("keep_alive", pit.getString("keep_alive", "0")),
+            false);
+    return searches
+        .resolveSearch(target, search)
+        .thenCompose(
+            resolved ->
+                searches.searchPinnedTarget(
+                    target,
+                    resolved,
+                    read -> SearchService.renderResponse(request, search, read, properties)));
   }
 
   private CompletableFuture<RestResponse> count(RestRequest request) {
-    ObjectNode body = SearchParameters.buildBody(request);
+    ObjectNode body = SearchParameters.buildBodyWithOneQuery(request);
     Options.parse("count", body, "query");
     body.put("size", 0).put("track_total_hits", true);
     return searches.searchTarget(

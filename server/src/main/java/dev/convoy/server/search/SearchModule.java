@@ -1,6 +1,7 @@
 package dev.convoy.server.search;
 
 import dev.convoy.index.search.SearchRequest;
+import dev.convoy.model.CheckpointToken;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
@@ -10,6 +11,8 @@ import dev.convoy.server.write.LeaderForwarder;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Wires the read path of one node. */
 public final class SearchModule implements Closeable {
@@ -80,7 +83,14 @@ public final class SearchModule implements Closeable {
   }
 
   public void registerDeleteByQuery(Router router, LeaderForwarder writes) {
-    new DeleteByQueryEndpoint(searches, pointsInTime, writes)
+    registerDeleteByQuery(router, writes::write, writes::refreshCopies);
+  }
+
+  void registerDeleteByQuery(
+      Router router,
+      DeleteByQueryEndpoint.Writer writer,
+      Function<CheckpointToken, CompletableFuture<CheckpointToken>> refresher) {
+    new DeleteByQueryEndpoint(searches, pointsInTime, writer, refresher)
         .registerRoutes(new ReadRoutes(router, executor));
   }
 

@@ -1,6 +1,7 @@
 package dev.convoy.server.search;
 
 import dev.convoy.index.search.common.Options;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.Route;
@@ -20,16 +21,12 @@ final class SearchParameters {
   static final Set<String> TARGET_PARAMETERS =
       Route.addParameters(ReadOptions.PARAMETERS, TargetResolver.PARAMETERS.toArray(String[]::new));
 
+  private static final List<String> QUERY_STRING_PARAMETERS =
+      List.of("q", "df", "default_operator", "analyzer", "analyze_wildcard", "lenient");
+
   /** The parameters of every request that has a query. */
   static final Set<String> QUERY_PARAMETERS =
-      Route.addParameters(
-          TARGET_PARAMETERS,
-          "q",
-          "df",
-          "default_operator",
-          "analyzer",
-          "analyze_wildcard",
-          "lenient");
+      Route.addParameters(TARGET_PARAMETERS, QUERY_STRING_PARAMETERS.toArray(String[]::new));
 
   /** The last five tune Elasticsearch's execution and never change a result. */
   static final Set<String> RESPONSE_PARAMETERS =
@@ -90,6 +87,20 @@ final class SearchParameters {
     return body;
   }
 
+  /** Like {@link #buildBody}, but throws a 400 if a part of the query would be ignored. */
+  static ObjectNode buildBodyWithOneQuery(RestRequest request) {
+    if (request.findParameter("q") == null) {
+      for (String name : QUERY_STRING_PARAMETERS) {
+        if (request.findParameter(name) != null) {
+          throw ConvoyException.illegalArgument("parameter [" + name + "] requires [q]");
+        }
+      }
+    } else if (request.parseBody().hasNonNull("query")) {
+      throw ConvoyException.illegalArgument("[q] excludes a [query] in the request body");
+    }
+    return buildBody(request);
+  }
+
   /** Marks the id of a point in time that was opened through the Elasticsearch path. */
   static String formatPointInTimeId(RestRequest request, PointInTime pointInTime) {
     return pointInTime + (request.route().pattern().endsWith("/_pit") ? TIE_BREAKER_SUFFIX : "");
@@ -118,7 +129,7 @@ final class SearchParameters {
   /** Parses a body each of whose {@code keys} may instead be a query parameter. */
   static Options parseWithParameters(RestRequest request, ObjectNode body, String... keys) {
     for (String key : keys) {
-      if (!body.has(key)) {
+      if (!body.hasNonNull(key)) {
         body.put(key, request.findParameter(key));
       }
     }
@@ -133,7 +144,7 @@ final class SearchParameters {
     }
     ObjectNode option = Json.MAPPER.createObjectNode();
     ArrayNode includes = option.putArray("includes");
-    if (!source.equals("true")) {
+    if (!source.equals("true") && request.getList("_source_includes").isEmpty()) {
       request.getList("_source").forEach(includes::add);
     }
     request.getList("_source_includes").forEach(includes::add);

@@ -1,6 +1,7 @@
 package dev.convoy.server.search;
 
 import dev.convoy.index.search.FieldResolver;
+import dev.convoy.index.search.IndexAliases;
 import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchExecution;
 import dev.convoy.index.search.SearchRequest;
@@ -8,9 +9,15 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.Aliases;
 import dev.convoy.transport.Action;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A search as one node runs it. */
 record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
@@ -18,7 +25,27 @@ record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
 
   /** {@code indices} must include the newest index of each mapping of the target, oldest first. */
   static SearchRead create(SearchRequest search, ClusterState state, List<IndexInfo> indices) {
-    return new SearchRead(FieldResolver.resolveFields(search, state.cluster(), indices));
+    return new SearchRead(
+        FieldResolver.resolveFields(addAliases(search, state), state.cluster(), indices));
+  }
+
+  /** Returns {@code search} with the aliases that it may query, if every node can read them. */
+  static SearchRequest addAliases(SearchRequest search, ClusterState state) {
+    if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster()) || !mayQueryAliases(search, state)) {
+      return search;
+    }
+    Map<String, List<String>> aliasesByTarget = new HashMap<>();
+    for (Resource alias : state.listResources(Resource.Kind.ALIAS)) {
+      for (String target : Aliases.listTargets(alias)) {
+        aliasesByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(alias.getName());
+      }
+    }
+    return search.withResolution(search.targetFields(), new IndexAliases(aliasesByTarget));
+  }
+
+  static boolean mayQueryAliases(SearchRequest search, ClusterState state) {
+    return IndexAliases.mayBeQueriedBy(search.body())
+        && !state.listResources(Resource.Kind.ALIAS).isEmpty();
   }
 
   @Override

@@ -4,12 +4,11 @@ import dev.convoy.index.search.FieldResolver;
 import dev.convoy.index.search.PartialResult;
 import dev.convoy.index.search.SearchRequest;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.ConvoyException;
-import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -33,53 +32,46 @@ record SearchService(ReadCoordinator coordinator, SearchPlanner planner) {
         finisher);
   }
 
-  /** Like {@link #searchTarget}, for the snapshots of {@code pointInTime}. */
-  <T> CompletableFuture<T> searchPointInTime(
-      RestRequest request,
-      SearchRequest search,
-      PointInTime pointInTime,
-      Duration keepAlive,
-      Function<CompletedRead<PartialResult>, T> finisher) {
-    ReadOptions options = ReadOptions.parse(request, false).withPointInTime(pointInTime, keepAlive);
-    Set<ShardId> shardIds = pointInTime.nodesByShard().keySet();
-    return runSearch(
+  /**
+   * Returns {@code search} with its fields resolved over the mappings of the pinned snapshots, so
+   * that every page has the same sort values. Below {@link FeatureLevel#SAFETY_RULES} some nodes
+   * cannot report those, and the catalog's are used.
+   */
+  CompletableFuture<SearchRequest> resolveSearch(PinnedTarget target, SearchRequest search) {
+    ClusterState state = coordinator.metadata().getState();
+    if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
+      target.pointInTime().checkAccess(state, target.request());
+      Set<ShardId> shardIds = target.pointInTime().nodesByShard().keySet();
+      return CompletableFuture.completedFuture(
+          search.targetFields() != null
+              ? search
+              : SearchRead.create(search, state, FieldResolver.listIndices(state, shardIds))
+                  .request());
+    }
+    ReadOptions options = target.parseOptions();
+    return coordinator.read(
         options,
-        search,
-        state -> {
-          pointInTime.checkAccess(state, request);
-          // Otherwise the shards of a deleted index are reported as failed.
-          if (!options.allowsPartialResults()
-              && pointInTime.listExistingShards(state).size() < shardIds.size()) {
-            throw new ConvoyException(
-                ErrorCode.INDEX_NOT_FOUND,
-                "an index of this scroll or point in time has been deleted");
-          }
-          return new ReadCoordinator.Plan<>(
-              SearchRead.create(
-                  search,
-                  state,
-                  FieldResolver.listIndices(state, pointInTime.nodesByShard().keySet())),
-              shardIds);
-        },
-        finisher);
+        current -> new ReadCoordinator.Plan<>(new MappingRead(), target.listShards(current)),
+        read -> {
+          read.checkFailures(options);
+          return FieldResolver.resolveFields(
+              SearchRead.addAliases(search, read.state()),
+              MappingRead.listNewestFirst(read.results()));
+        });
   }
 
-  /** Like {@link #searchPointInTime}, but treats an index that has been deleted as empty. */
-  CompletableFuture<PartialResult> searchRemainingIndices(
-      RestRequest request, SearchRequest search, PointInTime pointInTime, Duration keepAlive) {
+  /** Like {@link #searchTarget}, for pinned snapshots and a result of {@link #resolveSearch}. */
+  <T> CompletableFuture<T> searchPinnedTarget(
+      PinnedTarget target,
+      SearchRequest resolved,
+      Function<CompletedRead<PartialResult>, T> finisher) {
+    // Only a pin records when the snapshots were taken.
+    var unknownAge = new Freshness(Freshness.UNBOUNDED, false, false);
     return runSearch(
-        ReadOptions.parse(request, false).withPointInTime(pointInTime, keepAlive),
-        search,
-        state -> {
-          pointInTime.checkAccess(state, request);
-          return new ReadCoordinator.Plan<>(
-              SearchRead.create(
-                  search,
-                  state,
-                  FieldResolver.listIndices(state, pointInTime.nodesByShard().keySet())),
-              pointInTime.listExistingShards(state));
-        },
-        CompletedRead::getResult);
+        target.parseOptions(),
+        resolved,
+        state -> new ReadCoordinator.Plan<>(new SearchRead(resolved), target.listShards(state)),
+        read -> finisher.apply(read.shardCount() == 0 ? read.addFreshness(unknownAge) : read));
   }
 
   /** Renders a search response that starts with {@code extraProperties}. */

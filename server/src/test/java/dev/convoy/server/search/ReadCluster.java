@@ -6,11 +6,13 @@ import dev.convoy.index.ShardIndex;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.directory.TermDirectory;
 import dev.convoy.index.engine.ShardEngine;
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
@@ -182,6 +184,25 @@ final class ReadCluster implements AutoCloseable {
     metadata.applyDelta(MetadataDelta.newBuilder().addIndices(change.apply(index)));
   }
 
+  void addField(long uuid, String name, String type) {
+    Mapping field =
+        Mapping.parse(toJson("{'properties':{'%s':{'type':'%s'}}}".formatted(name, type)));
+    updateIndex(
+        uuid,
+        index ->
+            index
+                .setMappingVersion(index.getMappingVersion() + 1)
+                .setMappingJson(Mapping.parse(index.getMappingJson()).merge(field).toJson()));
+  }
+
+  void activateLatestLevel() {
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .setCluster(
+                metadata.getState().cluster().toBuilder()
+                    .setFeatureLevel(FeatureLevel.LATEST.getNumber())));
+  }
+
   Copy getCopy(String node, long uuid) {
     return copies.get(node + new ShardId(uuid, 0));
   }
@@ -195,6 +216,12 @@ final class ReadCluster implements AutoCloseable {
 
   List<Copy> listCopies(long uuid) {
     return DATA_NODES.stream().map(node -> getCopy(node, uuid)).toList();
+  }
+
+  void registerDeleteByQuery(String node, DeleteByQueryEndpoint.Writer writer) {
+    modules
+        .get(node)
+        .registerDeleteByQuery(routers.get(node), writer, CompletableFuture::completedFuture);
   }
 
   boolean warmUpNode(String node) {

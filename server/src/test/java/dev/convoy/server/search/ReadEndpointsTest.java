@@ -238,6 +238,19 @@ final class ReadEndpointsTest extends ReadClusterTestCase {
   }
 
   @Test
+  void multiSearchKeepsThePositionsOfSearchesWithBlankHeaders() {
+    String body = "{}\n{}\n\n{}\n\n{}\n";
+    assertThat(cluster.sendRequest("a", "POST /events/_msearch", body).body().get("responses"))
+        .hasSize(3);
+  }
+
+  @Test
+  void sourceIncludesReplaceThePatternsOfTheSourceParameter() {
+    assertThat(searchStream("_source=value&_source_includes=tag").body().findValue("_source"))
+        .hasToString("{\"tag\":\"t\"}");
+  }
+
+  @Test
   void multiGetAnswersEachItem() {
     String body =
         "{'docs':[{'_id':'first','_source':'tag'},{'_id':'absent'},{'_id':'1','_index':'events'}]}";

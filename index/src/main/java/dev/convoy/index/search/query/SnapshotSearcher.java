@@ -11,6 +11,7 @@ import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.LeafReaderContext;
@@ -41,14 +42,17 @@ public final class SnapshotSearcher extends IndexSearcher {
 
   private final ShardSnapshot snapshot;
   private final IndexInfo index;
+  private final List<String> aliases;
   private final SearchBudget budget;
   private final IdentityHashMap<Query, Weight> scoringWeights = new IdentityHashMap<>(1);
   private final IdentityHashMap<Query, Weight> filterWeights = new IdentityHashMap<>(1);
 
-  public SnapshotSearcher(ShardSnapshot snapshot, IndexInfo index, SearchBudget budget) {
+  public SnapshotSearcher(
+      ShardSnapshot snapshot, IndexInfo index, List<String> aliases, SearchBudget budget) {
     super(snapshot.getReader());
     this.snapshot = snapshot;
     this.index = index;
+    this.aliases = aliases;
     this.budget = budget;
     setQueryCache(null);
   }
@@ -61,10 +65,11 @@ public final class SnapshotSearcher extends IndexSearcher {
     return index.getName();
   }
 
-  /** Returns whether {@code pattern} names this index or its stream. */
+  /** Returns whether {@code pattern} names this index, its stream or an alias of either. */
   boolean matchesIndex(String pattern) {
     return Wildcards.matches(pattern, index.getName())
-        || (!index.getStream().isEmpty() && Wildcards.matches(pattern, index.getStream()));
+        || (!index.getStream().isEmpty() && Wildcards.matches(pattern, index.getStream()))
+        || aliases.stream().anyMatch(Wildcards.compilePattern(pattern));
   }
 
   /** Opens {@code query} on a segment. Its weight is created once per shard. */
