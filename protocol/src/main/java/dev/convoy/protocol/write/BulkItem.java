@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One item of a write request, from parsing to its result. One thread at a time changes it. */
 public final class BulkItem {
+  /** The index UUID of an item that goes to whichever index its target names. */
+  public static final long ANY_INDEX = 0;
+
   private static final int MAX_ID_BYTES = 512;
 
   private final String target;
+  private final long indexUuid;
   private final WriteItem write;
   private @Nullable Destination destination;
   private @Nullable WriteResult result;
@@ -26,6 +30,14 @@ public final class BulkItem {
 
   /** {@code target} is an index or a stream. An invalid combination of options fails the item. */
   public BulkItem(String target, WriteItem write) {
+    this(target, ANY_INDEX, write);
+  }
+
+  /**
+   * Creates an item that gets a 409 if {@code target} names another index than {@code indexUuid}.
+   */
+  public BulkItem(String target, long indexUuid, WriteItem write) {
+    this.indexUuid = indexUuid;
     this.target = target;
     this.write = write;
     String violation = findViolation(target, write);
@@ -37,7 +49,9 @@ public final class BulkItem {
   }
 
   public static List<BulkItem> copyWithoutResults(List<BulkItem> items) {
-    return items.stream().map(item -> new BulkItem(item.target, item.write)).toList();
+    return items.stream()
+        .map(item -> new BulkItem(item.target, item.indexUuid, item.write))
+        .toList();
   }
 
   /** Returns null until the item has failed or committed. */
@@ -47,6 +61,10 @@ public final class BulkItem {
 
   public String getTarget() {
     return target;
+  }
+
+  public long getIndexUuid() {
+    return indexUuid;
   }
 
   public WriteItem getWrite() {

@@ -3,6 +3,7 @@ package dev.convoy.protocol.write;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.DocumentRouting;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
@@ -104,6 +105,11 @@ final class WritePlan {
     String id = write.id();
     Route route = routesByName.computeIfAbsent(item.getTarget(), Route::new);
     IndexInfo index = route.target.getWritableIndex(write);
+    if (item.getIndexUuid() != BulkItem.ANY_INDEX && item.getIndexUuid() != index.getUuid()) {
+      throw new ConvoyException(
+          ErrorCode.VERSION_CONFLICT,
+          "[%s]: version conflict, index [%s] was replaced".formatted(id, item.getTarget()));
+    }
     if (id != null && !index.getStream().isEmpty()) {
       StreamInfo stream = route.target.stream;
       if (mustPostpone(id, stream != null)) {

@@ -12,6 +12,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestErrors;
@@ -22,6 +23,7 @@ import dev.convoy.server.write.LeaderForwarder;
 import dev.convoy.server.write.WriteOptions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,6 +86,7 @@ record DeleteByQueryEndpoint(
     private final int maxDocuments;
     private final CheckpointToken.Builder token = new CheckpointToken.Builder(NO_EPOCH);
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
+    private final Map<String, Long> pinnedUuidsByName = new HashMap<>();
     private int status = 200;
     private long matchCount;
     private long deletedCount;
@@ -158,6 +161,9 @@ record DeleteByQueryEndpoint(
       scroll.pointInTime().nodesByShard().keySet().stream()
           .findAny()
           .ifPresent(shardId -> token.addShard(shardId, null, 0));
+      for (IndexInfo index : scroll.pointInTime().listExistingIndices(state)) {
+        pinnedUuidsByName.put(index.getName(), index.getUuid());
+      }
       return services
           .searches
           .resolveSearch(createTarget(scroll), scroll.nextPage())
@@ -206,7 +212,13 @@ record DeleteByQueryEndpoint(
                 NO_SOURCE,
                 0,
                 0);
-        items.add(new BulkItem(hit.indexName(), delete));
+        // A new index of the same name can repeat the document's sequence number and term.
+        Long indexUuid = pinnedUuidsByName.get(hit.indexName());
+        if (indexUuid == null) {
+          throw ConvoyException.shardUnavailable(
+              "index [" + hit.indexName() + "] was renamed during the request");
+        }
+        items.add(new BulkItem(hit.indexName(), indexUuid, delete));
       }
       batchCount++;
       Duration timeout = ReadOptions.parse(request, false).timeout();

@@ -42,6 +42,7 @@ final class LeaderWriteCodec {
       LeaderWriteRequest.Item.Builder encoded =
           LeaderWriteRequest.Item.newBuilder()
               .setTarget(item.getTarget())
+              .setIndexUuid(item.getIndexUuid())
               .setType(write.type().name())
               .setIfSeqNo(write.ifSeqNo())
               .setIfPrimaryTerm(write.ifPrimaryTerm())
@@ -76,7 +77,7 @@ final class LeaderWriteCodec {
               item.getSource().toByteArray(),
               0,
               item.getSource().size());
-      items.add(new BulkItem(item.getTarget(), write));
+      items.add(new BulkItem(item.getTarget(), item.getIndexUuid(), write));
     }
     return new ForwardedWrite.Request(request.getLeaderUuid(), request.getEpoch(), items);
   }

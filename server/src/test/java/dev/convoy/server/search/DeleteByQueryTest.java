@@ -72,6 +72,12 @@ final class DeleteByQueryTest extends ReadClusterTestCase {
   }
 
   @Test
+  void eachDeleteNamesThePinnedIndex() {
+    assertThat(delete("scroll_size=2", ALL).status()).isEqualTo(200);
+    assertThat(deletes).hasSize(5).map(BulkItem::getIndexUuid).containsOnly(1L);
+  }
+
+  @Test
   void excludedAliasIsSparedAtEveryFeatureLevel() {
     var alias = Resource.newBuilder().setKind(Resource.Kind.ALIAS).setName("current");
     cluster.metadata.applyDelta(

@@ -1,0 +1,27 @@
+package dev.convoy.server.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.WriteItem;
+import dev.convoy.protocol.write.BulkItem;
+import dev.convoy.protocol.write.ForwardedWrite;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class LeaderWriteCodecTest {
+  @Test
+  void forwardedItemKeepsItsIndexUuid() {
+    var delete = new WriteItem(WriteItem.Type.DELETE, "p1", 7, 1, new byte[0], 0, 0);
+    byte[] payload =
+        LeaderWriteCodec.encodeRequest(
+            ClusterState.EMPTY,
+            new ForwardedWrite.Request("home", 1, List.of(new BulkItem("parcels", -5, delete))),
+            new WriteOptions(Duration.ofSeconds(1), false, _ -> true));
+
+    assertThat(LeaderWriteCodec.decodeRequest(LeaderWriteCodec.parseRequest(payload)).items())
+        .map(BulkItem::getIndexUuid)
+        .containsExactly(-5L);
+  }
+}
