@@ -32,7 +32,7 @@ final class DeleteByQueryTest extends ReadClusterTestCase {
   @BeforeEach
   void writeDocuments() throws IOException {
     for (int number = 1; number < 5; number++) {
-      cluster.indexDocument(1, "d" + number, 2 * number, ReadCluster.DATA_NODES);
+      cluster.indexDocument(1, "d" + number, 2L * number, ReadCluster.DATA_NODES);
     }
     cluster.registerDeleteByQuery(
         "a",
