@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,7 +124,8 @@ final class CopyHostAdapter implements CopyHost {
         () -> {
           try {
             copy.closeIndex();
-            IOUtils.rm(context.directory.getCopyDirectory(copy.getShardId(), copy.copyId));
+            context.directory.obsoleteFiles.deleteRecursively(
+                context.directory.getCopyDirectory(copy.getShardId(), copy.copyId));
           } catch (IOException failure) {
             LOGGER.warn(
                 "could not delete copy {} of shard {}", copy.copyId, copy.getShardId(), failure);

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,24 +35,38 @@ final class DamageDirectory {
 
   private final Path root;
   private final Path scratchDirectory;
+  private final Path shardsDirectory;
+  private final ObsoleteFiles obsoleteFiles;
 
-  /** A copy that was set aside. {@code log} is null if it is missing or corrupt. */
+  /**
+   * A copy that was set aside.
+   *
+   * @param path the directory of its segment files
+   * @param log null if it is missing or corrupt
+   */
   record SetAsideCopy(Path path, @Nullable SavedLog log) {}
 
-  DamageDirectory(Path root, Path scratchDirectory) {
+  DamageDirectory(
+      Path root, Path scratchDirectory, Path shardsDirectory, ObsoleteFiles obsoleteFiles) {
     this.root = root;
     this.scratchDirectory = scratchDirectory;
+    this.shardsDirectory = shardsDirectory;
+    this.obsoleteFiles = obsoleteFiles;
   }
 
-  /** Moves {@code source} here together with {@code records}. Atomic, and idempotent. */
+  /**
+   * Moves {@code source} here together with {@code records}. If {@code source} cannot be written or
+   * moved, it stays in place and only the records are saved here. Atomic, and idempotent.
+   */
   void addCopy(Path source, RecoveredCopy records) throws IOException {
     Path target = resolveShard(records.getShardId()).resolve(source.getFileName());
     if (Files.notExists(target)) {
-      DurableFiles.createDirectories(source);
-      IOUtils.fsync(Files.write(source.resolve(SAVED_LOG_NAME), SavedLog.encode(records)), false);
-      DurableFiles.syncDirectory(source);
-      DurableFiles.createDirectories(resolveShard(records.getShardId()));
-      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      try {
+        moveWithSavedLog(source, records, target);
+      } catch (IOException failure) {
+        LOGGER.warn("the files of {} stay in place: {}", source, failure.toString());
+        moveWithSavedLog(scratchDirectory.resolve(source.getFileName()), records, target);
+      }
     }
     DurableFiles.syncDirectory(resolveShard(records.getShardId()));
   }
@@ -117,22 +133,42 @@ final class DamageDirectory {
   }
 
   void deleteShard(ShardId shardId) throws IOException {
+    for (DataDirectory.CopyLocation location : DataDirectory.listCopies(resolveShard(shardId))) {
+      obsoleteFiles.deleteRecursively(resolveSource(location));
+    }
     // A partly deleted directory would record an unknown loss.
-    Path target = scratchDirectory.resolve("damaged-" + shardId);
-    IOUtils.rm(target);
-    IOUtils.rm(Files.move(resolveShard(shardId), target, StandardCopyOption.ATOMIC_MOVE));
+    Path target = scratchDirectory.resolve("damaged-" + shardId + "-" + UUID.randomUUID());
+    obsoleteFiles.deleteRecursively(
+        Files.move(resolveShard(shardId), target, StandardCopyOption.ATOMIC_MOVE));
     deleteUnneededLogs();
   }
 
-  /** Returns whether a copy of the shard, or a corrupt log, has been set aside. */
+  /**
+   * Returns whether a copy of the shard, or a corrupt log, is set aside or could not be deleted.
+   */
   boolean mayHoldRecords(ShardId shardId) throws IOException {
-    return Files.exists(resolveShard(shardId)) || !listCorruptLogs().isEmpty();
+    return Files.exists(resolveShard(shardId))
+        || !listCorruptLogs().isEmpty()
+        || obsoleteFiles.mayHoldRecords(shardId);
   }
 
   void deleteUnneededLogs() throws IOException {
     if (DataDirectory.listShards(root).isEmpty()) {
-      IOUtils.rm(listCorruptLogs().toArray(Path[]::new));
+      listCorruptLogs().forEach(obsoleteFiles::deleteRecursively);
     }
+  }
+
+  private void moveWithSavedLog(Path source, RecoveredCopy records, Path target)
+      throws IOException {
+    DurableFiles.createDirectories(source);
+    IOUtils.fsync(Files.write(source.resolve(SAVED_LOG_NAME), SavedLog.encode(records)), false);
+    DurableFiles.syncDirectory(source);
+    DurableFiles.createDirectories(resolveShard(records.getShardId()));
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Path resolveSource(DataDirectory.CopyLocation location) {
+    return shardsDirectory.resolve(location.path().getFileName());
   }
 
   private List<SetAsideCopy> listCopies(ShardId shardId) throws IOException {
@@ -144,7 +180,10 @@ final class DamageDirectory {
       } catch (IOException | CorruptDataException failure) {
         LOGGER.warn("cannot read the saved log in {}: {}", location.path(), failure.toString());
       }
-      copies.add(new SetAsideCopy(location.path(), log));
+      boolean isInPlace =
+          Files.isDirectory(resolveSource(location))
+              && FSDirectory.listAll(location.path()).length <= 1;
+      copies.add(new SetAsideCopy(isInPlace ? resolveSource(location) : location.path(), log));
     }
     return copies;
   }

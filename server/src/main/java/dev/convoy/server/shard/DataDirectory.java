@@ -32,6 +32,8 @@ final class DataDirectory implements Closeable {
   private static final Pattern SHARD_NAME = Pattern.compile("[0-9a-f]{16}-\\d{1,9}");
   private static final Pattern COPY_NAME = Pattern.compile("(" + SHARD_NAME + ")\\.(\\d{1,18})");
 
+  final ObsoleteFiles obsoleteFiles = new ObsoleteFiles();
+
   private final Path root;
   private final Directory lockDirectory;
   private final Lock lock;
@@ -48,10 +50,14 @@ final class DataDirectory implements Closeable {
       Files.createDirectories(root.resolve(name));
     }
     for (String name : FSDirectory.listAll(getScratchDirectory())) {
-      IOUtils.rm(getScratchDirectory().resolve(name));
+      obsoleteFiles.deleteRecursively(getScratchDirectory().resolve(name));
     }
     checkHardLinks();
     DurableFiles.syncDirectory(root);
+  }
+
+  static boolean namesShard(String fileName) {
+    return SHARD_NAME.matcher(fileName).find();
   }
 
   static List<ShardId> listShards(Path directory) throws IOException {
@@ -102,13 +108,14 @@ final class DataDirectory implements Closeable {
   }
 
   DamageDirectory getDamageDirectory() {
-    return new DamageDirectory(root.resolve("damaged"), getScratchDirectory());
+    return new DamageDirectory(
+        root.resolve("damaged"), getScratchDirectory(), getShardsDirectory(), obsoleteFiles);
   }
 
   void deleteRebuildsExcept(Set<ShardId> shardIds) throws IOException {
     for (ShardId shardId : listShards(root.resolve("rebuilds"))) {
       if (!shardIds.contains(shardId)) {
-        IOUtils.rm(getRebuildDirectory(shardId));
+        obsoleteFiles.deleteRecursively(getRebuildDirectory(shardId));
       }
     }
   }

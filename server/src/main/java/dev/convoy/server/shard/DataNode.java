@@ -103,6 +103,7 @@ public final class DataNode implements ShardService, Closeable {
                 ? "a write or fsync of the write-ahead log has waited for more than %d s"
                     .formatted(LOG_STALL_TIMEOUT.toSeconds())
                 : null);
+    registry.addHealthCheck("undeleted_files", directory.obsoleteFiles::findProblem);
     this.compactions =
         commitStore == null ? null : new CompactionScheduler(context, commitStore, executors);
     this.scrubber = new SegmentScrubber(context.copies, executors.createScheduler("segment-scrub"));

@@ -106,11 +106,15 @@ final class DiskRecovery implements Closeable {
         .map(RecoveredCopy::getCopyId)
         .filter(copyId -> !currentCopies.containsKey(copyId))
         .forEach(excludedCopyIds::add);
+    Set<Long> setAsideCopyIds = damage.listCopyIds();
     for (DataDirectory.CopyLocation location :
         DataDirectory.listCopies(directory.getShardsDirectory())) {
       if (!currentCopies.containsKey(location.copyId())) {
         IOUtils.close(indicesByCopyId.remove(location.copyId()));
-        IOUtils.rm(location.path());
+        // The files of a copy that was set aside stay in place if they could not be moved.
+        if (!setAsideCopyIds.contains(location.copyId())) {
+          directory.obsoleteFiles.deleteRecursively(location.path());
+        }
       }
     }
     directory.deleteRebuildsExcept(Set.copyOf(currentCopies.values()));

@@ -9,6 +9,7 @@ import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
@@ -99,7 +100,11 @@ class DataNodeTest {
             });
     for (String name : monitors.keySet()) {
       assertThat(
-              new DamageDirectory(directory.resolve(name).resolve("damaged"), directory)
+              new DamageDirectory(
+                      directory.resolve(name).resolve("damaged"),
+                      directory,
+                      directory,
+                      new ObsoleteFiles())
                   .readLostLog(SHARD_ID)
                   .end())
           .isEqualTo(2);
@@ -164,6 +169,50 @@ class DataNodeTest {
                 copy.getState() == ShardService.State.STARTED
                     && copy.getIndex().getAppliedEnd() >= 2);
     assertThat(nodes.getLast().findCopy(SHARD_ID)).isNotSameAs(backup);
+  }
+
+  @Test
+  void backupWhoseDirectoryCannotTakeTheSavedLogIsRebuilt(@TempDir Path directory)
+      throws IOException {
+    List<DataNode> nodes = startShard(directory);
+    LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
+    LocalCopy backup = nodes.getLast().findCopy(SHARD_ID);
+    commitWrite(primary, WriteItem.Type.INDEX, "{}");
+    Path segment = flushAndUnmap(backup);
+    // Unlike a permission, this also stops root.
+    Files.createDirectory(segment.resolveSibling("saved.log"));
+
+    backup.reportFailure(new CorruptDataException("injected"));
+
+    await().atMost(TIMEOUT).until(() -> Files.notExists(segment.getParent()));
+    assertThat(nodes.getLast().findCopy(SHARD_ID)).isNotSameAs(backup);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> nodes.getLast().findCopy(SHARD_ID).getIndex().getAppliedEnd() >= 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"shards/0000000000000009-0.1", "rebuilds/0000000000000009-0", "scratch/salvage-1"})
+  void obsoleteFilesThatCannotBeDeletedAreReported(String name, @TempDir Path directory)
+      throws IOException {
+    // Not even root can delete a directory whose path exceeds PATH_MAX.
+    String nestedNames = ("x".repeat(200) + "/").repeat(12);
+    Path obsolete = directory.resolve("a").resolve(name);
+    Path lowerHalf = directory.resolve("lower");
+    Files.createDirectories(lowerHalf.resolve(nestedNames));
+    Path joint = Files.createDirectories(obsolete.resolve(nestedNames)).resolve("lower");
+    Files.move(lowerHalf, joint);
+    try {
+      commitWrite(startShard(directory).getFirst().findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
+      assertThat(monitors.get("a").listProblems())
+          .anyMatch(problem -> problem.getCheck().equals("undeleted_files"));
+    } finally {
+      Files.move(joint, lowerHalf);
+    }
+    IOUtils.rm(obsolete);
+    assertThat(monitors.get("a").listProblems())
+        .noneMatch(problem -> problem.getCheck().equals("undeleted_files"));
   }
 
   @Test
