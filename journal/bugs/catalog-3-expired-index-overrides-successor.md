@@ -1,36 +1,19 @@
 # catalog-3: an index that retention deleted overrides its successor of the same name in the merge
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: lost data. Trigger: ordinary fault.
-
-## Promises
-
-- A merged document is as if both clusters' operations ran in origin order, 404 deletes and `noop` updates included.
-- A version displaced unseen, or refused by the leader's mapping, goes to `convoy-conflicts` unless a delete follows.
-- A deleted stream or index does not return, unless a later leader wrote in it.
-
-## How it shows
-
-During a partition, home's retention deletes `stock` (30 documents), and a client creates it again with new versions of 10 ids. East is
-promoted and the partition heals. All 30 expired documents are back, and the 10 acknowledged versions are kept nowhere.
-
-## Cause
-
-`IndexMerges.isMergeable` recognises a predecessor only by its tombstone, and `Retention` leaves none. Both indices have one branch and
-count sequence numbers from 0, so `RecordJoin` prefers the old index's higher numbers, and `findConflict` takes the successor's versions as
-seen.
-
-## Proposed fix, untested
-
-In `IndexAdoption`, treat a local index as deleted by the member if the member's marks cover its origin, its catalog is not partial and it
-lacks the index. Start a pending deletion, which keeps the index if a later leader wrote in it, and adopt the successor afterwards. At the
-least, never merge two indices that can share a branch: adopt as `-recovered-`.
-
-## Same mistake
-
-Any cluster that missed the deletion and then leads. catalog-4 is the other way to share a branch.
-
-## Test
-
-`system-tests/cases/catalog/catalog_3_expired_index_overrides_successor.py`
+- **Found by** a model tester of the catalog across regions, at 034bf420.
+- **How it showed.** During a partition, home's retention deleted `stock` (30 documents), and a client created it again with new versions of 10
+  ids. After east's promotion and the merge, the 30 expired documents were back and the 10 versions were kept nowhere.
+- **Cause.** `IndexMerges.isMergeable` recognised a predecessor only by its tombstone, and retention leaves none. Both indices had one branch and
+  counted from 0, so the old index's higher sequence numbers won, and its marks made the successor's versions count as seen.
+- **Fix.** Two indices are not merged if one side's marks cover the other side's index, which it lacks. If that side is the member and its catalog
+  is whole, `IndexAdoption.deleteExpiredPredecessors` also stores the missing tombstone. The pending deletion then frees the name, unless a later
+  leader has written in the index; in that case the successor gets a recovered name.
+- **The tombstone's origin** is the successor's if one epoch created both. Otherwise the time of the deletion is unknown, and the tombstone
+  directly follows the index's creation, so that any write of a later branch keeps the index.
+- **Same mistake.** A partial leader that has the successor, and adopts the predecessor from a lagging member, keeps both. Not covered: a leader that
+  wrote to an index, let it expire, and then wrote to a concurrent leader's index of that name, if a fourth leader merges the two before its report.
+- **Rejected.** A tombstone for each index that retention deletes grows without a bound, and would not help stored catalogs.
+- **Cost.** Writes to the name wait for the pending deletion. A partial member's successor gets a recovered name.
+- **Test.** `ExpiredPredecessorTest`.

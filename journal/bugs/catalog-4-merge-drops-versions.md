@@ -1,35 +1,16 @@
 # catalog-4: merging a follower's local index with the leader's index of that name drops the losing versions
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: lost data. Trigger: ordinary fault.
-
-## Promises
-
-- A version displaced unseen, or refused by the leader's mapping, goes to `convoy-conflicts` unless a delete follows.
-- Indices that only another cluster has are adopted; colliding ones merge by id or become `NAME-recovered-...`.
-
-## How it shows
-
-East follows only `ev-*`. East and home each have an index `orders` with ids 0-9. After a failover to east and the merge, 10 of 20 versions
-are kept nowhere and `convoy-conflicts` is empty. The winner is whichever has the higher sequence number: five of each side.
-
-## Cause
-
-East's local index logs under home's branch (see catalog-2). `PageJoin.planJoin` passes the other index's marks to
-`RecordJoin.findConflict`, which concludes that each side had seen the other's version. With equal origins, `joinRecords` takes two
-different documents for one.
-
-## Proposed fix, untested
-
-Give local indices their own branch (catalog-2). For existing ones, `isMergeable` should refuse an index with `created_outside_catalog`, or
-the merge should use `planNewWrite`. Ignoring the marks alone does not cover equal origins, and repeats entries after `restartMerges`.
-
-## Same mistake
-
-`PageJoin.findPurgeConflict` allows for a shared branch, but `planJoin` does not. A `min_checkpoint` token of one index is probably also
-satisfied by the other's marks.
-
-## Test
-
-`system-tests/cases/catalog/catalog_4_merge_drops_versions.py`
+- **Found by** a model tester of the catalog across regions, at 034bf420.
+- **How it showed.** East followed only `ev-*`, and both regions had an index `orders` with ids 0-9. After a failover and the merge, 10 of 20 versions
+  were kept nowhere.
+- **Cause.** East's local index logged under home's branch (catalog-2), so each index's marks claimed the other's versions.
+- **Fix.** From feature level 3 a local index has branches of its own, and `IndexInfo.uses_local_incarnations` marks the indices that were created
+  since then. An older index that was local is never merged by origin: the adopted one gets a recovered name.
+- **Same mistake.** The shared marks also satisfied the other index's `min_checkpoint` tokens, which both rules prevent. A joiner's index is stored
+  as new writes, and so compares no origins. Versions that an earlier merge has dropped are not recovered.
+- **Rejected.** Merging old indices by comparing sources: the target would log the other index's mark for the shared branch, which then hides a third
+  cluster's tail of that branch.
+- **Cost.** An old local index and its namesake stay two indices.
+- **Test.** `LocalIndexTest.localIndexIsMergedOnlyIfItHasBranchesOfItsOwn`.

@@ -1,36 +1,17 @@
 # catalog-9: after the promotion of a follower that once skipped an index, every failback is refused
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: ordinary fault.
-
-## Promises
-
-- A switchover loses and reorders no write.
-- A switchover to a paused, stale or (after 20 s) lagging successor gets 503, and the leader resumes 3 s later.
-
-## How it shows
-
-East follows only `ev-*`; home creates and deletes `scratch`. After a failover, home follows everything with no lag, but 3 of 3 `promote`
-calls get 503 "an index is paused or a shard is stale".
-
-## Cause
-
-A promoted follower keeps `catalog.partial`; `CatalogAdoption.mergeMarks` clears it only in a group. `CatalogMirror.applyUpdate` copies the
-flag to every follower, and `Controller.isBehind` refuses a partial successor. Once all followers have the flag, a group cannot clear it
-either.
-
-## Proposed fix, untested
-
-With catalog-8, clear `partial` without a group too, once a whole member's catalog is merged. Keep "this cluster skipped an index of its
-leader" apart from the inherited flag, and let `isBehind` use only the former; that also covers `accept_loss` and clusters that are already
-in this state.
-
-## Same mistake
-
-A follower stays `partial` after the leader has deleted the skipped index, until its next snapshot. The 503 does not name skipped indices as
-a cause.
-
-## Test
-
-`system-tests/cases/catalog/catalog_9_failback_refused.py`
+- **Found by** a model tester of the catalog across regions, at 034bf420.
+- **How it showed.** East followed only `ev-*`, and home created and deleted `scratch`. After a failover, home followed everything without lag, but each
+  `promote` got 503.
+- **Cause.** A promoted follower kept `catalog.partial` unless it had a group, every follower copied the flag, and `Controller.isBehind` refused a
+  partial successor.
+- **Fix.** Any leader clears `partial` once it has merged a whole member. `isBehind` reads the new `skips_indices`, which a follower does not inherit
+  unless its certificate limits its scope.
+- **Same mistake.** A follower stayed partial after the leader had deleted the skipped index. A switchover now fetches a snapshot before it decides, which
+  also repairs stored catalogs. The 503 names skipped indices as a cause.
+- **Rejected.** A snapshot at each deletion of a skipped index: retention deletes hundreds an hour, and reads are stale during each snapshot.
+- **Cost.** One catalog snapshot for each switchover to a follower that skips an index.
+- **Test.** `LocalIndexTest.leaderAdoptsWhatItSkippedAndIsWholeAfterwards`, `followerOfAPartialLeaderIsNotBehind` and
+  `promotionFindsThatTheLeaderHasDeletedTheSkippedIndex`.

@@ -1,36 +1,16 @@
 # journal-27: a region that is restored to before it joined, and gets `mark_restored`, cannot join again
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: hang. Trigger: operator action.
-
-## Promises
-
-- After a restore and `mark_restored`, the other members return every write that they hold.
-- A region rebuilt empty under its old name follows again.
-- A joining cluster's data stays local without a group, and is adopted in one; its earlier deletions have no effect.
-
-## How it shows
-
-Restore west to before its join, send `mark_restored` as the runbook says, and repeat the setup. Expected: it follows, or the setup is
-refused. Actual: all three requests get 200, but west leads its own epoch 2 without a lease. After 60 s it is red, follows nothing, takes no
-writes and has not handed its new document over, while home answers as complete.
-
-## Cause
-
-`mark_restored` begins epoch 2. Following.startFollowing and Leadership.setGroup join only in epoch 1, and otherwise succeed without
-joining.
-
-## Proposed fix, untested
-
-Decide by Leadership.mayJoin (no member has ever followed this lineage), not by the epoch, and refuse the setup otherwise. Trap: the
-joiner's epoch is then above the leader's (TailImport.storesNewWrites).
-
-## Same mistake
-
-LeaderDiscovery.isRebuiltGroupMember. By reading, any standalone cluster that was ever restored is affected, also if its store revealed the
-restore.
-
-## Test
-
-`system-tests/cases/journal/journal_27_restored_cluster_cannot_join.py`
+- **Found by** a model tester of restores, at 034bf420.
+- **How it showed.** West was restored to before its join and got `mark_restored`. The setup answered 200, but west led an epoch 2 of its own without a
+  lease, followed nothing and handed nothing over.
+- **Cause.** `mark_restored` begins an epoch, and a cluster joined only in epoch 1 (catalog-11).
+- **Fix.** It joins by `Leadership.mayJoin`, and drops the votes of its own lineage. While its epoch is above the leader's it stays joining. The leader
+  treats that epoch like a vote for a candidate that never took over, and begins a higher one.
+- **Rejected.** Lowering the joiner's epoch. Without a group its indices stay local, their later writes would order before their earlier ones, its tokens
+  would get 503, and `RoleChanges` would pass over those indices at a promotion.
+- **Same mistake.** Any standalone cluster that was ever restored, and a first member in `LeaderDiscovery.isRebuiltGroupMember`.
+- **Cost.** Such a join takes about 6 s longer, rolls the leader's streams over, and makes reads `incomplete` until the members have reported. A leader of
+  034bf420, or one that the joiner reaches with a restricted certificate, begins no epoch, and the join waits.
+- **Test.** `MembershipWithoutGroupTest.restoredClusterJoinsWithoutLoweringItsEpoch` and `restoredClusterJoinsTheFirstMemberOfItsGroup`.

@@ -1,6 +1,8 @@
 package dev.convoy.model;
 
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
 
 /**
  * A period in which one leader cluster writes and forgets nothing. A shard has one history per
@@ -19,10 +21,38 @@ public record Branch(long epoch, long incarnation) implements Comparable<Branch>
   /** Terms are below this, and {@link #deriveSibling} uses the values from here on. */
   private static final long TERM_LIMIT = MIN_INCARNATION / 2;
 
+  private static final int LOCAL_OFFSET_COUNT = 1 << 20;
+
   /** Returns the branch in which a primary of {@code term} logs. */
   public static Branch of(ClusterInfo cluster, long term) {
+    if (cluster.getIncarnation() == 0) {
+      return new Branch(cluster.getEpoch(), term);
+    }
+    boolean isLeader = cluster.getLeader().equals(cluster.getName());
     return new Branch(
-        cluster.getEpoch(), cluster.getIncarnation() == 0 ? term : cluster.getIncarnation());
+        cluster.getEpoch(), isLeader ? cluster.getIncarnation() : getLocalIncarnation(cluster));
+  }
+
+  /**
+   * Returns the incarnation in which {@code cluster} writes its local indices while it follows. A
+   * follower's stored incarnation is its leader's, whose origins it must not repeat, so it adds an
+   * offset that depends on its first UUID. The result thus rises with the stored incarnation.
+   */
+  public static long getLocalIncarnation(ClusterInfo cluster) {
+    if (cluster.getIncarnation() == 0 || !FeatureLevel.SAFETY_RULES.isActive(cluster)) {
+      return cluster.getIncarnation();
+    }
+    String originalUuid = cluster.getBoot().getOriginalUuid();
+    String uuid = originalUuid.isEmpty() ? cluster.getUuid() : originalUuid;
+    return cluster.getIncarnation() + 1 + Math.floorMod(uuid.hashCode(), LOCAL_OFFSET_COUNT);
+  }
+
+  /**
+   * Returns whether {@code index} may hold a follower's operations under its leader's origins. See
+   * {@link #getLocalIncarnation}.
+   */
+  public static boolean mayRepeatOrigins(IndexInfo index) {
+    return index.getCreatedOutsideCatalog() && !index.getUsesLocalIncarnations();
   }
 
   public static Branch readFrom(ByteReader input) {

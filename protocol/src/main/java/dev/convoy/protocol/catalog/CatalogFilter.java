@@ -20,7 +20,7 @@ final class CatalogFilter {
             .setCluster(update.getCluster())
             .addAllRemovedIndices(update.getRemovedIndicesList());
     // Should the reader ever lead, an index that it lacks must not count as deleted.
-    limited.getClusterBuilder().getCatalogBuilder().setPartial(true);
+    limited.getClusterBuilder().getCatalogBuilder().setPartial(true).setSkipsIndices(true);
     update.getIndicesList().stream().filter(scope::includesIndex).forEach(limited::addIndices);
     update.getStreamsList().stream()
         .filter(stream -> scope.includesName(stream.getName()))

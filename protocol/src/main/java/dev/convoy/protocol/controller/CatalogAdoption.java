@@ -57,6 +57,7 @@ public final class CatalogAdoption {
     mergeChanges(transaction, source);
     var adoption = new IndexAdoption(transaction, source);
     adoption.mergeSharedIndices();
+    adoption.deleteExpiredPredecessors();
     boolean isDeferred = adoption.awaitsDeletion();
     // Each retry would otherwise add a tail for which the pending deletion waits.
     updateTailSources(transaction, source, !isDeferred);
@@ -102,11 +103,9 @@ public final class CatalogAdoption {
   private static void mergeMarks(Transaction transaction, ClusterInfo source) {
     Map<String, Long> marks = source.getCatalog().getSeenVersionsMap();
     ClusterInfo current = transaction.getCluster();
-    // From such a member, a group's leader has adopted whatever it skipped as a follower.
+    // From such a member, the leader has adopted whatever it skipped as a follower.
     boolean isWhole =
-        Leadership.hasGroup(current)
-            && !source.getCatalog().getPartial()
-            && CatalogMarks.coversEarlierEpochs(marks, current);
+        !source.getCatalog().getPartial() && CatalogMarks.coversEarlierEpochs(marks, current);
     transaction.updateCluster(
         cluster -> {
           CatalogInfo.Builder catalog = cluster.getCatalogBuilder();

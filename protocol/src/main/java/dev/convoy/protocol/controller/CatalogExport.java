@@ -67,6 +67,9 @@ public final class CatalogExport {
     }
     if (delta.hasCluster() || !update.build().equals(MetadataDelta.getDefaultInstance())) {
       update.setCluster(state.cluster().toBuilder().clearSettings());
+      if (isLeader) {
+        update.getClusterBuilder().getCatalogBuilder().setSkipsIndices(false);
+      }
     }
     return update.setBaseVersion(base.version()).setVersion(state.version()).build();
   }

@@ -76,6 +76,7 @@ public final class CatalogMirror {
     update.getChangesList().forEach(transaction::putChange);
     for (IndexInfo index : listDeletedIndices(isSnapshot)) {
       transaction.removeIndex(index);
+      IndexMerges.removeFromTarget(transaction, index);
       streamsToPrune.add(index.getStream());
     }
     updatedIndices.values().forEach(this::updateExistingIndex);
@@ -104,6 +105,10 @@ public final class CatalogMirror {
           cluster.getFailoverBuilder().clearFormerLeaders();
           CatalogInfo.Builder catalog = cluster.getCatalogBuilder();
           catalog
+              .setSkipsIndices(
+                  skippedIndex
+                      || Following.skipsIndices(leader.getCatalog())
+                      || (Following.skipsIndices(catalog) && !isSnapshot))
               .setAppliedEpoch(leader.getEpoch())
               .setAppliedVersion(update.getVersion())
               .setPartial(
@@ -172,6 +177,9 @@ public final class CatalogMirror {
             || (ClusterState.isVisible(local) && local.getName().equals(remote.getName()))
             || releaseName(remote.getName()))) {
       Indices.replace(transaction, local, toFollowedIndex(remote, local));
+      if (local.getMergedInto() != remote.getMergedInto()) {
+        IndexMerges.removeFromTarget(transaction, local);
+      }
       if (!local.getStream().equals(remote.getStream())) {
         streamsToPrune.add(local.getStream());
       }

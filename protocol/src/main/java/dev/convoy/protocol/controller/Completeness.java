@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -74,7 +75,7 @@ public final class Completeness {
                         .setLineage(lineage)
                         .setCompletionId(lacksCatalog ? 0 : INITIAL_COMPLETION_ID)));
     if (!lineage.isEmpty() && Leadership.isLeader(current)) {
-      Incarnations.beginAbove(transaction, 0);
+      Incarnations.beginAbove(transaction, Branch.getLocalIncarnation(transaction.getCluster()));
       EpochProofs.recordCurrent(transaction, current.getUuid());
     }
   }

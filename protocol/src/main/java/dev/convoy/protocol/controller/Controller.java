@@ -116,7 +116,7 @@ public final class Controller {
   /** Returns whether some followed shard is stale, paused or skipped. Scans all indices. */
   public boolean isBehind() {
     return transaction.getSamples().hasStaleShard()
-        || getState().cluster().getCatalog().getPartial()
+        || Following.skipsIndices(getState().cluster().getCatalog())
         || getState().indices().values().stream().anyMatch(index -> index.getFollow().getPaused());
   }
 

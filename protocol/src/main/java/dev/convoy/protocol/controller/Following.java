@@ -2,9 +2,11 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.CatalogInfo;
+import dev.convoy.model.proto.CatalogInfoOrBuilder;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -68,10 +70,21 @@ public final class Following {
           ErrorCode.REMOTE_CLUSTER_NOT_FOUND,
           "no such remote cluster: [%s]".formatted(remoteCluster));
     }
-    boolean neverFailedOver = current.getEpoch() == 1 && !Leadership.hasGroup(current);
-    if (Leadership.isJoining(current) || (neverFailedOver && Leadership.isLeader(current))) {
+    if (Leadership.isJoining(current)) {
       join(transaction, remoteCluster);
-    } else if (neverFailedOver && !current.getLeader().equals(remoteCluster)) {
+    } else if (Leadership.isLeader(current)) {
+      if (!Leadership.mayFollow(transaction.getState(), remoteCluster)) {
+        throw ConvoyException.illegalArgument(
+            "cannot follow [%s]: cluster [%s] leads a catalog that %s share; send the pattern to a follower, or promote one"
+                .formatted(remoteCluster, current.getName(), describeMembers(current)));
+      }
+      // The first member of a group leads it, until LeaderDiscovery finds an earlier catalog.
+      if (current.getFailover().getGroupList().indexOf(current.getName()) != 0) {
+        join(transaction, remoteCluster);
+      }
+    } else if (current.getEpoch() == Epochs.FIRST
+        && !Leadership.hasGroup(current)
+        && !current.getLeader().equals(remoteCluster)) {
       throw ConvoyException.illegalArgument(
           "cannot follow [%s]: this cluster already follows [%s]"
               .formatted(remoteCluster, current.getLeader()));
@@ -80,11 +93,24 @@ public final class Following {
     transaction.updateCluster(cluster -> cluster.getCatalogBuilder().clearAppliedEpoch());
   }
 
+  private static String describeMembers(ClusterInfo cluster) {
+    List<String> members = Members.listAll(cluster);
+    return members.isEmpty() ? "other clusters may" : "the clusters " + members;
+  }
+
   /**
    * Makes this cluster take its lineage, epoch and leader from {@code remoteCluster}. Its earlier
-   * catalog changes and tombstones have no effect there.
+   * catalog changes, tombstones and votes have no effect there.
    */
   public static void join(Transaction transaction, String remoteCluster) {
+    RoleChanges.finishChange(transaction);
+    transaction.updateCluster(
+        cluster ->
+            cluster
+                .getFailoverBuilder()
+                .clearVotedEpoch()
+                .clearVotedFor()
+                .clearUnadoptedClusters());
     transaction.removeChanges(transaction.getState().changes().keySet());
     transaction.updateCluster(cluster -> resetCatalog(cluster.setLeader(remoteCluster), ""));
   }
@@ -154,8 +180,16 @@ public final class Following {
                 .clearAppliedEpoch());
   }
 
-  /** Call it when a local index is deleted. Only a snapshot lists what its name had blocked. */
-  static void retrySkippedNames(Transaction transaction) {
+  /** Returns whether the follower that has {@code catalog} may lack an index of its leader. */
+  public static boolean skipsIndices(CatalogInfoOrBuilder catalog) {
+    return catalog.getPartial() && (!catalog.hasSkipsIndices() || catalog.getSkipsIndices());
+  }
+
+  /**
+   * Requests a snapshot, since only that lists the skipped indices. A deleted local index may have
+   * blocked one of their names, and the leader may have deleted them.
+   */
+  public static void retrySkippedNames(Transaction transaction) {
     if (transaction.getCluster().getCatalog().getPartial()) {
       transaction.updateCluster(cluster -> cluster.getCatalogBuilder().clearAppliedEpoch());
     }
@@ -224,6 +258,7 @@ public final class Following {
             "index [%s] backs data stream [%s]: unfollow the whole stream"
                 .formatted(index.getName(), stream.getName()));
       }
+      checkMergesFinished(transaction.getCluster(), index);
       index
           .getMergedUuidsList()
           .forEach(merged -> transaction.removeIndex(transaction.getIndex(merged)));
@@ -232,15 +267,32 @@ public final class Following {
           index.toBuilder()
               .clearFollow()
               .clearMergedUuids()
-              .clearMergePending()
               .clearPendingDeletion()
               .clearIncomplete()
               .clearIncompleteClusters()
               .build(),
           List.of());
-      transaction.updateCluster(cluster -> cluster.getCatalogBuilder().setPartial(true));
+      transaction.updateCluster(
+          cluster -> cluster.getCatalogBuilder().setPartial(true).setSkipsIndices(true));
     }
     detachIfUnused(transaction);
+  }
+
+  /**
+   * Fails while the leader needs this copy for its tail, or while the copy lacks the documents of a
+   * hidden index. Neither merge would continue for a local index.
+   */
+  private static void checkMergesFinished(ClusterInfo cluster, IndexInfo index) {
+    boolean mayHoldTail =
+        index.getIncompleteClustersList().contains(cluster.getName())
+            || (index.getFollow().getListedEpoch() != cluster.getEpoch()
+                && cluster.getCatalog().getAppliedEpoch() != cluster.getEpoch());
+    if (mayHoldTail || index.getMergePending()) {
+      throw new ConvoyException(
+          ErrorCode.CATALOG_NOT_READY,
+          "cannot unfollow [%s] until the leader cluster [%s] has finished merging it; retry, or promote this cluster"
+              .formatted(index.getName(), cluster.getLeader()));
+    }
   }
 
   /** Stores an index whose source of writes changed. Its shards switch in a new term. */
@@ -275,6 +327,8 @@ public final class Following {
                 cluster.setLeader(cluster.getName()).clearFailover(),
                 cluster.getUuid() + "-" + state.version()));
     markResources(transaction, false);
+    // Begins an incarnation, since the current one is the former leader's.
+    Completeness.trackLineage(transaction);
   }
 
   private static IndexInfo getFollowedIndex(Transaction transaction, long uuid) {

@@ -1,8 +1,12 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.RunningTime;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -17,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +35,6 @@ final class IndexAdoption {
   private final Transaction transaction;
   private final ClusterState source;
   private final String member;
-  private final Predicate<String> isSelected;
 
   /** By UUID, as the member exported them apart from their pending deletions. */
   private final Map<Long, IndexInfo> missingIndices = new LinkedHashMap<>();
@@ -43,12 +45,44 @@ final class IndexAdoption {
   IndexAdoption(Transaction transaction, ClusterState source) {
     this.transaction = transaction;
     this.source = source;
-    isSelected = AutoFollowPattern.createMatcher(transaction.getState());
     member = source.cluster().getName();
     for (IndexInfo remote : source.indices().values()) {
       if (!transaction.getState().indices().containsKey(remote.getUuid())) {
         selectForAdoption(inheritPendingDeletion(remote))
             .ifPresent(index -> missingIndices.put(index.getUuid(), index));
+      }
+    }
+  }
+
+  /**
+   * Starts the deletion of each plain index that the member's retention has deleted, and whose name
+   * a missing index has taken since. The tombstone keeps a retry from starting it again.
+   */
+  void deleteExpiredPredecessors() {
+    for (IndexInfo successor : missingIndices.values()) {
+      ClusterState state = transaction.getState();
+      IndexInfo index = state.indicesByName().get(ClusterState.getAccessName(successor));
+      if (index == null
+          || !index.getStream().isEmpty()
+          || !wasDeletedByMember(index)
+          || PendingDeletions.findTombstone(state, index).isPresent()) {
+        continue;
+      }
+      // A write of a later epoch keeps the index, unless that epoch is known to precede the
+      // deletion.
+      IndexOrigin created = PendingDeletions.getFirstOrigin(index);
+      IndexOrigin replaced = PendingDeletions.getFirstOrigin(successor);
+      if (!isOffered(successor) && CatalogMarks.ORIGIN_ORDER.compare(created, replaced) < 0) {
+        IndexOrigin tombstone =
+            replaced.getEpoch() == created.getEpoch()
+                ? replaced
+                : created.toBuilder().setVersion(created.getVersion() + 1).build();
+        transaction.putChange(
+            CatalogChange.newBuilder()
+                .setKey(ChangeKeys.forDeletion(index))
+                .setOrigin(tombstone)
+                .build());
+        PendingDeletions.markTarget(transaction, index.getName(), tombstone);
       }
     }
   }
@@ -76,6 +110,7 @@ final class IndexAdoption {
         Generations.mergeTimeRanges(transaction, remote);
         Generations.mergeWindow(transaction, source, remote);
         IndexMerges.inheritEndOfJoin(transaction, remote);
+        inheritRepeatedOrigins(remote);
         TailSources.inheritDuplicateCheck(transaction, remote);
       }
     }
@@ -101,6 +136,29 @@ final class IndexAdoption {
         adoptGenerations(stream, generations);
       }
     }
+  }
+
+  /** A member that has unfollowed a shared index may offer a log that repeats its origins. */
+  private void inheritRepeatedOrigins(IndexInfo remote) {
+    if (Branch.mayRepeatOrigins(remote)) {
+      transaction.putIndex(
+          transaction.getIndex(remote.getUuid()).toBuilder()
+              .setCreatedOutsideCatalog(true)
+              .build());
+    }
+  }
+
+  /** Returns whether the member has had {@code index} and those merged into it, and has none. */
+  private boolean wasDeletedByMember(IndexInfo index) {
+    CatalogInfo catalog = source.cluster().getCatalog();
+    return FeatureLevel.BRANCHES.isActive(transaction.getCluster())
+        && !catalog.getPartial()
+        && Stream.concat(
+                Stream.of(index), index.getMergedUuidsList().stream().map(transaction::getIndex))
+            .allMatch(
+                part ->
+                    !source.indices().containsKey(part.getUuid())
+                        && CatalogMarks.covers(catalog.getSeenVersionsMap(), part.getOrigin()));
   }
 
   /** A hidden index is deleted with its target, and only that one is marked. */
@@ -149,17 +207,11 @@ final class IndexAdoption {
             .build());
   }
 
-  /** Returns whether this cluster has had {@code remote}, or has chosen not to follow it. */
+  /** Returns whether this cluster has had {@code remote}. A partial one may have skipped it. */
   private boolean isKnown(IndexInfo remote) {
-    ClusterInfo cluster = transaction.getCluster();
-    // As a follower it may have skipped the index only because a local one had the name.
-    boolean mayBeSkipped =
-        cluster.getCatalog().getPartial()
-            && (Leadership.hasGroup(cluster)
-                || Names.isUsed(transaction.getState(), ClusterState.getAccessName(remote))
-                || isSelected.test(ClusterState.getAccessName(remote)));
-    return !mayBeSkipped
-        && CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), remote.getOrigin());
+    CatalogInfo catalog = transaction.getCluster().getCatalog();
+    return !catalog.getPartial()
+        && CatalogMarks.covers(catalog.getSeenVersionsMap(), remote.getOrigin());
   }
 
   /** Returns whether the member created {@code remote} before it joined, and no leader lists it. */
@@ -193,7 +245,9 @@ final class IndexAdoption {
       return former;
     }
     IndexInfo target = state.indicesByName().get(adopted.getName());
-    return target != null && IndexMerges.isMergeable(state, target, adopted) ? target : null;
+    return target != null && IndexMerges.isMergeable(state, source, target, adopted)
+        ? target
+        : null;
   }
 
   private void adoptGenerations(StreamInfo remote, List<IndexInfo> generations) {

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.ShardId;
@@ -7,6 +8,8 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class IndexMerges {
   private IndexMerges() {}
 
-  /** Returns whether {@code adopted} can be merged into {@code target}, which has its name. */
-  static boolean isMergeable(ClusterState state, IndexInfo target, IndexInfo adopted) {
+  /**
+   * Returns whether {@code adopted} can be merged into {@code target}, which has its name. A join
+   * compares origins, so no branch may have written to both.
+   *
+   * @param source the catalog that lists {@code adopted}
+   */
+  static boolean isMergeable(
+      ClusterState state, ClusterState source, IndexInfo target, IndexInfo adopted) {
     // An index that outlived its deletion and its replacement can share a branch, and so origins.
     // Two such indices can also be given one recovered name, which has no tombstone.
     return target.getStream().isEmpty()
+        && (adopted.getFromJoiner() || !mayShareBranch(state, source, target, adopted))
         && !Names.isRecoveredName(target.getName())
         && DocumentRouting.haveSameRouting(target, adopted)
         && PendingDeletions.findTombstone(state, target).isEmpty()
@@ -54,6 +64,24 @@ final class IndexMerges {
     }
   }
 
+  /**
+   * Call it on a follower when the leader has moved or deleted {@code hidden}. The follower may
+   * retain a target that the leader lacks, and so never updates.
+   */
+  static void removeFromTarget(Transaction transaction, IndexInfo hidden) {
+    IndexInfo target = transaction.getState().indices().get(hidden.getMergedInto());
+    if (target != null && target.getMergedUuidsList().contains(hidden.getUuid())) {
+      List<Long> remaining =
+          target.getMergedUuidsList().stream().filter(uuid -> uuid != hidden.getUuid()).toList();
+      transaction.putIndex(
+          target.toBuilder()
+              .clearMergedUuids()
+              .addAllMergedUuids(remaining)
+              .setMergePending(target.getMergePending() && !remaining.isEmpty())
+              .build());
+    }
+  }
+
   /** Call it after a tail source of the shard {@code key} was removed. */
   static void onTailRecovered(Transaction transaction, ShardKey key) {
     IndexInfo index = transaction.getIndex(key.getIndexUuid());
@@ -74,6 +102,34 @@ final class IndexMerges {
         addSource(transaction, transaction.getIndex(uuid), shard);
       }
     }
+  }
+
+  private static boolean mayShareBranch(
+      ClusterState state, ClusterState source, IndexInfo target, IndexInfo adopted) {
+    // A copy that never followed the target's first epoch has no operation of that epoch.
+    IndexInfo remote = source.indices().getOrDefault(adopted.getUuid(), adopted);
+    boolean hasSeenTargetEpoch =
+        Math.max(remote.getOrigin().getEpoch(), remote.getFollow().getListedEpoch())
+            >= target.getOrigin().getEpoch();
+    return Branch.mayRepeatOrigins(adopted)
+        || (hasSeenTargetEpoch && mayHaveReplaced(state, adopted, target))
+        || Stream.concat(
+                Stream.of(target), target.getMergedUuidsList().stream().map(state.indices()::get))
+            .filter(part -> !part.getFromJoiner())
+            .anyMatch(
+                part -> Branch.mayRepeatOrigins(part) || mayHaveReplaced(source, part, adopted));
+  }
+
+  /**
+   * Returns whether a leader may have created {@code successor} after its retention deleted {@code
+   * index}. That leaves no tombstone in {@code catalog}, only a mark.
+   */
+  private static boolean mayHaveReplaced(
+      ClusterState catalog, IndexInfo index, IndexInfo successor) {
+    return !catalog.indices().containsKey(index.getUuid())
+        && !successor.getCreatedOutsideCatalog()
+        && CatalogMarks.covers(
+            catalog.cluster().getCatalog().getSeenVersionsMap(), index.getOrigin());
   }
 
   private static void addSource(Transaction transaction, IndexInfo hidden, int shardIndex) {

@@ -100,6 +100,7 @@ final class Indices {
         .setShardCount(shardCount == null ? defaultShardCount : Integer.parseInt(shardCount))
         .putAllSettings(settings)
         .setMappingVersion(1)
+        .setUsesLocalIncarnations(FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster()))
         .setOrigin(transaction.createOrigin());
   }
 

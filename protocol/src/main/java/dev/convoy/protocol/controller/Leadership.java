@@ -4,10 +4,10 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.FailoverInfo;
-import dev.convoy.model.proto.Member;
 import dev.convoy.model.proto.RoleChange;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.List;
@@ -152,12 +152,23 @@ public final class Leadership {
     }
   }
 
-  /** Returns whether this leader can give up its lineage: it has no index, or no follower. */
+  /**
+   * Returns whether this leader can give up its lineage: no other cluster is known to share it, or
+   * it has neither an index nor an earlier leader.
+   */
   public static boolean mayJoin(ClusterState state) {
-    return state.indices().isEmpty()
-        || (Completeness.isTracked(state.cluster())
-            && state.cluster().getLeadership().getMembersMap().values().stream()
-                .noneMatch(Member::hasBoot));
+    ClusterInfo cluster = state.cluster();
+    // A promoted follower shares the lineage also with the members that it has never heard from.
+    boolean isShared =
+        !FeatureLevel.BRANCHES.isActive(cluster)
+            || cluster.getLeadership().getMembersMap().values().stream()
+                .anyMatch(member -> member.hasBoot() || cluster.getCatalog().getJoinedEpoch() != 0);
+    return !isShared || (state.indices().isEmpty() && cluster.getEpoch() == Epochs.FIRST);
+  }
+
+  /** As {@link #mayJoin}, and false if {@code remoteCluster} follows this leader. */
+  static boolean mayFollow(ClusterState state, String remoteCluster) {
+    return mayJoin(state) && !Members.getMember(state.cluster(), remoteCluster).hasBoot();
   }
 
   static void checkCatalogWritable(Transaction transaction) {
@@ -176,10 +187,9 @@ public final class Leadership {
     }
     if (!group.isEmpty()) {
       checkGroup(current, group);
-      if (current.getEpoch() == 1
-          && isLeader(current)
+      if (isLeader(current)
           && !hasGroup(current)
-          && mayJoin(transaction.getState())
+          && mayFollow(transaction.getState(), group.getFirst())
           && !group.getFirst().equals(current.getName())) {
         Following.join(transaction, group.getFirst());
       }

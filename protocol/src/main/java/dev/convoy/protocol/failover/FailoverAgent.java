@@ -243,6 +243,10 @@ public final class FailoverAgent {
     Completeness.trackLineage(transaction);
     ClusterInfo before = transaction.getCluster();
     if (!LeaderDiscovery.observeMessage(transaction, message, isResponse)) {
+      if (LeaderDiscovery.isJoinerAhead(before, message)) {
+        // As after a vote for a candidate that never took over, this leader begins a later epoch.
+        recordVotedEpoch(message.getEpoch(), nowNanos);
+      }
       return false;
     }
     ClusterInfo after = transaction.getCluster();
@@ -347,7 +351,8 @@ public final class FailoverAgent {
   private void advanceCandidacy(Transaction transaction, long nowNanos, BooleanSupplier isBehind) {
     ClusterInfo cluster = transaction.getCluster();
     if (promotion != null) {
-      switch (promotion.advance(cluster, peers, isBehind, nowNanos)) {
+      promotion.recheckSkippedIndices(transaction);
+      switch (promotion.advance(transaction.getCluster(), peers, isBehind, nowNanos)) {
         case WAIT -> {}
         case REQUEST_VOTES -> advanceElection(transaction, nowNanos);
         case TAKE_OVER -> takeOver(transaction, nowNanos);

@@ -8,6 +8,7 @@ import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.Members;
 import dev.convoy.protocol.controller.Transaction;
 import java.util.Set;
 
@@ -69,26 +70,44 @@ final class LeaderDiscovery {
     return true;
   }
 
+  /**
+   * Returns whether the sender of {@code message} waits to join until the leader {@code cluster}
+   * has reached its epoch. See {@link #completesJoin}.
+   */
+  static boolean isJoinerAhead(ClusterInfo cluster, FailoverMessage message) {
+    return message.getLineage().isEmpty()
+        && message.getEpoch() > cluster.getEpoch()
+        && Leadership.isLeader(cluster)
+        && Members.acceptsSender(cluster, message.getCluster())
+        && (message.getLeader().equals(cluster.getName())
+            || cluster.getLeadership().containsMembers(message.getLeader())
+            || (Leadership.hasGroup(cluster) && hasSameMembers(cluster, message)));
+  }
+
   static boolean hasSameMembers(ClusterInfo cluster, FailoverMessage message) {
     return Set.copyOf(message.getGroupList())
         .equals(Set.copyOf(cluster.getFailover().getGroupList()));
   }
 
-  /** An empty first member leads epoch 1, unless the other members have an earlier catalog. */
+  /** A rebuilt first member leads, unless the other members have an earlier catalog. */
   private static boolean isRebuiltGroupMember(ClusterState state, FailoverMessage message) {
     ClusterInfo cluster = state.cluster();
-    return cluster.getEpoch() == 1
-        && message.getEpoch() > 1
+    return message.getEpoch() > Epochs.FIRST
         && Leadership.isLeader(cluster)
         && Leadership.hasGroup(cluster)
         && hasSameMembers(cluster, message)
         && !message.getLineage().equals(cluster.getCatalog().getLineage())
-        && Leadership.mayJoin(state);
+        && Leadership.mayJoin(state)
+        // Of two such leaders that are both past the first epoch, only one gives way.
+        && (cluster.getEpoch() == Epochs.FIRST
+            || !message.getCluster().equals(message.getLeader())
+            || cluster.getName().equals(cluster.getFailover().getGroup(0)));
   }
 
   /**
    * A rebuilt cluster waits while the sender still takes its name for the leader's. If it led that
-   * catalog, the followers would mirror its emptiness.
+   * catalog, the followers would mirror its emptiness. A cluster also waits while its own epoch is
+   * higher, because the origins of its local indices must keep ascending.
    */
   private static boolean completesJoin(ClusterInfo cluster, FailoverMessage message) {
     return Leadership.isJoining(cluster)
@@ -96,6 +115,7 @@ final class LeaderDiscovery {
             || (message.getEpoch() > Epochs.FIRST
                 && Leadership.hasGroup(cluster)
                 && hasSameMembers(cluster, message)))
+        && message.getEpoch() >= cluster.getEpoch()
         && !message.getLineage().isEmpty()
         && (!message.getLeader().equals(cluster.getName())
             || message.getLineage().startsWith(cluster.getUuid()));

@@ -10,8 +10,10 @@ import dev.convoy.model.proto.ShardSurvey;
 import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.CatalogMirror;
 import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.Members;
+import dev.convoy.protocol.controller.Transaction;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,7 @@ public final class ManualPromotion {
   private boolean caughtUp;
   private boolean followsEveryShard;
   private boolean leaderSilent;
+  private boolean hasRecheckedSkippedIndices;
   private @Nullable Failure failure;
 
   /** Why a promotion ended without a change of leader. */
@@ -72,6 +75,18 @@ public final class ManualPromotion {
     this.startNanos = nowNanos;
   }
 
+  /** On the first call, makes a follower find out whether its leader still has a skipped index. */
+  void recheckSkippedIndices(Transaction transaction) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (!hasRecheckedSkippedIndices
+        && !forced
+        && !Leadership.isLeader(cluster)
+        && Following.skipsIndices(cluster.getCatalog())) {
+      hasRecheckedSkippedIndices = true;
+      Following.retrySkippedNames(transaction);
+    }
+  }
+
   /** Asks a reachable leader to stop its writes, and returns the next step. */
   Step advance(ClusterInfo cluster, Peers peers, BooleanSupplier isBehind, long nowNanos) {
     boolean isLeader = Leadership.isLeader(cluster);
@@ -94,6 +109,7 @@ public final class ManualPromotion {
     if (!leaderSilent && !forced && drainStartNanos == null && isBehind.getAsBoolean()) {
       // An earlier answer does not show that the leader is still reachable.
       return answeredAtNanos - startNanos > LEADER_SILENCE_NANOS
+              && !Following.awaitsSkippedNames(cluster)
           ? recordFailure(Failure.NOT_FOLLOWING)
           : Step.WAIT;
     }

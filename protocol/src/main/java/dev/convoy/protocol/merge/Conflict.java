@@ -36,7 +36,16 @@ public record Conflict(
   }
 
   static String computeKey(DocumentOrigins origins) {
-    return HexFormat.of().formatHex(Sha256.computeHash(origins.toBytes()), 0, KEY_BYTES);
+    return formatHash(origins.toBytes());
+  }
+
+  /** Also depends on the id and the source, for a version whose origins are not unique. */
+  static String computeKey(DocumentRecord record) {
+    return formatHash(record.toMessage().toByteArray());
+  }
+
+  private static String formatHash(byte[] bytes) {
+    return HexFormat.of().formatHex(Sha256.computeHash(bytes), 0, KEY_BYTES);
   }
 
   Conflict withKey(String newKey) {

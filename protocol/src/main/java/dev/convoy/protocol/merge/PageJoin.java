@@ -24,6 +24,7 @@ final class PageJoin {
   private final Origin holderHorizon;
   private final HighWaterMarks marksToLog;
   private final @Nullable JoinerProgress progress;
+  private final boolean hasRepeatedOrigins;
 
   /**
    * Creates the join of one page.
@@ -31,6 +32,7 @@ final class PageJoin {
    * @param records by their positions in the holder's log. Each step removes those that it joined.
    * @param marksToLog what the shard covers once it has this page
    * @param progress present if documents get new origins and tombstones have no effect
+   * @param hasRepeatedOrigins whether the two logs may have different operations under one origin
    */
   PageJoin(
       TailTask task,
@@ -38,7 +40,8 @@ final class PageJoin {
       LogLineage holder,
       HighWaterMarks holderMarks,
       HighWaterMarks marksToLog,
-      @Nullable JoinerProgress progress) {
+      @Nullable JoinerProgress progress,
+      boolean hasRepeatedOrigins) {
     this.task = task;
     this.shardId = task.shardId();
     this.records = records;
@@ -47,6 +50,7 @@ final class PageJoin {
     this.holder = holder;
     this.marksToLog = marksToLog;
     this.progress = progress;
+    this.hasRepeatedOrigins = hasRepeatedOrigins;
   }
 
   void joinPage(MergeHost host, MergeHost.Continuation next) {
@@ -161,6 +165,11 @@ final class PageJoin {
     DocumentRecord joined = RecordJoin.joinRecords(own, offered);
     try {
       putIfChanged(writer, own, joined);
+      if (hasRepeatedOrigins) {
+        conflicts.add(findSourceConflict(own, joined));
+        conflicts.add(findSourceConflict(offered, joined));
+        return;
+      }
       conflicts.add(RecordJoin.findConflict(shardId, own, joined, holderMarks));
       conflicts.add(RecordJoin.findConflict(shardId, offered, joined, ownMarks));
     } catch (ConvoyException invalid) {
@@ -172,6 +181,20 @@ final class PageJoin {
         conflicts.add(Conflict.create(shardId, rejected, rejected.origins(), invalid.getReason()));
       }
     }
+  }
+
+  /** Compares sources, for logs whose origins do not show that one side had seen a version. */
+  private @Nullable Conflict findSourceConflict(DocumentRecord side, DocumentRecord joined) {
+    DocumentRecord undeleted = RecordJoin.applyLastDelete(side, joined);
+    if (!undeleted.isLive() || undeleted.source().equals(joined.source())) {
+      return null;
+    }
+    return Conflict.create(
+            shardId,
+            undeleted,
+            undeleted.origins(),
+            "an unfollowed copy of the index has another version of the document")
+        .withKey(Conflict.computeKey(undeleted));
   }
 
   private @Nullable Conflict planNewWrite(

@@ -94,7 +94,14 @@ final class PurgeScan {
       List<String> ids, HighWaterMarks marksToLog, MergeHost.Continuation next) {
     var records = new TreeMap<Long, DocumentRecord>();
     ids.forEach(id -> records.put((long) records.size(), DocumentRecord.createAbsent(id)));
-    new PageJoin(task, records, LogLineage.EMPTY, holderMarks, marksToLog, null)
+    new PageJoin(
+            task,
+            records,
+            LogLineage.EMPTY,
+            holderMarks,
+            marksToLog,
+            null,
+            /* hasRepeatedOrigins= */ false)
         .joinPage(host, next);
   }
 }

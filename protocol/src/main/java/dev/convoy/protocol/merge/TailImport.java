@@ -38,6 +38,12 @@ final class TailImport {
   private final TailRequest.Builder request = TailRequest.newBuilder();
   private final Set<Branch> offeredBranches = new HashSet<>();
   private boolean hasMappingConflict;
+
+  /**
+   * Set once the two logs may have different operations under one origin. Marks then show nothing.
+   */
+  private boolean hasRepeatedOrigins;
+
   private LogLineage holder = LogLineage.EMPTY;
   private long holderImportedEpoch;
 
@@ -55,10 +61,11 @@ final class TailImport {
   void importTail(MergeHost.Continuation next) throws IOException {
     ClusterState state = host.getState();
     TailRequest.Mode mode = selectMode(state);
+    LogLineage known = hasRepeatedOrigins ? LogLineage.EMPTY : openPrimary().getLineage();
     request
         .setKey(task.sourceShardId().toKey())
         .setEpoch(task.epoch())
-        .setLineage(ByteString.copyFrom(openPrimary().getLineage().toBytes()))
+        .setLineage(ByteString.copyFrom(known.toBytes()))
         .setMode(mode)
         .setIsBackingIndex(
             mode != TailRequest.Mode.FAST_FORWARD && !task.getIndex(state).getStream().isEmpty());
@@ -72,7 +79,7 @@ final class TailImport {
     if (task.isFromOtherIndex()) {
       return TailRequest.Mode.JOIN_OTHER_INDEX;
     }
-    return hasMappingConflict || storesNewWrites()
+    return hasMappingConflict || hasRepeatedOrigins || storesNewWrites()
         ? TailRequest.Mode.JOIN
         : TailRequest.Mode.FAST_FORWARD_OR_JOIN;
   }
@@ -95,6 +102,10 @@ final class TailImport {
     if (!page.getCorruption().isEmpty()) {
       checkLossAccepted(page.getCorruption());
       next.run();
+    } else if (revealsRepeatedOrigins(page.getFork())) {
+      hasRepeatedOrigins = true;
+      request.clear();
+      fetchNext.run();
     } else if (!hasPrefix(page.getFork())) {
       searchFork(0, page.getFork().getEnd(), fetchNext);
     } else if (holderIncarnation > host.getState().cluster().getIncarnation()) {
@@ -184,7 +195,8 @@ final class TailImport {
       finish = () -> scan.startScan(() -> finishPage(page, next));
       marksToLog = HighWaterMarks.EMPTY;
     }
-    new PageJoin(task, records, holder, holderMarks, marksToLog, progress).joinPage(host, finish);
+    new PageJoin(task, records, holder, holderMarks, marksToLog, progress, hasRepeatedOrigins)
+        .joinPage(host, finish);
   }
 
   /**
@@ -294,12 +306,29 @@ final class TailImport {
         });
   }
 
+  /**
+   * Returns whether the logs may differ before {@code fork}, although they share its branch. Below
+   * {@link FeatureLevel#SAFETY_RULES}, a follower writes an unfollowed index in its leader's
+   * branch.
+   */
+  private boolean revealsRepeatedOrigins(ForkResponse fork) throws IOException {
+    if (fork.getEnd() == 0 || holder.getBranch(fork.getEnd() - 1).isInitialLevel()) {
+      return false;
+    }
+    return isCompacted(fork)
+        ? Branch.mayRepeatOrigins(task.getIndex(host.getState())) && !storesNewWrites()
+        : !hasPrefix(fork);
+  }
+
   /** Below a compaction point, the lineages alone decide. */
   private boolean hasPrefix(ForkResponse fork) throws IOException {
-    ShardContents own = openPrimary();
     return fork.getIsCompacted()
-        || own.hasPrefix(fork.getEnd(), fork.getDigest())
-        || fork.getEnd() < own.getHistoryStart();
+        || openPrimary().hasPrefix(fork.getEnd(), fork.getDigest())
+        || isCompacted(fork);
+  }
+
+  private boolean isCompacted(ForkResponse fork) throws IOException {
+    return fork.getIsCompacted() || fork.getEnd() < openPrimary().getHistoryStart();
   }
 
   private long findHolderIncarnation() {

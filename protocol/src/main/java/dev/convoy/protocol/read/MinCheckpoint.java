@@ -90,7 +90,8 @@ public record MinCheckpoint(CheckpointToken token) {
     boolean isCurrentHistory =
         token.hasPositions()
             ? token.epoch() == cluster.getEpoch()
-            : branches.equals(Set.of(new Branch(cluster.getEpoch(), cluster.getIncarnation())));
+            : branches.equals(Set.of(new Branch(cluster.getEpoch(), cluster.getIncarnation())))
+                || branches.equals(Set.of(Branch.of(cluster, 0)));
     return isCurrentHistory ? token.committedEnds().getOrDefault(shardId, 0L) : 0;
   }
 
@@ -106,7 +107,8 @@ public record MinCheckpoint(CheckpointToken token) {
             .allMatch(
                 branch ->
                     !catalog.incomplete()
-                        && branch.incarnation() <= cluster.getIncarnation()
+                        && (branch.incarnation() <= cluster.getIncarnation()
+                            || branch.equals(Branch.of(cluster, 0)))
                         && EpochProofs.isAccountedFor(cluster, branch.epoch()));
   }
 

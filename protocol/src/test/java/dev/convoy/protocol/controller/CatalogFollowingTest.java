@@ -365,8 +365,7 @@ class CatalogFollowingTest {
     west.adopt(home);
     home.mirror(west);
 
-    assertThat(west.getIndex("orders")).isNull();
-    assertThat(home.getIndex("orders")).isNotNull();
+    assertThat(west.getIndex("orders").getUuid()).isEqualTo(home.getIndex("orders").getUuid());
   }
 
   /** Returns the size of the follower's update. */

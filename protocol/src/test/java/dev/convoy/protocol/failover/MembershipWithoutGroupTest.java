@@ -1,10 +1,13 @@
 package dev.convoy.protocol.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.Completeness;
@@ -15,10 +18,13 @@ import dev.convoy.protocol.controller.MemberReports;
 import dev.convoy.protocol.controller.Members;
 import dev.convoy.protocol.controller.Transaction;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Without a group, no leader answers as complete beside a follower that could be promoted. */
 class MembershipWithoutGroupTest {
@@ -111,6 +117,115 @@ class MembershipWithoutGroupTest {
     assertThat(Members.listGrantors(east.getInfo())).containsExactly("home");
   }
 
+  @Test
+  void leaderWithAFollowerRefusesToFollow() {
+    var home = new Cluster("home", "east", "west");
+    startFollower("east");
+    runSeconds(5);
+
+    assertThatThrownBy(() -> home.putPattern("east")).hasMessageContaining("[east] share");
+    home.fixture.execute(Command.newBuilder().setAutoCreate("orders"));
+    assertThatThrownBy(() -> home.putPattern("west")).hasMessageContaining("[east] share");
+  }
+
+  @Test
+  void emptyLeaderKeepsItsLineageInAGroupThatListsItsFollowerFirst() {
+    var home = new Cluster("home", "east", "west");
+    startFollower("east");
+    runSeconds(5);
+
+    home.setGroup("east", "home", "west");
+
+    assertThat(home.getInfo()).matches(Leadership::isLeader);
+  }
+
+  @Test
+  void clusterThatLeftAfterAFailoverFollowsAgain() {
+    var home = new Cluster("home", "east");
+    var east = new Cluster("east", "home");
+    east.putPattern("home");
+    runSeconds(5);
+    home.commit(transaction -> Leadership.promote(transaction, 3, Leadership.Handover.NONE));
+    runSeconds(5);
+    east.fixture.execute(Command.newBuilder().setDeleteResource(createPattern("home")));
+    runSeconds(5);
+    assertThat(east.getInfo()).matches(Leadership::isLeader);
+
+    east.putPattern("home");
+    runSeconds(5);
+
+    assertFollows(east, home);
+    assertThat(home.getInfo().getEpoch()).isEqualTo(3);
+  }
+
+  /** Without a delay, the restored cluster has resigned and has yet to begin its next epoch. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void restoredClusterJoinsWithoutLoweringItsEpoch(int delaySeconds) {
+    var home = new Cluster("home", "west");
+    Cluster west = startRestoredCluster("west", "home");
+    runSeconds(delaySeconds);
+    long epoch = west.getInfo().getEpoch();
+
+    west.putPattern("home");
+    runSeconds(20);
+
+    assertFollows(west, home);
+    assertThat(west.getInfo().getEpoch()).isGreaterThanOrEqualTo(epoch);
+    assertThat(Leadership.hasResigned(west.getInfo())).isFalse();
+  }
+
+  @Test
+  void restoredClusterJoinsTheFirstMemberOfItsGroup() {
+    var home = new Cluster("home", "east", "west");
+    var east = new Cluster("east", "home", "west");
+    home.setGroup("home", "east", "west");
+    east.setGroup("home", "east", "west");
+    Cluster west = startRestoredCluster("west", "home", "east");
+    runSeconds(20);
+
+    west.setGroup("home", "east", "west");
+    runSeconds(20);
+
+    assertFollows(west, home);
+  }
+
+  @Test
+  void survivorOfAForcedPromotionKeepsItsLineageWhenTheGroupIsPutAgain() {
+    var _ = new Cluster("home", "east", "west");
+    var east = new Cluster("east", "home", "west");
+    east.putPattern("home");
+    runSeconds(5);
+    east.commit(transaction -> Leadership.promote(transaction, 2, Leadership.Handover.NONE));
+
+    east.setGroup("west", "east", "home");
+
+    assertThat(east.getInfo()).matches(Leadership::isLeader);
+  }
+
+  private static void assertFollows(Cluster follower, Cluster leader) {
+    assertThat(follower.getInfo().getLeader()).isEqualTo(leader.getInfo().getName());
+    assertThat(follower.getInfo().getEpoch()).isEqualTo(leader.getInfo().getEpoch());
+    assertThat(follower.getInfo().getCatalog().getLineage())
+        .isEqualTo(leader.getInfo().getCatalog().getLineage());
+  }
+
+  private static Resource.Builder createPattern(String leader) {
+    return Resource.newBuilder()
+        .setKind(Resource.Kind.AUTO_FOLLOW_PATTERN)
+        .setName("all")
+        .setJson("{\"remote_cluster\":\"%s\",\"leader_index_patterns\":\"*\"}".formatted(leader));
+  }
+
+  private Cluster startRestoredCluster(String name, String... remotes) {
+    var cluster = new Cluster(name, remotes);
+    cluster.boot();
+    cluster.fixture.execute(
+        Command.newBuilder()
+            .setCheckBoot(Boots.createRestoreEvidence(cluster.getInfo().getUuid())));
+    return cluster;
+  }
+
   private Cluster startFollower(String name) {
     var follower = new Cluster(name, "home");
     follower.commit(transaction -> Following.join(transaction, "home"));
@@ -153,6 +268,16 @@ class MembershipWithoutGroupTest {
           fixture
               .getController()
               .compute(0, transaction -> new FailoverAgent(transaction, true, nowNanos));
+    }
+
+    void putPattern(String leader) {
+      fixture.execute(Command.newBuilder().setPutResource(createPattern(leader)));
+    }
+
+    void setGroup(String... members) {
+      fixture.execute(
+          Command.newBuilder()
+              .setSetFailoverGroup(FailoverGroup.newBuilder().addAllClusters(List.of(members))));
     }
 
     void acceptLoss() {

@@ -242,7 +242,7 @@ final class FailoverDriver {
                       cluster.getFailover().getGroupList(),
                       leader);
           case NOT_FOLLOWING ->
-              "it cannot catch up with [%s], because an index is paused or a shard is stale"
+              "it cannot catch up with [%s], because an index is paused or not followed, or a shard is stale"
                   .formatted(leader);
           case NOT_CAUGHT_UP ->
               "it did not get every write of [%s] within %d s, so that cluster resumes"

@@ -96,6 +96,10 @@ final class Region implements MergeHost, Closeable {
     startTerm(epoch, cluster.getIncarnation());
   }
 
+  void markCreatedOutsideCatalog() {
+    catalogEntry = catalogEntry.toBuilder().setCreatedOutsideCatalog(true).build();
+  }
+
   void mergeMapping(String json) {
     Mapping merged = Mapping.parse(catalogEntry.getMappingJson()).mergeDynamic(Mapping.parse(json));
     catalogEntry = catalogEntry.toBuilder().setMappingJson(merged.toJson()).build();
@@ -143,7 +147,11 @@ final class Region implements MergeHost, Closeable {
   }
 
   void logPurge() {
-    var reset = new CompactionStep.LogReset(index.getAppliedEnd());
+    logReset(index.getAppliedEnd());
+  }
+
+  void logReset(long purgeEnd) {
+    var reset = new CompactionStep.LogReset(purgeEnd);
     runTask((taskWriter, entry) -> taskWriter.prepareMerge(reset::planRecord, entry));
     applyPrepared();
   }

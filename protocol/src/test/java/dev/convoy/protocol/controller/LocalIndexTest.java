@@ -1,0 +1,185 @@
+package dev.convoy.protocol.controller;
+
+import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.Unfollow;
+import dev.convoy.protocol.failover.FailoverAgent;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Indices that a follower writes itself, or does not follow, and what a failover does to them. */
+class LocalIndexTest extends TwoClusterTestCase {
+  @Test
+  void followersWriteInBranchesOfTheirOwnAboveTheLeaders() {
+    var west = new ControllerFixture("west", 3, "home");
+    home.update(transaction -> Incarnations.beginAbove(transaction, 0));
+    east.follow(home, "*");
+    west.follow(home, "*");
+    Branch firstBranch = getBranch(east);
+    assertThat(firstBranch).isGreaterThan(getBranch(home)).isNotEqualTo(getBranch(west));
+
+    home.update(transaction -> Incarnations.beginAbove(transaction, 0));
+    east.mirror(home);
+
+    assertThat(getBranch(east)).isGreaterThan(getBranch(home)).isGreaterThan(firstBranch);
+  }
+
+  @Test
+  void clusterThatStopsFollowingWritesInALaterBranchAtOnce() {
+    home.update(transaction -> Incarnations.beginAbove(transaction, 0));
+    east.follow(home, "*");
+    Branch localBranch = getBranch(east);
+
+    deleteResource(east, Resource.Kind.AUTO_FOLLOW_PATTERN, "pattern");
+
+    assertThat(getBranch(east)).isGreaterThan(localBranch);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BRANCHES", "SAFETY_RULES"})
+  void localIndexIsMergedOnlyIfItHasBranchesOfItsOwn(FeatureLevel level) {
+    for (ControllerFixture cluster : new ControllerFixture[] {home, east}) {
+      cluster.update(
+          transaction ->
+              transaction.updateCluster(info -> info.setFeatureLevel(level.getNumber())));
+    }
+    home.create("orders");
+    long skippedUuid = home.getIndex("orders").getUuid();
+    east.follow(home, "events-*");
+    east.create("orders");
+
+    promoteEastAndMerge();
+
+    boolean isMerged = level == FeatureLevel.SAFETY_RULES;
+    assertThat(east.getIndex("orders").getMergedUuidsList().contains(skippedUuid))
+        .isEqualTo(isMerged);
+    assertThat(Names.isRecoveredName(east.getState().indices().get(skippedUuid).getName()))
+        .isEqualTo(!isMerged);
+  }
+
+  @Test
+  void skippedIndexIsMergedIntoOneThatThePromotedFollowerHasCreated() {
+    home.create("orders");
+    long skippedUuid = home.getIndex("orders").getUuid();
+    east.follow(home, "events-*");
+    east.promote(2);
+    east.create("orders");
+
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getIndex("orders").getMergedUuidsList()).containsExactly(skippedUuid);
+  }
+
+  @Test
+  void leaderAdoptsWhatItSkippedAndIsWholeAfterwards() {
+    home.create("orders");
+    east.follow(home, "events-*");
+    assertThat(east.getController().isBehind()).isTrue();
+
+    promoteEastAndMerge();
+
+    assertThat(east.getIndex("orders").getUuid()).isEqualTo(home.getIndex("orders").getUuid());
+    assertThat(east.getState().cluster().getCatalog().getPartial()).isFalse();
+    assertThat(home.getController().isBehind()).isFalse();
+  }
+
+  @Test
+  void followerOfAPartialLeaderIsNotBehind() {
+    var west = new ControllerFixture("west", 3, "home", "east");
+    home.create("orders");
+    east.follow(home, "events-*");
+    west.follow(home, "events-*");
+    east.promote(2);
+
+    west.enterEpochOf(east);
+    west.mirror(east);
+
+    assertThat(west.getState().cluster().getCatalog().getPartial()).isTrue();
+    assertThat(west.getController().isBehind()).isFalse();
+  }
+
+  @Test
+  void promotionFindsThatTheLeaderHasDeletedTheSkippedIndex() {
+    home.create("scratch");
+    east.follow(home, "events-*");
+    home.deleteIndex("scratch");
+    east.mirror(home);
+
+    east.update(
+        transaction -> {
+          var agent = new FailoverAgent(transaction, false, 0);
+          agent.requestPromotion(false, 0);
+          agent.tick(transaction, 0, () -> true);
+        });
+    east.mirror(home);
+
+    assertThat(east.getController().isBehind()).isFalse();
+  }
+
+  @Test
+  void unfollowWaitsForTheMergeOfAHiddenIndex() {
+    east.follow(home, "*");
+    home.create("orders");
+    east.promote(2);
+    east.create("orders");
+    exchangeCatalogs(east, home);
+    east.update(transaction -> IndexMerges.restartMerges(transaction, east.getIndex("orders")));
+    exchangeCatalogs(east, home);
+
+    assertThatThrownBy(() -> unfollowOrders(home)).hasMessageContaining("finished merging");
+  }
+
+  @Test
+  void unfollowWaitsUntilTheLeaderHasTheTail() {
+    home.create("orders");
+    east.follow(home, "*");
+    east.promote(2);
+    home.enterEpochOf(east);
+    assertThatThrownBy(() -> unfollowOrders(home)).hasMessageContaining("finished merging");
+    exchangeCatalogs(east, home);
+    assertThatThrownBy(() -> unfollowOrders(home)).hasMessageContaining("finished merging");
+
+    east.reportTailRecovered("orders", "home");
+    exchangeCatalogs(east, home);
+    unfollowOrders(home);
+
+    assertThat(home.getIndex("orders").hasFollow()).isFalse();
+  }
+
+  @Test
+  void retainedTargetForgetsAHiddenIndexThatTheLeaderListsAsVisible() {
+    var west = new ControllerFixture("west", 3, "home", "east");
+    east.follow(home, "*");
+    home.create("orders");
+    west.follow(home, "*");
+    east.promote(2);
+    east.create("orders");
+    long targetUuid = east.getIndex("orders").getUuid();
+    exchangeCatalogs(east, home);
+    west.promote(3);
+
+    east.enterEpochOf(west);
+    east.mirror(west);
+    east.promote(4);
+
+    assertThat(east.getState().indices().get(targetUuid).getMergedUuidsList()).isEmpty();
+  }
+
+  private static void unfollowOrders(ControllerFixture cluster) {
+    cluster.execute(
+        Command.newBuilder()
+            .setUnfollow(
+                Unfollow.newBuilder().addIndexUuids(cluster.getIndex("orders").getUuid())));
+  }
+
+  private static Branch getBranch(ControllerFixture cluster) {
+    return Branch.of(cluster.getState().cluster(), 1);
+  }
+}
