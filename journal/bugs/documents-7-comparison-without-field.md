@@ -10,5 +10,5 @@ Status: fixed
   word as text. It reads a comparison only if the term has a field: its own, or the default field, which is absent when `fields` is given.
 - **Cause.** `QueryStringCompiler.getFieldQuery` calls `getComparisonQuery` for `DEFAULT_FIELD` too, whether or not the request lists `fields`.
 - **Fix.** A term without a field is no comparison if `fields` is given. Without `fields`, both systems read one. It costs nothing.
-- **Same mistake.** Of 3,547 random query strings only one other differed, and still does: with `analyzer`, OpenSearch also normalizes the bounds of a range on a keyword field.
+- **Same mistake.** Of 3,547 random query strings only one other differed, and is fixed too: with `analyzer`, OpenSearch also normalizes the bounds of a range on a keyword field.
 - **Test.** `UnsearchableFieldTest.searchesTheDocValuesOfAnUnindexedField`

@@ -52,6 +52,7 @@ final class UnsearchableFieldTest {
         "{'query_string':{'query':'hold:yes'}}",
         "{'query_string':{'query':'hold:[x TO z]'}}",
         "{'query_string':{'query':'ye*'}}",
+        "{'query_string':{'query':'hold:[X TO Z]','analyzer':'standard'}}",
         "{'query_string':{'query':'<yes> OR hold:>x','fields':['hold']}}",
         "{'query_string':{'query':'_exists_:\\'peer\\''}}",
         "{'bool':{'must_not':{'term':{'hold':'no'}},'minimum_should_match':1}}",

@@ -137,8 +137,8 @@ final class QueryStringCompiler extends QueryParser {
         name ->
             terms.createRange(
                 name,
-                new Bound(lower == null ? null : normalizeTerm(name, lower), includesLower),
-                new Bound(upper == null ? null : normalizeTerm(name, upper), includesUpper)));
+                new Bound(lower == null ? null : normalizeBound(name, lower), includesLower),
+                new Bound(upper == null ? null : normalizeBound(name, upper), includesUpper)));
   }
 
   @Override
@@ -246,6 +246,14 @@ final class QueryStringCompiler extends QueryParser {
       throw QueryCompiler.createClauseLimitError();
     }
     return TextQueries.combineFields(boosts, tieBreaker, factory);
+  }
+
+  /** Unlike a pattern, a bound on a keyword takes the analyzer that the query names. */
+  private String normalizeBound(String name, String text) {
+    MappedField mapped = terms.lookup().getMapping().findField(name);
+    return mode.analyzer() != null && mapped != null && mapped.type() == FieldType.KEYWORD
+        ? mode.selectAnalyzer(mapped).normalize(name, text).utf8ToString()
+        : normalizeTerm(name, text);
   }
 
   private String normalizeTerm(String name, String text) {
