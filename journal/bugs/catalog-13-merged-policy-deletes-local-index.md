@@ -13,6 +13,5 @@ Status: fixed
   policy of one name; and a tombstone that deleted a local template or policy. A revocation still applies to a local key of that name,
   since a lost key is safer than a revived one.
 - **Rejected.** A new origin for local resources would let them replace a change that a majority has acknowledged.
-- **Cost.** A new field, which an older leader ignores. The marks cannot show that two policies were independent once the leader has
-  merged the first member that holds both, so an index that only a second member brings obeys the merged policy.
-- **Test.** `RetentionGuardTest.mergedPolicyDoesNotShortenWhatWasLocal` and the three tests after it.
+- **Cost.** A new field, which an older leader ignores. retention-2 widens this rule.
+- **Test.** `RetentionGuardTest.mergedPolicyDoesNotShortenWhatWasLocal` and `mergedTombstoneSparesALocalPolicyOfThatName`.

@@ -10,6 +10,8 @@ Status: fixed
   name belongs to an index that the member did not know, the change waits for the adoption.
 - **Same mistake.** Fixed: an alias whose name the leader had for an index was dropped. That also hit the common swap of an index for
   an alias of its name, because the merged deletion is still pending then. The alias is now stored, and hidden while the index exists.
+- **Failed attempt.** The first fix also passed the leader's own aliases, which a joiner had mirrored, to the joiner's renamed index.
+  The simulator found that. An offered index is now never the target of a mirrored change.
 - **Rejected.** Removing the wrong member afterwards cannot tell whether the leader had added it too.
 - **Cost.** Such a change takes effect with the member's whole catalog, a little after the write lease.
 - **Test.** `MergedTargetsTest.aliasFollowsItsIndexIntoAMergeOrToANewName` and `aliasThatReplacedAnIndexSurvivesTheMerge`.

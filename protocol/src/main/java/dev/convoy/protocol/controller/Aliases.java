@@ -31,7 +31,7 @@ public final class Aliases {
    */
   public static boolean hasTarget(ClusterState state, Resource alias, String target) {
     IndexInfo index = Names.findNewestIndex(state, target);
-    return index != null && (index.hasFollow() || !alias.getFollowed());
+    return index != null && (!alias.getFollowed() || (index.hasFollow() && !index.getFromJoiner()));
   }
 
   /**
@@ -48,7 +48,8 @@ public final class Aliases {
         // An unfollowed index is the one that the alias meant.
         if (index != null
             && !hasTarget(state, alias, target)
-            && (PendingDeletions.getFirstOrigin(index).getVersion() == 0
+            && (index.getFromJoiner()
+                || PendingDeletions.getFirstOrigin(index).getVersion() == 0
                 || !CatalogMarks.coversTarget(marks, index))) {
           forceTarget(transaction, alias.getName(), target, false);
           transaction.removeChanges(List.of(ChangeKeys.forAlias(alias.getName(), target)));

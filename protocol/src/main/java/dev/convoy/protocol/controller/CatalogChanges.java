@@ -55,7 +55,7 @@ public final class CatalogChanges {
     boolean needsMajority = false;
     for (String key : keys) {
       if (!isAliasOfAbsentTarget(transaction.getState(), key)) {
-        transaction.putChange(CatalogChange.newBuilder().setKey(key).setOrigin(origin).build());
+        transaction.putChange(createChange(before, transaction.getState(), key, origin));
         // A new stream or index joins its aliases as a part of its creation.
         needsMajority |= !isAliasOfAbsentTarget(before, key);
       }
@@ -127,9 +127,11 @@ public final class CatalogChanges {
             .setExtendsRetention(true));
   }
 
-  /** Returns whether {@code resource} was local, and entered the catalog after {@code marks}. */
-  static boolean isUnknownLocalResource(
-      ClusterState state, Resource resource, Map<String, Long> marks) {
+  /**
+   * Returns whether {@code resource} entered the catalog after {@code marks}, as a new policy or
+   * from among a follower's local resources.
+   */
+  static boolean isUnknownResource(ClusterState state, Resource resource, Map<String, Long> marks) {
     CatalogChange change = getChange(state, ChangeKeys.forResource(resource));
     return change.hasEntryOrigin() && !CatalogMarks.covers(marks, change.getEntryOrigin());
   }
@@ -137,7 +139,7 @@ public final class CatalogChanges {
   /** Returns whether {@code resource} got its value in {@code state} after {@code marks}. */
   static boolean isUnknownChange(ClusterState state, Resource resource, Map<String, Long> marks) {
     IndexOrigin origin = getOrigin(state, ChangeKeys.forResource(resource));
-    return isUnknownLocalResource(state, resource, marks)
+    return isUnknownResource(state, resource, marks)
         || (!origin.equals(LEAST_ORIGIN) && !CatalogMarks.covers(marks, origin));
   }
 
@@ -161,6 +163,22 @@ public final class CatalogChanges {
   static List<String> listAliasTargets(ClusterState state, String alias) {
     Resource resource = state.findResource(Resource.Kind.ALIAS, alias);
     return resource == null ? List.of() : Aliases.listTargets(resource);
+  }
+
+  /** A policy keeps the origin of its creation, which tells it from another one of its name. */
+  private static CatalogChange createChange(
+      ClusterState before, ClusterState after, String key, IndexOrigin origin) {
+    CatalogChange.Builder change = CatalogChange.newBuilder().setKey(key).setOrigin(origin);
+    Resource.Kind kind = Resource.Kind.LIFECYCLE_POLICY;
+    Resource policy = after.findResource(kind, ChangeKeys.parse(key).item());
+    if (policy != null && ChangeKeys.forResource(policy).equals(key)) {
+      if (before.findResource(kind, policy.getName()) == null) {
+        change.setEntryOrigin(origin);
+      } else if (getChange(before, key).hasEntryOrigin()) {
+        change.setEntryOrigin(getChange(before, key).getEntryOrigin());
+      }
+    }
+    return change.build();
   }
 
   /** What a follower changes is local, and has no record. */

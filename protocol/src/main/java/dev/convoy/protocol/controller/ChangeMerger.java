@@ -5,6 +5,7 @@ import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class ChangeMerger {
   private final Transaction transaction;
   private final ClusterState source;
   private final Map<String, Long> sourceMarks;
+  private final List<IndexInfo> indicesWithNewPolicy = new ArrayList<>();
 
   /** {@code source} holds the other cluster's changes and their values. */
   ChangeMerger(Transaction transaction, ClusterState source) {
@@ -39,6 +41,8 @@ final class ChangeMerger {
         transaction.putChange(change);
       }
     }
+    indicesWithNewPolicy.forEach(
+        remote -> MergedRetention.protectNamedPolicy(transaction, source, remote));
     restoreComponents(before);
     if (!listRetentionResources(before).equals(listRetentionResources(transaction.getState()))) {
       MergedRetention.protectOwnIndices(transaction, before, source);
@@ -88,7 +92,7 @@ final class ChangeMerger {
     Resource key = Resource.newBuilder().setKind(kind).setName(name).build();
     if (resource != null) {
       transaction.putResource(resource.toBuilder().clearFollowed().build());
-    } else if (CatalogChanges.isUnknownLocalResource(transaction.getState(), key, sourceMarks)) {
+    } else if (CatalogChanges.isUnknownResource(transaction.getState(), key, sourceMarks)) {
       // The source has deleted its own resource of that name.
       CatalogChanges.recordKeptResource(transaction, key);
       return false;
@@ -106,6 +110,9 @@ final class ChangeMerger {
     }
     String value = remote.getSettingsMap().get(setting);
     LocalSettings.putCatalogSetting(transaction, local, setting, value);
+    if (setting.equals(IndexSettings.LIFECYCLE_NAME) && ClusterState.isVisible(remote)) {
+      indicesWithNewPolicy.add(remote);
+    }
     if (!ClusterState.isVisible(local) && ClusterState.isVisible(remote)) {
       // The user meant the name, which now belongs to the target.
       String targetKey = ChangeKeys.forSetting(local.getMergedInto(), setting);
@@ -157,6 +164,7 @@ final class ChangeMerger {
   private void extendPolicy(IndexInfo remote) {
     new RetentionGuard(transaction, source)
         .extendPolicy(remote.getUuid(), LifecyclePolicies.getPolicyName(remote.getSettingsMap()));
+    indicesWithNewPolicy.add(remote);
   }
 
   /**
@@ -169,7 +177,9 @@ final class ChangeMerger {
       return change;
     }
     ClusterState state = transaction.getState();
-    IndexInfo remote = Names.findNewestIndex(source, key.owner());
+    IndexInfo newest = Names.findNewestIndex(source, key.owner());
+    // A joiner has mirrored the change, which does not mean the index that it offers.
+    IndexInfo remote = newest == null || newest.getFromJoiner() ? null : newest;
     IndexInfo counterpart =
         remote == null ? null : IndexMerges.findVisibleIndex(state, remote.getUuid());
     if (counterpart != null) {

@@ -1,35 +1,107 @@
 package dev.convoy.protocol.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.StreamInfo;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
- * Selects what {@link RetentionGuard} protects in a merge. Each side's marks show what its users
- * knew. They cannot have meant a stream or index that they did not know, if it or its policy came
- * about on the other side.
+ * Selects what {@link RetentionGuard} protects where two catalogs meet. A user who changes a policy
+ * asks for that for the streams and indices that use it in the user's cluster. It also applies to
+ * the other cluster's, if those are no local ones and had the version that the user replaced.
  */
 final class MergedRetention {
-  private MergedRetention() {}
+  private final ClusterState holder;
+  private final ClusterState merged;
+  private final Map<String, Long> otherMarks;
+  private final Predicate<IndexInfo> isCandidate;
+  private final Predicate<IndexInfo> isTargetKnown;
+  private final Predicate<IndexInfo> isUseKnown;
+  private final Set<String> formerlyLocalNames = new HashSet<>();
+
+  /** Those of the generations for which {@link #isUseKnown} holds. */
+  private final Set<PolicyUse> knownUses = new HashSet<>();
+
+  /** The origin tells apart two streams that a merge has united under one name. */
+  private record PolicyUse(String stream, IndexOrigin streamOrigin, String policyName) {}
 
   /**
-   * Protects the leader's data from the templates and policies that it merged since {@code before}.
+   * Selects entries of {@code holder}.
+   *
+   * @param isTargetKnown whether the other side had the stream of a generation
+   * @param isUseKnown whether the other side had an index with its current policy name
    */
+  private MergedRetention(
+      ClusterState holder,
+      ClusterState merged,
+      Map<String, Long> otherMarks,
+      Predicate<IndexInfo> isCandidate,
+      Predicate<IndexInfo> isTargetKnown,
+      Predicate<IndexInfo> isUseKnown) {
+    this.holder = holder;
+    this.merged = merged;
+    this.otherMarks = otherMarks;
+    this.isCandidate = isCandidate;
+    this.isTargetKnown = isTargetKnown;
+    this.isUseKnown = isUseKnown;
+    for (IndexInfo index : holder.indices().values()) {
+      if (index.getCreatedOutsideCatalog()) {
+        formerlyLocalNames.add(ClusterState.getAccessName(index));
+      }
+      if (!index.getStream().isEmpty() && isUseKnown.test(index)) {
+        knownUses.add(getUse(index));
+      }
+    }
+  }
+
+  /**
+   * Protects a follower's followed indices from its local templates and policies. Call it at its
+   * promotion, before those lose their roles.
+   */
+  static void protectFollowedIndices(Transaction transaction) {
+    ClusterState state = transaction.getState();
+    MetadataDelta.Builder removal = MetadataDelta.newBuilder().setVersion(state.version());
+    state.resources().values().stream()
+        .filter(resource -> RetentionGuard.affectsRetention(resource) && !resource.getFollowed())
+        .forEach(resource -> removal.addRemovedResources(Resources.toKey(resource)));
+    if (removal.getRemovedResourcesCount() > 0) {
+      new RetentionGuard(transaction, state.apply(removal.build()))
+          .preserveRetention(IndexInfo::hasFollow, Resource::getFollowed);
+    }
+  }
+
+  /** Protects the leader's data from the templates and policies merged since {@code before}. */
   static void protectOwnIndices(Transaction transaction, ClusterState before, ClusterState source) {
-    Map<String, Long> marks = source.cluster().getCatalog().getSeenVersionsMap();
+    Map<String, Long> marks = getMarks(source);
+    // The marks of a partial catalog also cover what it skipped.
+    boolean isWhole = !source.cluster().getCatalog().getPartial();
+    Predicate<IndexInfo> isKnown =
+        index -> isWhole && CatalogMarks.covers(marks, index.getOrigin());
     var guard = new RetentionGuard(transaction, before);
-    preserveRetention(guard, before, marks, index -> !CatalogMarks.coversTarget(marks, index));
+    new MergedRetention(
+            before,
+            transaction.getState(),
+            marks,
+            _ -> true,
+            index -> isWhole && CatalogMarks.coversTarget(marks, index),
+            isKnown.and(
+                index ->
+                    coversPolicyName(marks, before, index)
+                        && hasSamePolicy(before, index, transaction.getState())))
+        .applyGuard(guard);
     // A restored leader's write index is known, but takes events that belong in a later generation.
     guard.extendToCurrentTemplates(
         before.indicesByName().values().stream()
-            .filter(
-                index ->
-                    !CatalogMarks.covers(marks, index.getOrigin())
-                        || Streams.isWriteIndex(before, index))
+            .filter(index -> !isKnown.test(index) || Streams.isWriteIndex(before, index))
             .toList());
   }
 
@@ -39,55 +111,137 @@ final class MergedRetention {
    */
   static void protectAdoptedIndices(
       Transaction transaction, ClusterState before, ClusterState source) {
-    Map<String, Long> marks = before.cluster().getCatalog().getSeenVersionsMap();
+    Map<String, Long> marks = getMarks(before);
     Predicate<IndexInfo> isAdopted = index -> !before.indices().containsKey(index.getUuid());
     var guard = new RetentionGuard(transaction, source);
     for (IndexInfo index : source.indices().values()) {
-      // A hidden index obeys the policy of its target, which need not be the same on both sides.
-      IndexInfo holder = IndexMerges.findVisibleIndex(source, index.getUuid());
-      if (isAdopted.test(index) && index.getStream().isEmpty() && holder != null) {
-        guard.extendPolicy(
-            index.getUuid(), LifecyclePolicies.getPolicyName(holder.getSettingsMap()));
+      // Hidden on either side, it obeys the policy of a target that need not be the same.
+      if (isAdopted.test(index) && index.getStream().isEmpty()) {
+        guard.extendPolicy(index.getUuid(), RetentionGuard.getEffectivePolicyName(source, index));
       }
     }
-    preserveRetention(
-        guard,
-        source,
-        marks,
-        isAdopted.and(
+    new MergedRetention(
+            source,
+            transaction.getState(),
+            marks,
+            isAdopted,
             index ->
-                !before.streams().containsKey(index.getStream())
-                    || !CatalogMarks.coversTarget(marks, index)));
+                before.streams().containsKey(index.getStream())
+                    && CatalogMarks.coversTarget(marks, index),
+            index -> hasSamePolicy(source, index, before))
+        .applyGuard(guard);
     guard.extendToCurrentTemplates(
         source.indicesByName().values().stream().filter(isAdopted).toList());
   }
 
   /**
-   * @param marks those of the side that is not {@code holder}
-   * @param isUnknown whether that side lacks the stream or plain index of an index
+   * Protects {@code remote}, whose policy name the leader has just merged, if the user meant a
+   * version of that policy that lost the merge.
    */
-  private static void preserveRetention(
-      RetentionGuard guard,
-      ClusterState holder,
-      Map<String, Long> marks,
-      Predicate<IndexInfo> isUnknown) {
-    Set<String> formerlyLocalNames =
-        holder.indices().values().stream()
-            .filter(IndexInfo::getCreatedOutsideCatalog)
-            .map(ClusterState::getAccessName)
-            .collect(Collectors.toSet());
-    guard.preserveRetention(
-        index ->
-            isUnknown.test(index)
-                && (formerlyLocalNames.contains(ClusterState.getAccessName(index))
-                    || CatalogChanges.isUnknownChange(holder, getPolicyKey(index), marks)),
-        template -> CatalogChanges.isUnknownLocalResource(holder, template, marks));
+  static void protectNamedPolicy(Transaction transaction, ClusterState source, IndexInfo remote) {
+    String name = LifecyclePolicies.getPolicyName(remote.getSettingsMap());
+    Resource policy = source.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+    if (policy != null
+        && isIndependent(
+            source, policy, transaction.getState(), getMarks(transaction.getState()))) {
+      new RetentionGuard(transaction, source).preserveIndex(remote.getUuid(), name);
+    }
   }
 
-  private static Resource getPolicyKey(IndexInfo index) {
-    return Resource.newBuilder()
-        .setKind(Resource.Kind.LIFECYCLE_POLICY)
-        .setName(LifecyclePolicies.getPolicyName(index.getSettingsMap()))
-        .build();
+  private void applyGuard(RetentionGuard guard) {
+    guard.preserveRetention(
+        this::isProtectedIndex, this::isProtectedTemplate, this::isProtectedStream);
+  }
+
+  private boolean isProtectedIndex(IndexInfo index) {
+    String policyName = getPolicyName(index);
+    boolean isRequested = isUseKnown.test(index) || knownUses.contains(getUse(index));
+    return isCandidate.test(index)
+        && (isReplaced(holder, policyName, merged)
+            || (!isRequested && (wasLocal(index) || isUnknownPolicy(policyName))));
+  }
+
+  private boolean isProtectedTemplate(Resource template) {
+    String policyName = RetentionGuard.findPolicyName(holder, template);
+    return CatalogChanges.isUnknownResource(holder, template, otherMarks)
+        || (CatalogChanges.isUnknownChange(holder, template, otherMarks)
+            && policyName != null
+            && isUnknownPolicy(policyName));
+  }
+
+  private boolean isProtectedStream(IndexInfo writeIndex) {
+    StreamInfo stream = requireNonNull(holder.streams().get(writeIndex.getStream()));
+    Resource template = holder.findResource(Resource.Kind.INDEX_TEMPLATE, stream.getTemplate());
+    return isCandidate.test(writeIndex)
+        && !isTargetKnown.test(writeIndex)
+        && (wasLocal(writeIndex)
+            || isUnknownPolicy(getPolicyName(writeIndex))
+            || (template != null && CatalogChanges.isUnknownChange(holder, template, otherMarks)));
+  }
+
+  private boolean wasLocal(IndexInfo index) {
+    return formerlyLocalNames.contains(ClusterState.getAccessName(index));
+  }
+
+  /**
+   * Returns whether policy {@code name} is missing, or has a version that the other side lacked.
+   */
+  private boolean isUnknownPolicy(String name) {
+    Resource policy = holder.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+    return policy == null ? !name.isEmpty() : isIndependent(holder, policy, merged, otherMarks);
+  }
+
+  /**
+   * Returns whether the policy of that name in {@code merged} is no successor of {@code policy}.
+   */
+  private static boolean isIndependent(
+      ClusterState holder, Resource policy, ClusterState merged, Map<String, Long> otherMarks) {
+    return CatalogChanges.isUnknownChange(holder, policy, otherMarks)
+        || isReplaced(holder, policy.getName(), merged);
+  }
+
+  /** Returns whether both states have a policy {@code name}, and those were created apart. */
+  private static boolean isReplaced(ClusterState holder, String name, ClusterState merged) {
+    Resource policy = holder.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+    if (policy == null) {
+      return false;
+    }
+    String key = ChangeKeys.forResource(policy);
+    CatalogChange current = CatalogChanges.getChange(merged, key);
+    // A leader of an earlier release drops the entry origin.
+    return current.hasEntryOrigin()
+        && !current.getEntryOrigin().equals(CatalogChanges.getChange(holder, key).getEntryOrigin());
+  }
+
+  private PolicyUse getUse(IndexInfo index) {
+    return new PolicyUse(
+        index.getStream(), PendingDeletions.getFirstOrigin(index), getPolicyName(index));
+  }
+
+  private String getPolicyName(IndexInfo index) {
+    return RetentionGuard.getEffectivePolicyName(holder, index);
+  }
+
+  /**
+   * Returns whether {@code other} has {@code index} of {@code state} under the same policy name.
+   */
+  private static boolean hasSamePolicy(ClusterState state, IndexInfo index, ClusterState other) {
+    IndexInfo entry = other.indices().get(index.getUuid());
+    return entry != null
+        && RetentionGuard.getEffectivePolicyName(other, entry)
+            .equals(RetentionGuard.getEffectivePolicyName(state, index));
+  }
+
+  /** Returns whether {@code marks} cover the last change of the policy name of {@code index}. */
+  private static boolean coversPolicyName(
+      Map<String, Long> marks, ClusterState state, IndexInfo index) {
+    long uuid = ClusterState.isVisible(index) ? index.getUuid() : index.getMergedInto();
+    return CatalogMarks.covers(
+        marks,
+        CatalogChanges.getOrigin(state, ChangeKeys.forSetting(uuid, IndexSettings.LIFECYCLE_NAME)));
+  }
+
+  private static Map<String, Long> getMarks(ClusterState state) {
+    return state.cluster().getCatalog().getSeenVersionsMap();
   }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -52,16 +53,38 @@ final class RetentionGuard {
     };
   }
 
+  /** Returns the policy that deletes {@code index}. A hidden one is deleted with its target. */
+  static String getEffectivePolicyName(ClusterState state, IndexInfo index) {
+    return getPolicyName(state.indices().getOrDefault(index.getMergedInto(), index));
+  }
+
+  /** Returns the policy that an index or component template names, or null if that is unknown. */
+  static @Nullable String findPolicyName(ClusterState state, Resource template) {
+    return template.getKind() == Resource.Kind.INDEX_TEMPLATE
+        ? IndexTemplate.parse(template).findPolicyName(state)
+        : LifecyclePolicies.getPolicyName(TemplateContent.parseComponent(template).settings());
+  }
+
   /**
-   * Restores the former retention of what the authors of the changes did not know. A stream's later
-   * generations are protected if its write index is. The predicates get entries of the former
-   * catalog.
+   * As the other overload, where a stream's later generations are protected with its write index.
    */
   void preserveRetention(
       Predicate<IndexInfo> isProtectedIndex, Predicate<Resource> isProtectedTemplate) {
-    former.indicesByName().values().stream()
+    preserveRetention(isProtectedIndex, isProtectedTemplate, isProtectedIndex);
+  }
+
+  /**
+   * Restores the former retention of the selected entries of the former catalog.
+   *
+   * @param isProtectedStream selects, by its write index, a stream's later generations
+   */
+  void preserveRetention(
+      Predicate<IndexInfo> isProtectedIndex,
+      Predicate<Resource> isProtectedTemplate,
+      Predicate<IndexInfo> isProtectedStream) {
+    former.indices().values().stream()
         .filter(isProtectedIndex)
-        .forEach(index -> preserveIndex(index.getUuid(), getPolicyName(index)));
+        .forEach(index -> preserveIndex(index.getUuid(), getEffectivePolicyName(former, index)));
     for (Resource.Kind kind :
         List.of(Resource.Kind.COMPONENT_TEMPLATE, Resource.Kind.INDEX_TEMPLATE)) {
       former.listResources(kind).stream()
@@ -69,7 +92,7 @@ final class RetentionGuard {
           .forEach(this::preserveTemplate);
     }
     Streams.listWriteIndices(former).stream()
-        .filter(isProtectedIndex)
+        .filter(isProtectedStream)
         .forEach(this::preserveStream);
   }
 
@@ -114,10 +137,18 @@ final class RetentionGuard {
     }
   }
 
-  private void preserveIndex(long uuid, String formerName) {
-    IndexInfo index = IndexMerges.findVisibleIndex(transaction.getState(), uuid);
-    if (index != null && isLonger(former, formerName, getPolicyName(index), isStream(index))) {
+  /** Keeps the documents of index {@code uuid} as long as the former policy {@code formerName}. */
+  void preserveIndex(long uuid, String formerName) {
+    IndexInfo index = transaction.getState().indices().get(uuid);
+    if (index == null) {
+      return;
+    }
+    // A hidden index needs its own policy too, because it may still be visible on the next leader.
+    if (isLonger(former, formerName, getPolicyName(index), isStream(index))) {
       setPolicy(index, preservePolicy(formerName, isStream(index)));
+    }
+    if (!ClusterState.isVisible(index)) {
+      preserveIndex(index.getMergedInto(), formerName);
     }
   }
 
@@ -125,22 +156,16 @@ final class RetentionGuard {
   private void preserveTemplate(Resource template) {
     ClusterState state = transaction.getState();
     Resource current = state.findResource(template.getKind(), template.getName());
-    if (current == null || current.getFollowed() || !current.getJson().equals(template.getJson())) {
+    if (current == null
+        || !current.getJson().equals(template.getJson())
+        || (current.getFollowed() && !Leadership.isLeader(state.cluster()))) {
       return;
     }
-    String formerName;
-    String currentName;
-    boolean isStream = true;
-    if (template.getKind() == Resource.Kind.INDEX_TEMPLATE) {
-      IndexTemplate parsed = IndexTemplate.parse(template);
-      formerName = parsed.findPolicyName(former);
-      currentName = parsed.findPolicyName(state);
-      isStream = parsed.createsStream();
-    } else {
-      formerName =
-          LifecyclePolicies.getPolicyName(TemplateContent.parseComponent(template).settings());
-      currentName = formerName;
-    }
+    String formerName = findPolicyName(former, template);
+    String currentName = findPolicyName(state, template);
+    boolean isStream =
+        template.getKind() != Resource.Kind.INDEX_TEMPLATE
+            || IndexTemplate.parse(template).createsStream();
     if (formerName != null
         && currentName != null
         && isLonger(former, formerName, currentName, isStream)) {
@@ -168,7 +193,9 @@ final class RetentionGuard {
           requireNonNull(state.findResource(Resource.Kind.INDEX_TEMPLATE, template.name()));
       ObjectNode body = withPolicy(original, preservePolicy(formerName, true));
       body.put("priority", Long.MAX_VALUE).putArray("index_patterns").add(stream.getName());
-      putCopy(Resource.Kind.INDEX_TEMPLATE, stream.getName(), body.toString());
+      String name = putCopy(Resource.Kind.INDEX_TEMPLATE, stream.getName(), body.toString());
+      // A stream's own template wins against another one of the highest priority.
+      transaction.putStream(stream.toBuilder().setTemplate(name).build());
     }
   }
 
@@ -178,9 +205,21 @@ final class RetentionGuard {
       return name;
     }
     Resource policy = former.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
-    String json = policy == null ? EMPTY_POLICY : policy.getJson();
     return copyNamesByPolicy.computeIfAbsent(
-        name, _ -> putCopy(Resource.Kind.LIFECYCLE_POLICY, name, json));
+        name,
+        _ ->
+            putCopy(
+                Resource.Kind.LIFECYCLE_POLICY,
+                name,
+                policy == null ? removeDeletePhase(name) : policy.getJson()));
+  }
+
+  /** Returns the current policy {@code name}, which has a delete phase, without that. */
+  private String removeDeletePhase(String name) {
+    Resource policy = transaction.getState().findResource(Resource.Kind.LIFECYCLE_POLICY, name);
+    JsonNode body = Json.MAPPER.readTree(requireNonNull(policy).getJson());
+    body.withObject("/policy/phases").remove("delete");
+    return body.toString();
   }
 
   /** Returns whether policy {@code name} of {@code state} retains longer than a current one. */

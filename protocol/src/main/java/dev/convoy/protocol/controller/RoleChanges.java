@@ -54,13 +54,15 @@ public final class RoleChanges {
 
   /** Call it in the transaction that has changed the epoch. */
   static void startChange(Transaction transaction, RoleChange change) {
-    ClusterState state = transaction.getState();
-    List<IndexInfo> writeTargets = new ArrayList<>();
-    boolean admitsLocalData = Leadership.isLeader(state.cluster()) && !change.getWasLeader();
+    boolean admitsLocalData =
+        Leadership.isLeader(transaction.getCluster()) && !change.getWasLeader();
     if (admitsLocalData) {
       CatalogChanges.recordLocalResources(transaction);
       Aliases.removeLocalTargets(transaction);
+      MergedRetention.protectFollowedIndices(transaction);
     }
+    ClusterState state = transaction.getState();
+    List<IndexInfo> writeTargets = new ArrayList<>();
     state.indices().values().stream()
         .filter(index -> index.getStream().isEmpty())
         .forEach(writeTargets::add);

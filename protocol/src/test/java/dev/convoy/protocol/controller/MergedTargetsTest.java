@@ -92,6 +92,25 @@ class MergedTargetsTest extends TwoClusterTestCase {
         .containsExactly(east.getState().indices().get(uuid).getName());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mirroredAliasDoesNotPassToAJoinersIndex(boolean isJoinerPromoted) {
+    createIndex(home, "stock", IndexSettings.SHARD_COUNT, "2");
+    long uuid = home.getIndex("stock").getUuid();
+    addAlias(home, "view", "stock");
+    east.create("stock");
+    joinEastToGroup();
+    if (isJoinerPromoted) {
+      promoteEastAndMerge();
+    } else {
+      exchangeCatalogs(home, east);
+    }
+
+    assertThat(home.getState().indicesByName()).hasSize(2);
+    assertThat(CatalogChanges.listAliasTargets(home.getState(), "view"))
+        .containsExactly(home.getState().indices().get(uuid).getName());
+  }
+
   @Test
   void aliasThatReplacedAnIndexSurvivesTheMerge() {
     home.create("orders");

@@ -5,6 +5,7 @@ import static dev.convoy.protocol.controller.IndexSettings.LIFECYCLE_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.Resource;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -90,17 +91,7 @@ class RetentionGuardTest extends TwoClusterTestCase {
     putPolicy(home, "policy", SHORT);
     putPolicy(east, "policy", LONG);
     createIndex(east, "local", LIFECYCLE_NAME, "policy");
-    east.update(
-        transaction ->
-            transaction.updateCluster(
-                cluster ->
-                    cluster
-                        .getFailoverBuilder()
-                        .addAllGroup(List.of("home", "east", "west"))
-                        .setGroupConfirmed(true)));
-    east.update(transaction -> Following.join(transaction, "home"));
-    east.follow(home, "*");
-    east.update(Following::offerLocalIndices);
+    joinEastToGroup();
     exchangeCatalogs(home, east);
 
     assertThat(getHours(home, "local")).isGreaterThanOrEqualTo(LONG);
@@ -157,6 +148,95 @@ class RetentionGuardTest extends TwoClusterTestCase {
     exchangeCatalogs(east, home);
 
     assertThat(listHours(east, "events-0")).containsExactly(SHORT, SHORT, SHORT);
+  }
+
+  @Test
+  void adoptedStreamKeepsItsRetentionWhenTheLeaderCreatedAnotherTemplateOfThatName() {
+    createStreamAndFollow("short");
+    putStreamTemplate(home, "logs", "audit", "long");
+    home.create("audit");
+    east.promote(2);
+    putStreamTemplate(east, "logs", "a*", "short");
+    exchangeCatalogs(east, home);
+    east.rollOver("audit");
+
+    assertThat(listHours(east, "audit")).containsExactly(LONG, LONG, LONG);
+  }
+
+  @Test
+  void adoptedStreamWithAMissingPolicyIsKeptAndRollsOverUnderTheLeadersOfThatName() {
+    east.follow(home, "*");
+    putStreamTemplate(home, "audit", "audit", "policy");
+    home.create("audit");
+    east.promote(2);
+    putStreamPolicy(east, "policy", SHORT);
+    exchangeCatalogs(east, home);
+    east.recordSample(east.listBackingIndices("audit").getLast(), 1);
+    east.advance(Duration.ofHours(1));
+
+    assertThat(listHours(east, "audit")).containsExactly(UNLIMITED, UNLIMITED, UNLIMITED);
+  }
+
+  @Test
+  void promotionDoesNotApplyALocalTemplateOrPolicyToFollowedData() {
+    createStreamAndFollow("long");
+    createIndex(home, "orders", LIFECYCLE_NAME, "missing");
+    east.mirror(home);
+    putPolicy(east, "missing", SHORT);
+    east.putResource(
+        Resource.Kind.INDEX_TEMPLATE,
+        "local",
+        "{'index_patterns':'e*','priority':1,'data_stream':{},"
+            + "'template':{'settings':{'lifecycle.name':'short'}}}");
+    east.promote(2);
+
+    assertThat(listHours(east, "events-0")).containsExactly(LONG, LONG);
+    assertThat(getHours(east, "orders")).isEqualTo(UNLIMITED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharedIndexKeepsThePolicyThatItsUserNamed(boolean isHomePromotedAgain) {
+    home.create("orders");
+    east.follow(home, "*");
+    putPolicy(home, "policy", LONG);
+    home.putIndexSetting("orders", LIFECYCLE_NAME, "policy");
+    east.promote(2);
+    putPolicy(east, "policy", SHORT);
+    if (isHomePromotedAgain) {
+      home.promote(3);
+      exchangeCatalogs(home, east);
+    } else {
+      exchangeCatalogs(east, home);
+    }
+
+    assertThat(getHours(home, "orders")).isEqualTo(LONG);
+  }
+
+  @Test
+  void adoptedIndexKeepsTheVersionOfASharedPolicyThatTheLeaderNeverSaw() {
+    putPolicy(home, "policy", SHORT);
+    east.follow(home, "*");
+    putPolicy(home, "policy", LONG);
+    createIndex(home, "audit", LIFECYCLE_NAME, "policy");
+    east.promote(2);
+    putPolicy(east, "policy", SHORT);
+    exchangeCatalogs(east, home);
+
+    assertThat(getHours(east, "audit")).isEqualTo(LONG);
+  }
+
+  @Test
+  void adoptedIndexKeepsAPolicyThatTheLeaderDeletedAndCreatedAgain() {
+    putPolicy(home, "policy", LONG);
+    east.follow(home, "*");
+    createIndex(home, "audit", LIFECYCLE_NAME, "policy");
+    east.promote(2);
+    deleteResource(east, Resource.Kind.LIFECYCLE_POLICY, "policy");
+    putPolicy(east, "policy", SHORT);
+    exchangeCatalogs(east, home);
+
+    assertThat(getHours(east, "audit")).isEqualTo(LONG);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCata
 
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Resource;
+import java.util.List;
 
 /** Two clusters, and the catalog changes that tests of mirroring and merging share. */
 abstract class TwoClusterTestCase {
@@ -13,6 +14,21 @@ abstract class TwoClusterTestCase {
   void promoteEastAndMerge() {
     east.promote(2);
     exchangeCatalogs(east, home);
+  }
+
+  /** Makes east mirror home as a member of its group, and offer its own indices. */
+  void joinEastToGroup() {
+    east.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster ->
+                    cluster
+                        .getFailoverBuilder()
+                        .addAllGroup(List.of("home", "east", "west"))
+                        .setGroupConfirmed(true)));
+    east.update(transaction -> Following.join(transaction, "home"));
+    east.follow(home, "*");
+    east.update(Following::offerLocalIndices);
   }
 
   /** Runs the first step of a report, for which the write lease waits. */

@@ -1,0 +1,20 @@
+# retention-2: a promotion or a merge applies a policy whose author never meant this data
+
+Status: fixed
+
+- **Found by** the simulator, once it changed policies and templates. About 4% of its catalog seeds failed after the fix of catalog-13.
+- **How it showed.** A retention became shorter, in these ways:
+  - At its promotion, a follower's local template or policy took over streams and indices that it had followed.
+  - A user gave a shared index a policy, and another leader created a shorter one of that name.
+  - An index named a missing policy, and another leader created one of that name, or deleted one and created it again.
+  - Two leaders each created a template of one name, for different streams.
+  - The other cluster's marks covered an index that it had skipped, so it seemed to know it.
+  - The protected index was hidden on one leader and visible on the next.
+- **Cause.** The first rule asked only whether the other cluster knew the stream or index, and only in merges.
+- **Fix.** `MergedRetention` asks whether the other cluster had it under that policy, and also runs at a promotion. A policy keeps the
+  origin of its creation in `CatalogChange.entry_origin`, so two of one name stay apart after the marks have been merged.
+- **Same mistake.** A user who names a missing policy for an index gets whichever one is later given that name, as documented.
+- **Rejected.** Keeping the longer of any two concurrent versions for all indices would undo the `PUT` by which an operator resumes
+  retention, and any shortening during an outage.
+- **Cost.** After concurrent changes, some data is kept longer than the later policy says, until a user names that policy for it.
+- **Test.** `RetentionGuardTest`, and `CatalogSimulationTest`.
