@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.WriteItem;
-import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,10 +29,7 @@ final class EdgeValueTest {
 
   @BeforeEach
   void openShard(@TempDir Path directory) throws IOException {
-    var index = IndexInfo.newBuilder().setUuid(1).setName("events").setMappingVersion(1);
-    shard =
-        SearchableShard.open(
-            directory, index.setMappingJson(InMemoryShard.toJson(MAPPING)).build());
+    shard = SearchableShard.openWithMapping(directory, MAPPING);
   }
 
   @ParameterizedTest

@@ -55,6 +55,10 @@ record SearchableShard(IndexInfo index, ShardIndex engine) implements AutoClosea
     return open(directory, INDEX);
   }
 
+  static SearchableShard openWithMapping(Path directory, String mapping) throws IOException {
+    return open(directory, INDEX.toBuilder().setMappingJson(InMemoryShard.toJson(mapping)).build());
+  }
+
   static SearchableShard open(Path directory, IndexInfo index) throws IOException {
     return new SearchableShard(index, ShardEngine.open(directory, new ShardId(index.getUuid(), 0)));
   }

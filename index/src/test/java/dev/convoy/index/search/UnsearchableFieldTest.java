@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.index.write.InMemoryShard;
 import dev.convoy.model.WriteItem;
-import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,10 +30,7 @@ final class UnsearchableFieldTest {
 
   @BeforeEach
   void writeDocuments(@TempDir Path directory) throws IOException {
-    var index = IndexInfo.newBuilder().setUuid(1).setName("parcels").setMappingVersion(1);
-    shard =
-        SearchableShard.open(
-            directory, index.setMappingJson(InMemoryShard.toJson(MAPPING)).build());
+    shard = SearchableShard.openWithMapping(directory, MAPPING);
     shard.writeItems(
         List.of(
             InMemoryShard.createItem(
