@@ -1,31 +1,14 @@
 # merge-5: the source of a deleted event stays in `convoy-conflicts`
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: ordinary fault.
-
-## Promises
-
-- Deleting a document or index deletes its conflict entries.
-- A deleted or replaced document leaves every region's segments, term directories, logs and store within twice the erasure delay plus compaction time.
-
-## How it shows
-
-Two copies of X with one `@timestamp` and different sources, over nine rollovers apart. The merge records the earlier one. 40 s after X is
-deleted, the entry still has its source.
-
-## Cause
-
-`ConflictErasure.listRelatedIndices` checks only the retry window, but `EventCopy.supersedes` also matches by timestamp in any generation.
-
-## Proposed fix, untested
-
-Also check generations that may hold the entry's timestamp. Outside the window, require an equal timestamp on the deletion.
-
-## Same mistake
-
-By reading, `ConflictErasure.isErased` also misses the deletion of the surviving copy's backing index.
-
-## Test
-
-`system-tests/cases/merge/merge_5_conflict_entry_not_erased.py`
+- **Found by** a model tester of merges.
+- **How it showed.** Two copies of an event had one `@timestamp` and different sources, and were over nine rollovers apart. The merge
+  recorded the earlier one. 40 s after the event was deleted, the entry still had its source.
+- **Cause.** `ConflictErasure` checked only the retry window, but duplicates also match by timestamp in any generation.
+- **Fix.** For an entry whose document was removed as a duplicate, it also reads the later generations and those that may hold the
+  timestamp. A delete with that timestamp erases the entry, and so does the absence of any surviving copy on a complete leader.
+- **Same mistake.** The second rule covers the deletion of the survivor's backing index, and a survivor with another timestamp whose retry
+  window has shrunk since.
+- **Cost.** Each poll asks more shards for their ends, and keeps the last records of each, without sources.
+- **Tests.** The two tests `DuplicateRemovalTest.entryOfARemovedCopyIsErased...`.

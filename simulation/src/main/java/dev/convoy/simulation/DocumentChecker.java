@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -64,6 +65,11 @@ final class DocumentChecker {
     public String toString() {
       return "%s %s in %s at %s".formatted(operation.type, operation.content, shardId, log);
     }
+  }
+
+  /** The document of an id, if any, and the result of {@link #findGeneration} for its index. */
+  private record Outcome(List<ObjectNode> documents, int generation) {
+    static final Outcome ABSENT = new Outcome(List.of(), -1);
   }
 
   void recordLogged(ShardId shardId, IndexInfo index, History log, List<Operation> operations) {
@@ -253,7 +259,7 @@ final class DocumentChecker {
     if (!joinerWrites.isEmpty() && joinerWrites.getLast().isDelete()) {
       isCovered = isCovered.and(write -> !write.operation.precedesJoin);
     }
-    Set<List<ObjectNode>> expected = listOutcomes(writes, hasIndex, isCovered);
+    Set<List<ObjectNode>> expected = listOutcomes(state, writes, hasIndex, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
         expected.contains(actual),
         () -> "id %s has %s, expected one of %s after %s".formatted(id, actual, expected, writes));
@@ -274,22 +280,26 @@ final class DocumentChecker {
    * had an effect, through an interrupted merge or by removing an earlier copy of its event.
    */
   private Set<List<ObjectNode>> listOutcomes(
-      List<Write> writes, Predicate<Write> hasIndex, Predicate<Write> isCovered) {
-    Set<List<ObjectNode>> outcomes = Set.of(List.of());
+      ClusterState state,
+      List<Write> writes,
+      Predicate<Write> hasIndex,
+      Predicate<Write> isCovered) {
+    Set<Outcome> outcomes = Set.of(Outcome.ABSENT);
     for (Write write : writes) {
-      Set<List<ObjectNode>> next = new HashSet<>();
+      Set<Outcome> next = new HashSet<>();
       if (hasIndex.test(write)) {
-        outcomes.forEach(documents -> next.add(applyWrite(documents, write)));
+        int generation = findGeneration(state, write.shardId);
+        outcomes.forEach(outcome -> next.add(applyWrite(outcome, write, generation)));
       }
       if (!isCovered.test(write)) {
         next.addAll(outcomes);
         if (removedIds.contains(write.operation.id) && countHoldingRegions(write) > 1) {
-          next.add(List.of());
+          next.add(Outcome.ABSENT);
         }
       }
       outcomes = next;
     }
-    return outcomes;
+    return outcomes.stream().map(Outcome::documents).collect(Collectors.toSet());
   }
 
   /**
@@ -306,15 +316,16 @@ final class DocumentChecker {
         .count();
   }
 
-  private static List<ObjectNode> applyWrite(List<ObjectNode> documents, Write write) {
+  /** A delete names one backing index, so it leaves an event that a later one has stored. */
+  private static Outcome applyWrite(Outcome outcome, Write write, int generation) {
     if (write.isDelete()) {
-      return List.of();
+      return generation < outcome.generation ? outcome : Outcome.ABSENT;
     }
     ObjectNode result = Json.MAPPER.createObjectNode();
     if (write.operation.type == WriteItem.Type.UPDATE) {
-      documents.forEach(result::setAll);
+      outcome.documents.forEach(result::setAll);
     }
-    return List.of(result.setAll((ObjectNode) write.operation.content));
+    return new Outcome(List.of(result.setAll((ObjectNode) write.operation.content)), generation);
   }
 
   /** A value that a writer overwrote unseen has an entry, unless a delete follows it. */

@@ -7,15 +7,20 @@ import dev.convoy.model.Origin;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RecordRequest;
+import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.protocol.controller.Completeness;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the conflict entries whose document or index was deleted after their version. It polls the
@@ -25,7 +30,12 @@ import java.util.stream.Stream;
 public final class ConflictErasure {
   private final MergeHost host;
   private final List<Conflict> entries;
-  private final Map<ShardId, Long> checkedEnds = new HashMap<>();
+  private final Map<ShardId, Lookup> lookups = new HashMap<>();
+
+  /** The events of the entries whose document was removed as a duplicate. */
+  private Map<Conflict, EventVersion> removedEvents = Map.of();
+
+  private record Lookup(List<String> ids, RecordResponse response) {}
 
   /** {@code entries} need no source or reason. */
   public ConflictErasure(MergeHost host, List<Conflict> entries) {
@@ -38,36 +48,77 @@ public final class ConflictErasure {
     Map<Long, List<IndexInfo>> indicesByUuid = new HashMap<>();
     Map<ShardId, RecordRequest.Builder> requests = new TreeMap<>();
     for (Conflict entry : entries) {
-      indicesByUuid
-          .computeIfAbsent(entry.shardId().indexUuid(), uuid -> listRelatedIndices(state, uuid))
+      List<IndexInfo> related =
+          indicesByUuid.computeIfAbsent(
+              entry.shardId().indexUuid(), uuid -> listRelatedIndices(state, uuid));
+      Stream.concat(related.stream(), streamSurvivorIndices(state, entry))
+          .distinct()
           .forEach(index -> RecordLookup.addId(requests, index, entry.documentId()));
     }
-    checkedEnds.keySet().retainAll(requests.keySet());
-    checkedEnds.forEach((shardId, end) -> requireNonNull(requests.get(shardId)).setKnownEnd(end));
+    lookUpRecords(
+        requests,
+        responses -> {
+          Map<String, List<EventCopy>> copiesById = EventCopy.groupById(state, responses);
+          Map<Conflict, EventVersion> removed = new HashMap<>();
+          List<Conflict> erased = new ArrayList<>();
+          for (Conflict entry : entries) {
+            List<EventCopy> copies = copiesById.getOrDefault(entry.documentId(), List.of());
+            EventCopy displaced = findDisplacedCopy(state, entry, copies);
+            if (displaced != null && displaced.isRemovedDuplicate()) {
+              removed.put(entry, displaced.getEvent());
+            }
+            List<IndexInfo> related =
+                requireNonNull(indicesByUuid.get(entry.shardId().indexUuid()));
+            // An index that this leader lacks may yet be adopted.
+            if (displaced == null
+                ? !Completeness.mayLackWrites(state.cluster())
+                : isErased(state, entry.version(), displaced, related, copies)) {
+              erased.add(entry);
+            }
+          }
+          if (removed.equals(removedEvents)) {
+            next.accept(erased);
+          } else {
+            // The lookups missed generations that may hold the surviving copies.
+            removedEvents = removed;
+            findErasedEntries(next);
+          }
+        });
+  }
+
+  /** Answers from the previous poll for a shard whose log and ids are the same. */
+  private void lookUpRecords(
+      Map<ShardId, RecordRequest.Builder> requests,
+      MergeHost.Callback<Map<ShardId, RecordResponse>> next)
+      throws IOException {
+    lookups.keySet().retainAll(requests.keySet());
+    lookups.forEach(
+        (shardId, lookup) -> {
+          RecordRequest.Builder request = requireNonNull(requests.get(shardId));
+          if (lookup.ids.equals(request.getIdsList())) {
+            request.setKnownEnd(lookup.response.getInitialEnd());
+          }
+        });
     RecordLookup.sendRequests(
         host,
         requests,
         responses -> {
-          Map<String, List<EventCopy>> copiesById = EventCopy.groupById(state, responses);
-          List<Conflict> erased =
-              entries.stream()
-                  .filter(
-                      entry ->
-                          isErased(
-                              state,
-                              entry,
-                              requireNonNull(indicesByUuid.get(entry.shardId().indexUuid())),
-                              copiesById.getOrDefault(entry.documentId(), List.of())))
-                  .toList();
-          if (erased.isEmpty()) {
-            responses.forEach(
-                (shardId, response) -> checkedEnds.put(shardId, response.getInitialEnd()));
-          }
-          next.accept(erased);
+          Map<ShardId, RecordResponse> current = new TreeMap<>();
+          responses.forEach(
+              (shardId, response) -> {
+                RecordRequest.Builder request = requireNonNull(requests.get(shardId));
+                if (!request.hasKnownEnd() || request.getKnownEnd() != response.getInitialEnd()) {
+                  lookups.put(shardId, new Lookup(List.copyOf(request.getIdsList()), response));
+                }
+                current.put(shardId, requireNonNull(lookups.get(shardId)).response);
+              });
+          next.accept(current);
         });
   }
 
-  /** Returns the indices in which a delete affects the documents of index {@code uuid}. */
+  /**
+   * Returns the indices in which any delete of an id affects its document in index {@code uuid}.
+   */
   private static List<IndexInfo> listRelatedIndices(ClusterState state, long uuid) {
     IndexInfo index = state.indices().get(uuid);
     if (index == null) {
@@ -80,24 +131,73 @@ public final class ConflictErasure {
         .toList();
   }
 
-  private static boolean isErased(
-      ClusterState state, Conflict entry, List<IndexInfo> relatedIndices, List<EventCopy> copies) {
-    EventCopy displaced =
-        EventCopy.create(state, entry.shardId(), DocumentRecord.createAbsent(entry.documentId()));
-    if (displaced == null) {
-      // An index that this leader lacks may yet be adopted.
-      return !Completeness.mayLackWrites(state.cluster());
+  /**
+   * Returns the generations that may hold the copy for which the entry's document was removed. One
+   * with another timestamp is later, and may since have shrunk its retry window.
+   */
+  private Stream<IndexInfo> streamSurvivorIndices(ClusterState state, Conflict entry) {
+    EventVersion event = removedEvents.get(entry);
+    IndexInfo index = state.indices().get(entry.shardId().indexUuid());
+    if (event == null || index == null) {
+      return Stream.empty();
     }
-    return copies.stream()
-        .filter(copy -> relatedIndices.contains(copy.index()))
-        .anyMatch(copy -> hasLaterDelete(copy, displaced, entry.version()));
+    List<Long> uuids = EventCopy.getStream(state, index).getIndexUuidsList();
+    Set<Long> laterUuids =
+        Set.copyOf(uuids.subList(uuids.indexOf(index.getUuid()) + 1, uuids.size()));
+    return EventCopy.listOtherGenerations(state, index).stream()
+        .filter(
+            other ->
+                laterUuids.contains(other.getUuid())
+                    || RetryWindow.mayHoldTimestamp(other, event.timestampMillis()));
   }
 
+  /** Returns null if the entry's index is absent. */
+  private static @Nullable EventCopy findDisplacedCopy(
+      ClusterState state, Conflict entry, List<EventCopy> copies) {
+    return EventCopy.create(
+        state,
+        entry.shardId(),
+        copies.stream()
+            .filter(copy -> copy.shardId().equals(entry.shardId()))
+            .map(EventCopy::record)
+            .findFirst()
+            .orElseGet(() -> DocumentRecord.createAbsent(entry.documentId())));
+  }
+
+  private static boolean isErased(
+      ClusterState state,
+      Origin version,
+      EventCopy displaced,
+      List<IndexInfo> relatedIndices,
+      List<EventCopy> copies) {
+    if (displaced.isRemovedDuplicate() && !Completeness.mayLackWrites(state.cluster())) {
+      // Another removed copy may have a survivor that was stored after its shard had answered.
+      boolean hasSurvivor =
+          copies.stream()
+              .filter(copy -> copy.index().getStream().equals(displaced.index().getStream()))
+              .filter(copy -> copy.generation() != displaced.generation())
+              .anyMatch(copy -> copy.record().isLive() || copy.isRemovedDuplicate());
+      if (!hasSurvivor) {
+        return true;
+      }
+    }
+    return copies.stream()
+        .filter(
+            copy ->
+                relatedIndices.contains(copy.index())
+                    || (displaced.isRemovedDuplicate()
+                        && copy.index().getStream().equals(displaced.index().getStream())
+                        && copy.hasSameTimestamp(displaced)))
+        .anyMatch(copy -> hasLaterDelete(copy, displaced, version));
+  }
+
+  /** A delete in an earlier generation does not affect a document that stays in its own. */
   private static boolean hasLaterDelete(EventCopy copy, EventCopy displaced, Origin version) {
     Origin lastDelete = copy.record().origins().lastDelete();
     return copy.generation() == displaced.generation()
         ? lastDelete.isAfter(version)
-        : copy.isLater(lastDelete, displaced, version)
+        : (copy.generation() > displaced.generation() || !displaced.record().isLive())
+            && copy.isLater(lastDelete, displaced, version)
             && copy.isLater(copy.getEvent().origin(), displaced, version);
   }
 }

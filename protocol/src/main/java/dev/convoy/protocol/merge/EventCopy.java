@@ -77,12 +77,36 @@ record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecor
 
   /** Returns whether this document or tombstone makes {@code other} a duplicate. */
   boolean supersedes(ClusterState state, EventCopy other) {
-    return other.record.isLive()
-        && getEvent().isPresent()
-        && takesPrecedence(other)
-        && (getEvent().timestampMillis() == other.getEvent().timestampMillis()
-            || (!wasStoredBySameLeader(other)
-                && RetryWindow.areCheckedById(state, index, other.index)));
+    if (!other.record.isLive() || !getEvent().isPresent() || !takesPrecedence(other)) {
+      return false;
+    }
+    // A delete or update here says nothing about a create in a later generation, whatever their
+    // branches: that create may follow an earlier delete of this event.
+    if (mayPrecedeCreateOf(other)) {
+      return hasSameTimestamp(other) && (record.isLive() || isRemovedDuplicate());
+    }
+    return hasSameTimestamp(other)
+        || (!wasStoredBySameLeader(other) && RetryWindow.areCheckedById(state, index, other.index));
+  }
+
+  /**
+   * A generation that is adopted under a new origin moves behind ones that were created after its
+   * events, and is ordered only among those that moved with it.
+   */
+  private boolean mayPrecedeCreateOf(EventCopy other) {
+    return generation < other.generation
+        && (hadOriginIn(other.record.origins().base().branch())
+            || getOriginBranch(index).equals(getOriginBranch(other.index)));
+  }
+
+  boolean isRemovedDuplicate() {
+    return generation >= 0 && record.origins().isRemoved();
+  }
+
+  boolean hasSameTimestamp(EventCopy other) {
+    return getEvent().isPresent()
+        && other.getEvent().isPresent()
+        && getEvent().timestampMillis() == other.getEvent().timestampMillis();
   }
 
   /**

@@ -157,8 +157,7 @@ class DuplicateRemovalTest implements MergeHost {
   @ValueSource(booleans = {false, true})
   void reorderedGenerationDoesNotDeleteALaterCreate(boolean hasNewOrigin) throws IOException {
     var deleted = new Generation(hasNewOrigin ? SECOND : FIRST, RESTORED, MILLIS);
-    deleted.records.replaceAll(
-        (_, record) -> record.withOrigins(record.origins().applyDelete(new Origin(RESTORED, 9))));
+    deleted.deleteEvents(RESTORED);
     var created = new Generation(RESTORED, RESTORED, MILLIS);
 
     reverseGenerations();
@@ -166,6 +165,83 @@ class DuplicateRemovalTest implements MergeHost {
 
     assertThat(pageCount).isPositive();
     assertThat(created.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
+  /** The delete is of a later incarnation of the create's epoch, or of a later epoch. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 2", "true, 1", "true, 2"})
+  void deleteInAnEarlierGenerationLeavesTheEventOfALaterOne(boolean isLaterEpoch, int minute)
+      throws IOException {
+    var deleted = new Generation(FIRST, isLaterEpoch ? SECOND : RESTORED, MILLIS);
+    deleted.deleteEvents(deleted.lineage.getLastBranch());
+    var created = new Generation(FIRST, FIRST, minute * MILLIS);
+    created.index.getRetryWindowBuilder().addIndexUuids(deleted.index.getUuid());
+
+    checkAllGenerations();
+
+    assertThat(pageCount).isPositive();
+    assertThat(created.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
+  @Test
+  void deleteOfARetryRemovesTheEventOfAGenerationThatWasAdoptedLater() throws IOException {
+    var deleted = new Generation(SECOND, SECOND, MILLIS);
+    deleted.deleteEvents(SECOND);
+    var adopted = new Generation(CURRENT, FIRST, MILLIS);
+
+    checkAllGenerations();
+
+    assertThat(adopted.countLiveEvents()).isZero();
+  }
+
+  @Test
+  void updateInAnEarlierGenerationLeavesAnotherEventOfItsId() throws IOException {
+    var updated = new Generation(FIRST, SECOND, MILLIS);
+    var created = new Generation(FIRST, FIRST, 2 * MILLIS);
+    created.index.getRetryWindowBuilder().addIndexUuids(updated.index.getUuid());
+
+    checkAllGenerations();
+
+    assertThat(created.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void entryOfARemovedCopyIsErasedWithTheSurvivorOutsideTheWindow(int minute) throws IOException {
+    var removed = new Generation(FIRST, FIRST, MILLIS);
+    var survivor = new Generation(SECOND, SECOND, minute * MILLIS);
+    survivor.index.getRetryWindowBuilder().addIndexUuids(removed.index.getUuid());
+    checkAllGenerations();
+    survivor.index.getRetryWindowBuilder().clearIndexUuids();
+    ConflictErasure erasure = removed.createErasure();
+    assertThat(findErasedEntries(erasure)).isEmpty();
+    assertThat(findErasedEntries(erasure)).as("with unchanged logs").isEmpty();
+
+    survivor.deleteEvents(CURRENT);
+
+    assertThat(findErasedEntries(erasure)).hasSize(1);
+  }
+
+  @Test
+  void entryOfARemovedCopyIsErasedWithTheIndexOfTheSurvivor() throws IOException {
+    var removed = new Generation(FIRST, FIRST, MILLIS);
+    var _ = new Generation(SECOND, SECOND, MILLIS);
+    checkAllGenerations();
+
+    snapshot.removeIndices(1).removeShards(1);
+    snapshot.getStreamsBuilder(0).clearIndexUuids().addIndexUuids(removed.index.getUuid());
+
+    assertThat(findErasedEntries(removed.createErasure())).hasSize(1);
+  }
+
+  @Test
+  void deleteInAnEarlierGenerationErasesNoEntryOfALiveEvent() throws IOException {
+    var deleted = new Generation(FIRST, FIRST, MILLIS);
+    deleted.deleteEvents(SECOND);
+    var created = new Generation(FIRST, FIRST, MILLIS);
+    created.index.getRetryWindowBuilder().addIndexUuids(deleted.index.getUuid());
+
+    assertThat(findErasedEntries(created.createErasure())).isEmpty();
   }
 
   @Test
@@ -191,9 +267,20 @@ class DuplicateRemovalTest implements MergeHost {
       var task = new TailTask(shardId, CURRENT.epoch(), 0, "west", shardId, "", false, 0);
       new DuplicateRemoval(this, task, RemoteShard.newBuilder().setCluster("west").build())
           .removeDuplicates(() -> {});
-      while (!steps.isEmpty()) {
-        steps.remove().run();
-      }
+      runSteps();
+    }
+  }
+
+  private List<Conflict> findErasedEntries(ConflictErasure erasure) throws IOException {
+    var results = new ArrayList<List<Conflict>>();
+    erasure.findErasedEntries(results::add);
+    runSteps();
+    return results.getFirst();
+  }
+
+  private void runSteps() throws IOException {
+    while (!steps.isEmpty()) {
+      steps.remove().run();
     }
   }
 
@@ -218,8 +305,11 @@ class DuplicateRemovalTest implements MergeHost {
                 records.computeIfPresent(
                     removal.getId(),
                     (_, record) -> record.withOrigins(record.origins().applyRemoval())));
-    RecordResponse.Builder response = RecordResponse.newBuilder();
-    request.getIdsList().forEach(id -> response.addDocuments(records.get(id).toMessage()));
+    long end = getGeneration(request.getKey().getIndexUuid()).deleteCount;
+    RecordResponse.Builder response = RecordResponse.newBuilder().setInitialEnd(end);
+    if (!request.hasKnownEnd() || request.getKnownEnd() != end) {
+      request.getIdsList().forEach(id -> response.addDocuments(records.get(id).toMessage()));
+    }
     steps.add(() -> next.accept(response.build()));
   }
 
@@ -263,6 +353,9 @@ class DuplicateRemovalTest implements MergeHost {
     final TimeRangeSet ranges;
     LogLineage lineage;
 
+    /** Stands in for the end of the log in lookups. */
+    int deleteCount;
+
     Generation(Branch creator, Branch writer, long millis) {
       generations.add(this);
       ranges = TimeRangeSet.newBuilder().addBounds(millis).addBounds(millis).build();
@@ -294,6 +387,20 @@ class DuplicateRemovalTest implements MergeHost {
     void markJoined() {
       index.setCreatedOutsideCatalog(true);
       lineage = lineage.addMarks(new JoinerProgress(shardId, lineage).computeMarks(IDS.size()));
+    }
+
+    void deleteEvents(Branch branch) {
+      deleteCount++;
+      records.replaceAll(
+          (_, record) -> record.withOrigins(record.origins().applyDelete(new Origin(branch, 9))));
+    }
+
+    /** Returns the erasure of an entry for the put of the first id. */
+    ConflictErasure createErasure() {
+      DocumentRecord record = records.get(IDS.getFirst());
+      return new ConflictErasure(
+          DuplicateRemovalTest.this,
+          List.of(Conflict.create(shardId, record, record.origins(), "")));
     }
 
     long countLiveEvents() {
