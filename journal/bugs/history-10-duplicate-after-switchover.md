@@ -1,17 +1,16 @@
 # history-10: after a switchover, reads show both copies of a retried event without `incomplete`
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of replication and failover.
-- **Kind.** Wrong answer. Trigger: a switchover while a create waits for a slow fsync.
-- **Promise.** An event that was sent to both leaders is reduced to one copy, and reads are `incomplete` until then.
-- **How it shows.** The create gets 503 from home and 201 from east. Home commits its copy after the switchover. For some round
-  trips, counts on home then return 2 with `"incomplete": false`. The merge removes the duplicate afterwards.
-- **Cause.** The final ends cover only committed records, so east inherits home's completion id (`Handover.COMPLETE`) although home
-  has a tail. `ReadAdmission.assessCopy` sets `mayHoldMergedTail` only if that id is not `INITIAL_COMPLETION_ID`, and the index's
-  own flag lasts only from the start of the import to the leader's removal.
-- **Suggested fix, untested.** Let a primary report its final end only once its whole log has committed, so that a drained leader has
-  no tail. Or drop the test of the completion id in `assessCopy`.
-- **Same mistake.** By reading: `TailSources.recordRecoveryStart` flags the index just before the import, so a node whose catalog
-  lags can show the imported copy before it has the flag, also for a `max_staleness` read.
-- **Script.** `system-tests/cases/replication/history_10_duplicate_after_switchover.py`
+- **How it showed.** A create waited for a slow fsync during a switchover, and got 503 from home and 201 from east. Home committed its copy
+  afterwards. For some round trips, counts on home returned 2 with `"incomplete": false`.
+- **Cause.** The final ends cover only committed records, so east inherited home's completion id although home had a tail.
+  `ReadAdmission.assessCopy` suspected a tail in an unconfirmed copy only if that id had ever changed.
+- **Fix.** An unconfirmed copy of a generation from an earlier epoch is `incomplete` under any completion id.
+- **Same mistake, not fixed.** By reading: the leader flags the index just before it imports such a tail, so a search copy on a node whose
+  catalog lags could show the imported event before it has the flag. No test has shown that.
+- **Rejected.** Reporting a final end only once the whole log has committed would let one slow disk fail a switchover.
+- **Cost.** After a switchover or a follower's restart, reads of earlier epochs' generations report `incomplete` until the leader has
+  confirmed the copies. That was already so after a failover.
+- **Test.** `UnconfirmedCopyTest`.

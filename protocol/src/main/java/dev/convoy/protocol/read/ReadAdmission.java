@@ -110,13 +110,17 @@ public record ReadAdmission(
       IndexInfo index, long copyStalenessNanos, boolean stale, FreshnessPromise promise) {
     long freshAtNanos = computeFreshAtNanos(copyStalenessNanos);
     // Until the new leader confirms it, a copy can still hold a tail whose duplicates were removed.
-    // A read with a bound waits for that confirmation instead.
+    // A read with a bound waits for that confirmation instead. A switchover keeps the completion
+    // id,
+    // but leaves a tail too if events commit after it.
     boolean mayHoldMergedTail =
         freshAtNanos == CopyStatus.NEVER
             && !promise.limitsStaleness()
             && index.hasFollow()
             && index.getOrigin().getEpoch() < state.cluster().getEpoch()
-            && Completeness.getCompletionId(state.cluster()) != Completeness.INITIAL_COMPLETION_ID;
+            && (!index.getStream().isEmpty()
+                || Completeness.getCompletionId(state.cluster())
+                    != Completeness.INITIAL_COMPLETION_ID);
     return assess(
         Math.min(freshAtNanos, catalogFreshAtNanos),
         stale,

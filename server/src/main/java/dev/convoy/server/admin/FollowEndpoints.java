@@ -7,6 +7,10 @@ import dev.convoy.model.proto.CopyRequest.Operation;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.SetFollowPaused;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.read.Freshness;
+import dev.convoy.protocol.read.FreshnessPromise;
+import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -63,23 +67,31 @@ final class FollowEndpoints {
   }
 
   private CompletableFuture<RestResponse> getStatistics(RestRequest request) {
-    ClusterState state = metadata.getState();
+    ReadAdmission admission = metadata.createReadAdmission();
+    ClusterState state = admission.state();
     List<IndexInfo> followed =
         TargetResolver.resolveIndices(state, request).stream()
             .filter(IndexInfo::hasFollow)
             .toList();
+    // A write can be missing together with its index.
+    Freshness catalog =
+        Leadership.isLeader(state.cluster())
+            ? Freshness.CURRENT
+            : admission.assessCatalog(
+                false, new FreshnessPromise(Freshness.UNBOUNDED, true, false));
     return copies
         .run(Operation.READ_CHECKPOINT, followed, 0)
         .thenApply(
             reports ->
                 formatStatistics(
+                    catalog,
                     reports.stream()
                         .filter(copy -> copy.role() == CopyReport.Role.PRIMARY)
                         .toList()));
   }
 
-  private static RestResponse formatStatistics(List<CopyReport> primaries) {
-    ObjectNode response = addLag(Json.MAPPER.createObjectNode(), primaries);
+  private static RestResponse formatStatistics(Freshness catalog, List<CopyReport> primaries) {
+    ObjectNode response = addLag(Json.MAPPER.createObjectNode(), catalog, primaries);
     ArrayNode indices = response.putArray("indices");
     for (List<CopyReport> indexPrimaries : CopyReport.groupByIndex(primaries).values()) {
       IndexInfo index = indexPrimaries.getFirst().index();
@@ -105,14 +117,15 @@ final class FollowEndpoints {
             copy.hasFailed() ? "unreachable" : status.getState().name().toLowerCase(Locale.ROOT))
         .put("leader_global_checkpoint", status.getKnownCommittedEnd() - 1)
         .put("follower_global_checkpoint", status.getAppliedEnd() - 1);
-    addLag(entry, List.of(copy));
+    addLag(entry, Freshness.CURRENT, List.of(copy));
   }
 
-  /** The lag in time is null if any copy cannot bound it. */
-  private static ObjectNode addLag(ObjectNode entry, List<CopyReport> primaries) {
+  /** The lag in time is null if {@code catalog} or any copy cannot bound it. */
+  private static ObjectNode addLag(
+      ObjectNode entry, Freshness catalog, List<CopyReport> primaries) {
     long lagOperations = 0;
-    long lagMillis = 0;
-    boolean bounded = true;
+    long lagMillis = catalog.getStalenessMillis();
+    boolean bounded = catalog.stalenessNanos() != Freshness.UNBOUNDED;
     for (CopyReport copy : primaries) {
       CopyStatus status = copy.status();
       lagOperations += Math.max(0, status.getKnownCommittedEnd() - status.getAppliedEnd());
