@@ -1,29 +1,13 @@
 # merge-6: a delete has no effect if its index exists only in the former leader's tail
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: wrong answer. Trigger: ordinary fault.
-
-## Promises
-
-- A merged document is as if both clusters' operations ran in origin order, 404 deletes and `noop` updates included.
-
-## How it shows
-
-The new leader answers 404, and the document appears after the merge. In a known index the same 404 deletes it.
-
-## Cause
-
-`BulkWrite.findMissingTargets` creates no index for a delete, so `WriteTarget.getWritableIndex` fails it and no tombstone is logged.
-
-## Proposed fix, untested
-
-Answer 503 to a delete in a missing index while `Completeness.mayLackWrites`.
-
-## Same mistake
-
-By reading, a delete in a backing index that only the former leader has.
-
-## Test
-
-`system-tests/cases/merge/merge_6_delete_in_unknown_index.py`
+- **Found by** a model tester of merges.
+- **How it showed.** The new leader answered 404 to a delete in an index that only the former leader had, and the document appeared after the
+  merge. In a known index the same 404 deletes it.
+- **Cause.** A delete creates no index, so `WriteTarget` failed it and no tombstone was logged.
+- **Fix.** While an epoch is unproven, such a delete waits as in merge-8, and runs once the index is adopted.
+- **Same mistake.** An unknown backing index takes the same path.
+- **Rejected.** Creating the index for the tombstone would fail for a backing index, and for another shard count.
+- **Cost.** A delete with a misspelled index gets 503 after its timeout while a former leader is dark. It needs feature level 3.
+- **Test.** `BulkWriteTest.deleteInAnUnknownIndexWaitsUntilTheIndexIsAdopted`.

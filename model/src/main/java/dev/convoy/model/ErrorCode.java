@@ -67,6 +67,8 @@ public enum ErrorCode {
   SEARCH_CANCELLED(503, "task_cancelled_exception"),
   SHARD_UNAVAILABLE(503, "unavailable_shards_exception"),
   STALE_COPY(503, "stale_follower_exception"),
+  /** The outcome of a write depends on a former leader's tail. Nothing is logged. */
+  TAIL_OUTSTANDING(503, "tail_outstanding_exception"),
   WRITES_BLOCKED(503, "cluster_block_exception"),
 
   SEARCH_TIMEOUT(504, "search_timeout_exception"),

@@ -36,6 +36,14 @@ public final class WriteErrors {
             + "])");
   }
 
+  /** {@code subject} is an id or the name of an index. */
+  public static ConvoyException createOutstandingTailError(String subject) {
+    return new ConvoyException(
+        ErrorCode.TAIL_OUTSTANDING,
+        "[%s]: the outcome depends on writes that a former leader has yet to hand over; see [GET /_failover]"
+            .formatted(subject));
+  }
+
   public static boolean hasCode(WriteResult result, ErrorCode code) {
     return result instanceof WriteResult.Failure(ConvoyException error) && error.hasCode(code);
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the client's id, or null for a generated one
  * @param ifSeqNo the expected sequence number of the current document, or {@link #UNCONDITIONAL}
  * @param checkedMillis see {@link #toIdCheck}
+ * @param allowsIncomplete see {@link #allowIncomplete}
  */
 public record WriteItem(
     Type type,
@@ -18,7 +19,8 @@ public record WriteItem(
     byte[] buffer,
     int sourceOffset,
     int sourceLength,
-    long checkedMillis) {
+    long checkedMillis,
+    boolean allowsIncomplete) {
   public static final long UNCONDITIONAL = -1;
   public static final long ANY_TIMESTAMP = Long.MIN_VALUE;
 
@@ -32,7 +34,8 @@ public record WriteItem(
       byte[] buffer,
       int sourceOffset,
       int sourceLength) {
-    this(type, id, ifSeqNo, ifPrimaryTerm, buffer, sourceOffset, sourceLength, ANY_TIMESTAMP);
+    this(
+        type, id, ifSeqNo, ifPrimaryTerm, buffer, sourceOffset, sourceLength, ANY_TIMESTAMP, false);
   }
 
   /**
@@ -41,7 +44,14 @@ public record WriteItem(
    * @param millis the timestamp that a conflicting document must have, or {@link #ANY_TIMESTAMP}
    */
   public WriteItem toIdCheck(long millis) {
-    return new WriteItem(type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0, millis);
+    return new WriteItem(
+        type, id, ifSeqNo, ifPrimaryTerm, buffer, OMITTED_SOURCE, 0, millis, false);
+  }
+
+  /** Returns this write with a condition that does not wait for a former leader's tail. */
+  public WriteItem allowIncomplete() {
+    return new WriteItem(
+        type, id, ifSeqNo, ifPrimaryTerm, buffer, sourceOffset, sourceLength, checkedMillis, true);
   }
 
   /** Returns whether this item cannot change an existing document. */

@@ -194,7 +194,9 @@ final class SimulatedPrimary
     }
     List<WriteItem> logged = new ArrayList<>();
     for (WriteItem item : write.items()) {
-      if (RetryWindow.isClosedTo(copy.getIndex(), item)) {
+      // As in the real writer, a conflict takes precedence.
+      if (RetryWindow.isClosedTo(copy.getIndex(), item)
+          && !plan.findRecord(requireNonNull(item.id())).isLive()) {
         plan.results.add(WriteErrors.ROLLED_OVER);
       } else {
         plan.addItem(item);

@@ -32,6 +32,7 @@ import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -212,6 +213,10 @@ public final class PrimaryWriter implements ShardWriter {
     if (id != null) {
       checkNotReserved(id);
       current = plan.findDocument(id);
+      if (index.getIncomplete() && (plan.waitingIds.contains(id) || dependsOnTail(item, current))) {
+        plan.waitingIds.add(id);
+        throw WriteErrors.createOutstandingTailError(id);
+      }
       checkPreconditions(item, id, current);
       if (RetryWindow.isClosedTo(index, item)) {
         return WriteErrors.ROLLED_OVER;
@@ -299,6 +304,34 @@ public final class PrimaryWriter implements ShardWriter {
         || (id.epoch() == branch.epoch()
             && id.term() >= branch.incarnation()
             && id.seqNo() >= getPreparedEnd());
+  }
+
+  /**
+   * Returns whether a former leader's writes could change the answer to {@code item}. They precede
+   * every version of this epoch. A create that finds no document is merged as a put, and one with
+   * the stored source repeats the write that stored it.
+   */
+  private boolean dependsOnTail(WriteItem item, @Nullable StoredDocument current) {
+    if (item.allowsIncomplete() || (current != null && isOfCurrentEpoch(current))) {
+      return false;
+    }
+    return item.ifSeqNo() != WriteItem.UNCONDITIONAL
+        || switch (item.type()) {
+          case CREATE -> current != null && !hasSource(item, current.source());
+          case UPDATE -> current == null && UpdateBody.parse(item).getUpsertSource() == null;
+          case INDEX, DELETE -> false;
+        };
+  }
+
+  private boolean isOfCurrentEpoch(StoredDocument document) {
+    return document.seqNo() >= getPreparedEnd()
+        || getLineage().getBranch(document.seqNo()).epoch() == branch.epoch();
+  }
+
+  private static boolean hasSource(WriteItem item, byte[] source) {
+    int start = item.sourceOffset();
+    return Arrays.equals(
+        item.buffer(), start, start + item.sourceLength(), source, 0, source.length);
   }
 
   private static void checkPreconditions(

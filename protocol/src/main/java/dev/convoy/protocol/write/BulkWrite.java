@@ -9,10 +9,13 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A create with an id is stored once because a rolled-over generation takes no such create. An
  * id that its check finds absent therefore stays absent, and the write index orders the remaining
  * creates of that id. If that index has rolled over too, the item starts again with all its checks.
+ *
+ * <p>Items whose outcome depends on a former leader's tail delay no item of another id. They run
+ * again at the end, once the tail is merged, or keep their 503 at the timeout.
  */
 public final class BulkWrite {
   private static final int MAX_STEP_ITEMS = 10_000;
@@ -48,6 +54,9 @@ public final class BulkWrite {
    * The state that a primary has shown to be outdated, while this request waits for a newer one.
    */
   private @Nullable ClusterState outdatedState;
+
+  /** The epoch in which this request waits for a tail, while it does. */
+  private OptionalLong tailWaitEpoch = OptionalLong.empty();
 
   /**
    * One request.
@@ -104,6 +113,8 @@ public final class BulkWrite {
   public void checkProgress() {
     if (operation != null) {
       operation.checkProgress();
+    } else if (tailWaitEpoch.isPresent()) {
+      checkTailWait();
     } else if (outdatedState != null && host.getNowNanos() - deadlineNanos >= 0) {
       failPendingItems(
           ConvoyException.shardUnavailable(
@@ -111,6 +122,28 @@ public final class BulkWrite {
     } else if (outdatedState != null && host.getState().version() != outdatedState.version()) {
       startStep();
     }
+  }
+
+  private void checkTailWait() {
+    ClusterInfo cluster = host.getState().cluster();
+    if (host.getNowNanos() - deadlineNanos >= 0 || host.isWriteLeaseLost()) {
+      tailWaitEpoch = OptionalLong.empty();
+      completeRequest();
+    } else if (cluster.getEpoch() != tailWaitEpoch.getAsLong()
+        || !OutstandingTails.awaitsFormerLeader(cluster)) {
+      tailWaitEpoch = OptionalLong.empty();
+      request.items.stream().filter(BulkWrite::awaitsTail).forEach(BulkItem::clearResult);
+      firstPendingPosition = 0;
+      startStep();
+    }
+  }
+
+  private static boolean awaitsTail(BulkItem item) {
+    return item.hasFailedWith(ErrorCode.TAIL_OUTSTANDING);
+  }
+
+  private void completeRequest() {
+    completion.accept(token.build(FeatureLevel.BRANCHES.isActive(host.getState().cluster())));
   }
 
   private void startStep() {
@@ -121,20 +154,38 @@ public final class BulkWrite {
       firstPendingPosition++;
     }
     if (firstPendingPosition == items.size()) {
-      completion.accept(token.build(FeatureLevel.BRANCHES.isActive(host.getState().cluster())));
+      if (items.stream().anyMatch(BulkWrite::awaitsTail)) {
+        tailWaitEpoch = OptionalLong.of(host.getState().cluster().getEpoch());
+      } else {
+        completeRequest();
+      }
       return;
     }
     var plan = new WritePlan(host, coordinator, request.access);
     plan.addItems(
         items.subList(firstPendingPosition, items.size()), maxStepItems, request.maxStepBytes);
     List<ShardBatch> checks = plan.listChecks();
+    runChecks(
+        plan,
+        checks,
+        () -> {
+          List<ShardBatch> writes = plan.listWrites();
+          runBatches(plan, writes, () -> finishStep(plan, checks, writes));
+        });
+  }
+
+  private void runChecks(WritePlan plan, List<ShardBatch> checks, Runnable continuation) {
     runBatches(
         plan,
         checks,
         () -> {
-          checks.forEach(this::applyCheckResults);
-          List<ShardBatch> writes = plan.listWrites();
-          runBatches(plan, writes, () -> finishStep(plan, writes));
+          List<ShardBatch> comparisons = new ArrayList<>();
+          checks.forEach(batch -> applyCheckResults(plan.state, batch, comparisons));
+          if (comparisons.isEmpty()) {
+            continuation.run();
+          } else {
+            runChecks(plan, comparisons, continuation);
+          }
         });
   }
 
@@ -157,20 +208,36 @@ public final class BulkWrite {
     operation.start(hasFilledRecords);
   }
 
-  /** A conflict in one generation overrides the failure of another. A deleted one holds nothing. */
-  private void applyCheckResults(ShardBatch batch) {
+  /**
+   * A conflict in one generation overrides the failure of another. A deleted one holds nothing.
+   *
+   * @param comparisons gets the creates whose conflicting event a tail may have deleted. They are
+   *     sent again with their sources, from which the primary tells a retry from a new version.
+   */
+  private void applyCheckResults(
+      ClusterState state, ShardBatch batch, List<ShardBatch> comparisons) {
+    boolean needsSources =
+        batch.isIdCheck() && OutstandingTails.mayChangeDocuments(state.cluster(), batch.index);
+    var comparison = new ShardBatch(batch.shardId, batch.index);
     for (int i = 0; i < batch.items.size(); i++) {
       WriteResult result = batch.getResult(i);
       BulkItem item = batch.items.get(i);
-      if (hasCode(result, ErrorCode.VERSION_CONFLICT)
-          || (item.getResult() == null && !isGenerationClosed(result))) {
+      boolean isConflict = hasCode(result, ErrorCode.VERSION_CONFLICT);
+      if (isConflict && needsSources) {
+        comparison.addItem(item, item.getWrite());
+      } else if (isConflict || (item.getResult() == null && !isGenerationClosed(result))) {
         item.complete(result, createDestination(batch));
-        recordProgress(batch);
+        if (!awaitsTail(item)) {
+          recordProgress(batch);
+        }
       }
+    }
+    if (!comparison.items.isEmpty()) {
+      comparisons.add(comparison);
     }
   }
 
-  private void finishStep(WritePlan plan, List<ShardBatch> writes) {
+  private void finishStep(WritePlan plan, List<ShardBatch> checks, List<ShardBatch> writes) {
     boolean isStateOutdated = false;
     boolean wasRecordFull = false;
     int finishedCount = 0;
@@ -186,12 +253,18 @@ public final class BulkWrite {
           wasRecordFull = true;
         } else {
           item.complete(result, destination);
-          finishedCount++;
+          finishedCount += awaitsTail(item) ? 0 : 1;
         }
       }
       if (finishedCount > earlierCount) {
         recordProgress(batch);
       }
+    }
+    var order = new ItemOrder(plan.state);
+    checks.forEach(batch -> order.addResults(batch.items));
+    writes.forEach(batch -> order.addResults(batch.items));
+    if (order.hasFailures()) {
+      order.failSuccessors(listPendingItems());
     }
     hasFilledRecords |= wasRecordFull;
     // Sending all remaining updates for each full record would take quadratic time.
@@ -218,10 +291,15 @@ public final class BulkWrite {
   }
 
   private void failPendingItems(ConvoyException error) {
-    request.items.stream()
-        .filter(item -> item.getResult() == null)
-        .forEach(item -> item.fail(error));
+    listPendingItems().forEach(item -> item.fail(error));
     startStep();
+  }
+
+  private List<BulkItem> listPendingItems() {
+    return request.items.stream()
+        .skip(firstPendingPosition)
+        .filter(item -> item.getResult() == null)
+        .toList();
   }
 
   private static BulkItem.Destination createDestination(ShardBatch batch) {

@@ -202,6 +202,11 @@ public final class ForwardedWrite {
           part.get(i).complete(requireNonNull(answered.getResult()), answered.getDestination());
         }
         token.addToken(answer.token);
+        var order = new ItemOrder(host.getState());
+        order.addResults(part);
+        if (order.hasFailures()) {
+          remainingItems = order.failSuccessors(remainingItems);
+        }
         onAnswer.run();
       }
       case Failed(ConvoyException error) when !error.isServerFailure() -> failItems(error, false);

@@ -59,7 +59,11 @@ public final class WriteAdmission {
   /** Run {@code command} on the controller, and then submit the write again. */
   public record UpdateCatalog(Command command) implements Decision {}
 
-  /** Validate and log the write, unless the {@link RetryDetector} finds it in the log. */
+  /**
+   * Validate and log the write, unless the {@link RetryDetector} finds it in the log.
+   *
+   * @param index is {@code incomplete} exactly if {@link OutstandingTails#mayChangeDocuments}
+   */
   public record Validate(IndexInfo index) implements Decision {}
 
   /** {@code state} is at least as new as the one that started {@code term}. */
@@ -104,7 +108,7 @@ public final class WriteAdmission {
     int checkCount = countIdChecks(write);
     if (!RunningTime.isRolledOver(index)) {
       // A check shows that the coordinator knows of a rollover which this node has yet to see.
-      return checkCount > 0 ? RETRY : new Validate(index);
+      return checkCount > 0 ? RETRY : createValidation(state, index);
     }
     // A state with this term precedes the next term, so the next primary knows the rollover too.
     // An id that is absent here therefore stays absent, even if this primary has been deposed.
@@ -122,7 +126,15 @@ public final class WriteAdmission {
         return new UpdateCatalog(Generations.createWideningCommand(index.getUuid(), ranges));
       }
     }
-    return new Validate(index);
+    return createValidation(state, index);
+  }
+
+  private static Validate createValidation(ClusterState state, IndexInfo index) {
+    boolean awaitsTail = OutstandingTails.mayChangeDocuments(state.cluster(), index);
+    return new Validate(
+        awaitsTail == index.getIncomplete()
+            ? index
+            : index.toBuilder().setIncomplete(awaitsTail).build());
   }
 
   private List<WriteResult> checkIds(List<WriteItem> checks, IndexInfo index) throws IOException {

@@ -8,6 +8,7 @@ import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
@@ -63,6 +64,12 @@ final class WriteTarget {
     if (!isPermitted(write)) {
       throw new ConvoyException(
           ErrorCode.ACCESS_DENIED, "the credential lacks the [write] privilege on [" + name + "]");
+    }
+    if (isMissing()
+        && !write.allowsIncomplete()
+        && OutstandingTails.awaitsFormerLeader(state.cluster())) {
+      // The former leader may have the index, and a 404 would leave no tombstone.
+      throw WriteErrors.createOutstandingTailError(name);
     }
     if (index == null) {
       throw isAlias()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +71,23 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
 
     assertThat(sentRequests).hasSize(1);
     assertAllItemsUnconfirmed();
+  }
+
+  @Test
+  void itemIsNotSentAfterTheLeaderLeftOneOfItsIdUnacknowledged() {
+    List<BulkItem> changes =
+        Stream.of("a", "a", "a", "b")
+            .map(id -> BulkWriteTest.createItem(WriteItem.Type.INDEX, "orders", id))
+            .toList();
+    new ForwardedWrite(this, changes, 1, TOKEN, completions::add).start();
+    BulkItem timedOut = createItem();
+    timedOut.fail(ConvoyException.shardUnavailable("timeout"));
+
+    sentRequests.getLast().callback.accept(new Answered(List.of(timedOut), TOKEN));
+
+    assertThat(sentRequests.getLast().request.items()).containsExactly(changes.getLast());
+    assertThat(changes.subList(0, 3))
+        .allMatch(item -> item.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE));
   }
 
   @Test

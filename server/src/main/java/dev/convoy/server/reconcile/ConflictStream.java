@@ -165,11 +165,19 @@ final class ConflictStream {
     return state.indices().getOrDefault(index.getMergedInto(), index);
   }
 
+  /** A merge waits for its entries, so they must not wait for the merge. */
   private static BulkItem createItem(String target, WriteItem.Type type, String id, byte[] source) {
     return new BulkItem(
         target,
         new WriteItem(
-            type, id, WriteItem.UNCONDITIONAL, WriteItem.UNCONDITIONAL, source, 0, source.length));
+                type,
+                id,
+                WriteItem.UNCONDITIONAL,
+                WriteItem.UNCONDITIONAL,
+                source,
+                0,
+                source.length)
+            .allowIncomplete());
   }
 
   /** Returns at least one part, and splits no surrogate pair. */

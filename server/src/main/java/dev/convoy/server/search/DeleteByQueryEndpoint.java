@@ -83,6 +83,7 @@ record DeleteByQueryEndpoint(
     private final SearchRequest firstPage;
     private final boolean proceedsOnConflict;
     private final boolean refreshes;
+    private final boolean allowsIncomplete;
     private final int maxDocuments;
     private final CheckpointToken.Builder token = new CheckpointToken.Builder(NO_EPOCH);
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
@@ -108,6 +109,7 @@ record DeleteByQueryEndpoint(
       this.firstPage = Scroll.parseFirstPage(search.set("query", options.require("query")));
       this.maxDocuments = options.getCount("max_docs", Integer.MAX_VALUE);
       this.refreshes = request.getBoolean("refresh", false);
+      this.allowsIncomplete = request.getBoolean("allow_incomplete", false);
       if (request.getInt("max_docs", maxDocuments) != maxDocuments) {
         throw ConvoyException.illegalArgument(
             "[max_docs] has different values in the URL and in the request body");
@@ -218,7 +220,9 @@ record DeleteByQueryEndpoint(
           throw ConvoyException.shardUnavailable(
               "index [" + hit.indexName() + "] was renamed during the request");
         }
-        items.add(new BulkItem(hit.indexName(), indexUuid, delete));
+        items.add(
+            new BulkItem(
+                hit.indexName(), indexUuid, allowsIncomplete ? delete.allowIncomplete() : delete));
       }
       batchCount++;
       Duration timeout = ReadOptions.parse(request, false).timeout();

@@ -43,6 +43,7 @@ final class LeaderWriteCodec {
           LeaderWriteRequest.Item.newBuilder()
               .setTarget(item.getTarget())
               .setIndexUuid(item.getIndexUuid())
+              .setAllowsIncomplete(write.allowsIncomplete())
               .setType(write.type().name())
               .setIfSeqNo(write.ifSeqNo())
               .setIfPrimaryTerm(write.ifPrimaryTerm())
@@ -77,7 +78,11 @@ final class LeaderWriteCodec {
               item.getSource().toByteArray(),
               0,
               item.getSource().size());
-      items.add(new BulkItem(item.getTarget(), item.getIndexUuid(), write));
+      items.add(
+          new BulkItem(
+              item.getTarget(),
+              item.getIndexUuid(),
+              item.getAllowsIncomplete() ? write.allowIncomplete() : write));
     }
     return new ForwardedWrite.Request(request.getLeaderUuid(), request.getEpoch(), items);
   }

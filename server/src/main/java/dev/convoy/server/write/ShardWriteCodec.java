@@ -43,6 +43,7 @@ final class ShardWriteCodec {
   private static final int HAS_CONDITION = 0b1000;
   private static final int OMITS_SOURCE = 0b10000;
   private static final int HAS_CHECKED_MILLIS = 0b100000;
+  private static final int ALLOWS_INCOMPLETE = 0b1000000;
 
   private static final int COMMITTED = 0;
   private static final int RETRY = 1;
@@ -188,7 +189,8 @@ final class ShardWriteCodec {
             | (id == null ? 0 : HAS_ID)
             | (conditional ? HAS_CONDITION : 0)
             | (item.isSourceOmitted() ? OMITS_SOURCE : 0)
-            | (hasCheckedMillis ? HAS_CHECKED_MILLIS : 0));
+            | (hasCheckedMillis ? HAS_CHECKED_MILLIS : 0)
+            | (item.allowsIncomplete() ? ALLOWS_INCOMPLETE : 0));
     if (id != null) {
       PackedId.writeTo(header, id);
     }
@@ -215,7 +217,10 @@ final class ShardWriteCodec {
     var item =
         new WriteItem(
             type, id, ifSeqNo, ifPrimaryTerm, sources.array(), sources.skip(length), length);
-    return (flags & OMITS_SOURCE) == 0 ? item : item.toIdCheck(checkedMillis);
+    if ((flags & OMITS_SOURCE) != 0) {
+      return item.toIdCheck(checkedMillis);
+    }
+    return (flags & ALLOWS_INCOMPLETE) == 0 ? item : item.allowIncomplete();
   }
 
   private static void writeCommitted(ByteWriter output, ShardWriteResponse.Committed committed) {

@@ -77,6 +77,13 @@ final class DeleteByQueryTest extends ReadClusterTestCase {
     assertThat(deletes).hasSize(5).map(BulkItem::getIndexUuid).containsOnly(1L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void deletesWaitForATailUnlessTheRequestAllowsIncomplete(boolean isAllowed) {
+    assertThat(delete("allow_incomplete=" + isAllowed, ALL).status()).isEqualTo(200);
+    assertThat(deletes).map(item -> item.getWrite().allowsIncomplete()).containsOnly(isAllowed);
+  }
+
   @Test
   void excludedAliasIsSparedAtEveryFeatureLevel() {
     var alias = Resource.newBuilder().setKind(Resource.Kind.ALIAS).setName("current");

@@ -12,8 +12,9 @@ import org.junit.jupiter.api.Test;
 
 final class LeaderWriteCodecTest {
   @Test
-  void forwardedItemKeepsItsIndexUuid() {
-    var delete = new WriteItem(WriteItem.Type.DELETE, "p1", 7, 1, new byte[0], 0, 0);
+  void forwardedItemKeepsItsIndexUuidAndAllowsIncomplete() {
+    var delete =
+        new WriteItem(WriteItem.Type.DELETE, "p1", 7, 1, new byte[0], 0, 0).allowIncomplete();
     byte[] payload =
         LeaderWriteCodec.encodeRequest(
             ClusterState.EMPTY,
@@ -21,7 +22,7 @@ final class LeaderWriteCodecTest {
             new WriteOptions(Duration.ofSeconds(1), false, _ -> true));
 
     assertThat(LeaderWriteCodec.decodeRequest(LeaderWriteCodec.parseRequest(payload)).items())
-        .map(BulkItem::getIndexUuid)
-        .containsExactly(-5L);
+        .singleElement()
+        .matches(item -> item.getIndexUuid() == -5 && item.getWrite().allowsIncomplete());
   }
 }

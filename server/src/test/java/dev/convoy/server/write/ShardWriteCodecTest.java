@@ -34,7 +34,7 @@ class ShardWriteCodecTest {
                   new WriteItem(WriteItem.Type.CREATE, "00ff", -1, -1, BODY, 2, 7)
                       .toIdCheck(WriteItem.ANY_TIMESTAMP),
                   new WriteItem(WriteItem.Type.CREATE, "a", -1, -1, BODY, 2, 7).toIdCheck(-5),
-                  new WriteItem(WriteItem.Type.DELETE, "é", 0, 1, BODY, 0, 0))),
+                  new WriteItem(WriteItem.Type.DELETE, "é", 0, 1, BODY, 0, 0).allowIncomplete())),
           new ShardWrite(
               new ShardId(6, 0),
               1,

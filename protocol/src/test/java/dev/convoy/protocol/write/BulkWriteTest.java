@@ -1,0 +1,250 @@
+package dev.convoy.protocol.write;
+
+import static dev.convoy.model.WriteItem.Type.CREATE;
+import static dev.convoy.model.WriteItem.Type.DELETE;
+import static dev.convoy.model.WriteItem.Type.INDEX;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.CheckpointToken;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.RequestId;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.WriteErrors;
+import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.EpochRecord;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The leader of epoch 2 lacks the proof of epoch 1. Each step of a request has one item. */
+class BulkWriteTest implements WriteHost {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final WriteResult CREATED =
+      new WriteResult.Success(WriteResult.Outcome.CREATED, 2, 1, 0, 1);
+  private static final WriteResult CONFLICT =
+      new WriteResult.Failure(WriteErrors.createExistenceConflict("a", 1));
+  private static final WriteResult UNDECIDED =
+      new WriteResult.Failure(WriteErrors.createOutstandingTailError("a"));
+
+  private final MetadataDelta.Builder snapshot = MetadataDelta.newBuilder().setVersion(1);
+  private final List<SentWrite> sentWrites = new ArrayList<>();
+  private final List<CheckpointToken> completions = new ArrayList<>();
+  private BulkWrite bulk;
+  private long nowNanos;
+
+  private record SentWrite(ShardWrite write, Consumer<List<ShardWriteResponse>> callback) {}
+
+  @BeforeEach
+  void createCatalog() {
+    snapshot
+        .getClusterBuilder()
+        .setName("east")
+        .setLeader("east")
+        .setUuid("east-uuid")
+        .setEpoch(2)
+        .setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber())
+        .getLeadershipBuilder()
+        .addEpochs(EpochRecord.newBuilder().setEpoch(1).setLeaderUuid("home-uuid"));
+    snapshot.addNodesBuilder().setName("node");
+    addIndex(1, "orders");
+    addIndex(2, "first").setStream("events").setRolledOverMillis(1).setRolledOverRunningMillis(1);
+    addIndex(3, "second").setStream("events").getRetryWindowBuilder().addIndexUuids(2);
+    snapshot.addStreamsBuilder().setName("events").addIndexUuids(2).addIndexUuids(3);
+  }
+
+  @Test
+  void itemIsNotSentAfterOneOfItsIdThatMayStillBeLogged() {
+    BulkItem earlier = createItem(INDEX, "orders", "a");
+    BulkItem later = createItem(INDEX, "orders", "a");
+    BulkItem unrelated = createItem(INDEX, "orders", "b");
+    startBulk(earlier, later, unrelated);
+
+    advanceTime(TIMEOUT);
+    answerLastWrite(CREATED);
+
+    assertThat(listSentIds()).containsExactly("a", "b");
+    assertThat(later.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
+    assertThat(unrelated.getResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void createInAStreamDoesNotOvertakeADeleteInItsBackingIndex() {
+    BulkItem create = createItem(CREATE, "events", "a");
+    startBulk(createItem(DELETE, "second", "a"), create);
+
+    advanceTime(TIMEOUT);
+
+    assertThat(sentWrites).hasSize(1);
+    assertThat(create.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
+  }
+
+  @Test
+  void undecidedItemDelaysOnlyItsIdAndRunsAgainAfterTheMerge() {
+    startBulk(
+        createItem(CREATE, "orders", "a"),
+        createItem(INDEX, "orders", "a"),
+        createItem(INDEX, "orders", "b"));
+    answerLastWrite(UNDECIDED);
+    answerLastWrite(CREATED);
+    advanceTime(Duration.ofSeconds(1));
+    assertThat(listSentIds()).containsExactly("a", "b");
+
+    setOutcome(EpochRecord.Outcome.PROVEN);
+    bulk.checkProgress();
+    assertThat(sentWrites.getLast().write.items().getFirst().type()).isEqualTo(CREATE);
+    answerLastWrite(CREATED);
+    answerLastWrite(CREATED);
+
+    assertThat(listSentIds()).containsExactly("a", "b", "a", "a");
+    assertThat(completions).hasSize(1);
+  }
+
+  @Test
+  void conflictWithAnEventOfAFormerLeaderIsCheckedWithTheSource() {
+    BulkItem create = createItem(CREATE, "events", "a");
+    startBulk(create);
+
+    answerLastWrite(CONFLICT);
+    assertThat(completions).isEmpty();
+    assertThat(sentWrites.getLast().write.shardId().indexUuid()).isEqualTo(2);
+    assertThat(sentWrites.getLast().write.items()).containsExactly(create.getWrite());
+    answerLastWrite(UNDECIDED);
+    assertThat(completions).isEmpty();
+    advanceTime(TIMEOUT);
+
+    assertThat(create.getResult()).isEqualTo(UNDECIDED);
+    assertThat(completions).hasSize(1);
+  }
+
+  @Test
+  void deleteInAnUnknownIndexWaitsUntilTheIndexIsAdopted() {
+    BulkItem delete = createItem(DELETE, "unknown", "a");
+    startBulk(delete);
+    assertThat(completions).isEmpty();
+
+    addIndex(4, "unknown");
+    setOutcome(EpochRecord.Outcome.PROVEN);
+    bulk.checkProgress();
+
+    assertThat(listSentIds()).containsExactly("a");
+  }
+
+  @Test
+  void deleteInAnUnknownIndexGets404OnceTheLossIsAccepted() {
+    setOutcome(EpochRecord.Outcome.LOSS_ACCEPTED);
+    BulkItem delete = createItem(DELETE, "unknown", "a");
+
+    startBulk(delete);
+
+    assertThat(delete.hasFailedWith(ErrorCode.INDEX_NOT_FOUND)).isTrue();
+  }
+
+  @Test
+  void writerIsToldOfAnUnprovenEpochAndNotOfTheIndexFlag() throws IOException {
+    assertThat(admitWrite().getIncomplete()).isTrue();
+
+    setOutcome(EpochRecord.Outcome.PROVEN);
+    snapshot.getIndicesBuilder(0).setIncomplete(true);
+    assertThat(admitWrite().getIncomplete()).isFalse();
+  }
+
+  @Override
+  public ClusterState getState() {
+    return ClusterState.EMPTY.apply(snapshot.build());
+  }
+
+  @Override
+  public long getNowNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public boolean isWriteLeaseLost() {
+    return false;
+  }
+
+  @Override
+  public int drawRandomInt() {
+    return 0;
+  }
+
+  @Override
+  public Function<WriteItem, OptionalLong> getTimestampParser(IndexInfo index) {
+    return _ -> OptionalLong.empty();
+  }
+
+  @Override
+  public void sendWrites(
+      NodeInfo node,
+      List<ShardWrite> writes,
+      Duration timeout,
+      Consumer<List<ShardWriteResponse>> callback) {
+    sentWrites.add(new SentWrite(writes.getFirst(), callback));
+  }
+
+  @Override
+  public void scheduleTask(Duration delay, Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  private IndexInfo admitWrite() throws IOException {
+    var shardId = new ShardId(1, 0);
+    var write = new ShardWrite(shardId, 1, RequestId.INTERNAL, ShardWrite.FIRST_ATTEMPT, List.of());
+    var admission = new WriteAdmission(getState(), shardId, 1, null);
+    return ((WriteAdmission.Validate) admission.admitWrite(getState(), write)).index();
+  }
+
+  private IndexInfo.Builder addIndex(long uuid, String name) {
+    snapshot
+        .addShardsBuilder()
+        .setKey(new ShardId(uuid, 0).toKey())
+        .setPrimary("node")
+        .setTerm(1)
+        .addVoters("node");
+    return snapshot.addIndicesBuilder().setUuid(uuid).setName(name).setShardCount(1);
+  }
+
+  private void setOutcome(EpochRecord.Outcome outcome) {
+    snapshot.getClusterBuilder().getLeadershipBuilder().getEpochsBuilder(0).setOutcome(outcome);
+  }
+
+  private void startBulk(BulkItem... items) {
+    var request = new BulkWrite.Request(List.of(items), WriteAccess.UNRESTRICTED, TIMEOUT, 1);
+    bulk = new BulkWrite(this, new CoordinatorState("node"), request, completions::add);
+    bulk.start();
+  }
+
+  private void advanceTime(Duration duration) {
+    nowNanos += duration.toNanos();
+    bulk.checkProgress();
+  }
+
+  private void answerLastWrite(WriteResult result) {
+    sentWrites
+        .getLast()
+        .callback
+        .accept(List.of(new ShardWriteResponse.Committed(List.of(result), 1, null)));
+  }
+
+  private List<String> listSentIds() {
+    return sentWrites.stream().map(sent -> sent.write.items().getFirst().id()).toList();
+  }
+
+  static BulkItem createItem(WriteItem.Type type, String target, String id) {
+    long condition = WriteItem.UNCONDITIONAL;
+    return new BulkItem(
+        target, new WriteItem(type, id, condition, condition, new byte[] {'{', '}'}, 0, 2));
+  }
+}
