@@ -42,7 +42,14 @@ The background check covered only pages in use. It now reads every file, idle an
 
 Measured on a shared and busy machine, so the figures are rough.
 
-The mix of `SearchBenchmark` took 100-118 us of CPU per search before and 180-310 us afterwards, with equal response checksums.
+| CPU | Before | After |
+|---|---|---|
+| The mix of `SearchBenchmark`, best of 8 rounds in concurrent runs, with equal response checksums | 100 us | 179 us |
+| Its cheapest and its most expensive search | 28 and 938 us | 41 and 1,898 us |
+| `EngineBenchmark --client-ids --streams 16`, per event | 3.3-4.0 us | 3.5-4.2 us |
+
+Blocks of 512 and 256 bytes took 183 and 217 us for the mix, and a cache of 80 MB in place of 16 took 209 us. The background check reads 8 MiB/s
+from the disk for as long as a pass lasts.
 
 ## Tests
 

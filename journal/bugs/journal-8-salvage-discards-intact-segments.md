@@ -16,13 +16,13 @@ with 600 documents. Actual: health stays red, and `accept_data_loss` keeps 400, 
 
 ## Cause
 
-Each voter salvages only the longest intact prefix of its own files. SegmentScrubber verifies only pages that were used, so damage to unread
-files accumulates unnoticed on all copies.
+Each voter salvages only the longest intact prefix of its own files. Damage to unread files also accumulated unnoticed, until the fix of
+journal-10 made the background check read every file.
 
 ## Proposed fix, untested
 
-Possible. Let the best prefix continue with other voters' intact files, whose records and digests it can check. Scrub every file, and the
-store's objects, at a low rate.
+Possible. Let the best prefix continue with other voters' intact files, whose records and digests it can check. Scrub the store's objects
+at a low rate.
 
 ## Same mistake
 

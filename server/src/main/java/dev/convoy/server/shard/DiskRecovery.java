@@ -1,6 +1,7 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
+import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.UnsupportedFormatException;
@@ -14,6 +15,9 @@ import dev.convoy.storage.wal.FileWriteAheadLog;
 import dev.convoy.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +27,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +41,9 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskRecovery implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskRecovery.class);
+
+  /** Saving a log holds it four times, which may take a quarter of the heap. */
+  private static final int HEAP_BYTES_PER_SAVED_LOG_BYTE = 16;
 
   private final ShardContext context;
   private final DataDirectory directory;
@@ -210,7 +219,33 @@ final class DiskRecovery implements Closeable {
       LOGGER.error("cannot open the copy in {}", location.path(), failure);
       unreadableCopies.put(location.copyId(), failure.toString());
       return new RecoveredCopy(
-          location.shardId(), location.copyId(), index == null ? 0 : index.getFlushedEnd(), 0);
+          location.shardId(),
+          location.copyId(),
+          index == null ? selectReplayStart(location.path()) : index.getFlushedEnd(),
+          0);
+    }
+  }
+
+  /**
+   * Returns the sequence number from which the log is saved for a copy whose files form no commit.
+   * The whole log can replace a missing file, but a large one is mostly flushed records, which need
+   * not fit the heap. Those may be dropped, as the log itself could have done.
+   */
+  private long selectReplayStart(Path copyDirectory) {
+    try (Stream<Path> logFiles = Files.list(directory.getLogDirectory())) {
+      if (logFiles.mapToLong(file -> file.toFile().length()).sum()
+          <= context.budgets.heapBytes / HEAP_BYTES_PER_SAVED_LOG_BYTE) {
+        return 0;
+      }
+      return Stream.of(FSDirectory.listAll(copyDirectory))
+          .map(SegmentName::parse)
+          .filter(Objects::nonNull)
+          .mapToLong(SegmentName::end)
+          .max()
+          .orElse(0);
+    } catch (IOException | UncheckedIOException failure) {
+      LOGGER.warn("cannot list the files in {}: {}", copyDirectory, failure.toString());
+      return 0;
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.convoy.system.faults;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
@@ -12,6 +13,7 @@ import dev.convoy.storage.wal.WriteAheadLog;
 import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,7 +21,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 class ObsoleteLogTest {
   private static final int HEAP_MEBIBYTES = 256;
-  private static final long DELETED_COPY_ID = 1;
 
   @RegisterExtension
   final TestCluster cluster = new TestCluster(1, 1, "-Xmx" + HEAP_MEBIBYTES + "m");
@@ -28,9 +29,30 @@ class ObsoleteLogTest {
   void nodeStartsWithMoreRecordsOfADeletedIndexThanItsHeapHolds() throws IOException {
     cluster.getClient("home").put("/parcels/_doc/1", Map.of());
     cluster.getControl().kill("home-0");
-    appendRecordsOfDeletedCopy(cluster.getDataDirectory("home-0").resolve("wal"));
-    cluster.getControl().start("home-0");
+    appendRecords(new ShardId(1, 0), 1);
 
+    assertNodeStarts();
+  }
+
+  @Test
+  void nodeStartsWithMoreFlushedRecordsOfAMissingFileThanItsHeapHolds() throws IOException {
+    cluster.getClient("home").put("/damaged/_doc/1?refresh=true", Map.of());
+    cluster.getClient("home").post("/damaged/_flush", null);
+    Path file =
+        DiskFaults.listFiles(cluster.getDataDirectory("home-0").resolve("shards")).getFirst();
+    cluster.getClient("home").put("/parcels/_doc/1", Map.of());
+    cluster.getControl().kill("home-0");
+    Path directory = file.getParent();
+    Files.move(file, new SegmentName(1, HEAP_MEBIBYTES, 0).resolvePath(directory));
+    String[] shardAndCopyId = directory.getFileName().toString().split("\\.", 2);
+    appendRecords(ShardId.parse(shardAndCopyId[0]), Long.parseLong(shardAndCopyId[1]));
+
+    assertNodeStarts();
+    waitUntilAsserted(() -> assertThat(directory).doesNotExist());
+  }
+
+  private void assertNodeStarts() {
+    cluster.getControl().start("home-0");
     waitUntilAsserted(
         () ->
             assertThat(cluster.getClient("home").get("/parcels/_count").path("count").asInt())
@@ -38,7 +60,8 @@ class ObsoleteLogTest {
   }
 
   /** Writes the frames of docs/formats-node.md, because a node needs 1 GiB to leave such a log. */
-  private static void appendRecordsOfDeletedCopy(Path directory) throws IOException {
+  private void appendRecords(ShardId shardId, long copyId) throws IOException {
+    Path directory = cluster.getDataDirectory("home-0").resolve("wal");
     var listener =
         new WriteAheadLog.Listener() {
           @Override
@@ -52,13 +75,13 @@ class ObsoleteLogTest {
     var body = new ByteWriter(1 << 20);
     body.writeBytes(new byte[1 << 20], 0, 1 << 20);
     try (var log = FileWriteAheadLog.open(directory, (_, _) -> {}, listener)) {
-      ByteWriter reset = startFrame(/* entryType= */ 1);
-      reset.writeShardId(new ShardId(1, 0));
+      ByteWriter reset = startFrame(/* entryType= */ 1, copyId);
+      reset.writeShardId(shardId);
       reset.writeVarLong(0);
       reset.writeVarLong(0);
       log.append(reset.toByteArray(), 0);
       for (int seqNo = 0; seqNo < HEAP_MEBIBYTES; seqNo++) {
-        ByteWriter append = startFrame(/* entryType= */ 0);
+        ByteWriter append = startFrame(/* entryType= */ 0, copyId);
         append.writeVarLong(seqNo);
         append.writeVarLong(1);
         append.writeByteArray(
@@ -69,11 +92,11 @@ class ObsoleteLogTest {
     }
   }
 
-  private static ByteWriter startFrame(int entryType) {
+  private static ByteWriter startFrame(int entryType, long copyId) {
     var frame = new ByteWriter(64);
     frame.writeByte(1);
     frame.writeByte(entryType);
-    frame.writeVarLong(DELETED_COPY_ID);
+    frame.writeVarLong(copyId);
     return frame;
   }
 }
