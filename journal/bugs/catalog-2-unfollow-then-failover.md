@@ -12,6 +12,9 @@ Status: fixed
 - **Logs that already repeat origins.** `TailImport` notices that the digests differ although the lineages agree. Where compaction has removed
   the digests, it assumes so for an index that was local and predates level 3. It then requests every document and ignores the marks, and
   `PageJoin` records each version whose source differs from the result, under a key that includes the id and the source.
+- **First attempt.** It compared only the digests at the holder's fork. A run that upgraded from 034bf420 and then formed a group still lost 10
+  documents: the holder moves a fork that lies inside one of its records back to that record's start, where the digests agreed. That counts as a
+  difference now.
 - **Same mistake.** An unfollowed stream, an unfollowed index that is offered when a group forms, and one that outlasts a detachment and a new
   join all take the same paths. `detachIfUnused` left the cluster leading in its former leader's branch until the next tick; it now begins an
   incarnation in the same transaction. Local indices under other UUIDs are catalog-4.

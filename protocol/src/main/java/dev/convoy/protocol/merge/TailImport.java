@@ -307,13 +307,19 @@ final class TailImport {
   }
 
   /**
-   * Returns whether the logs may differ before {@code fork}, although they share its branch. Below
-   * {@link FeatureLevel#SAFETY_RULES}, a follower writes an unfollowed index in its leader's
-   * branch.
+   * Returns whether the logs may differ in a part that their lineages share. Below {@link
+   * FeatureLevel#SAFETY_RULES}, a follower writes an unfollowed index in its leader's branch.
    */
   private boolean revealsRepeatedOrigins(ForkResponse fork) throws IOException {
-    if (fork.getEnd() == 0 || holder.getBranch(fork.getEnd() - 1).isInitialLevel()) {
+    long sharedEnd = holder.findFork(LogLineage.parse(request.getLineage().toByteArray()));
+    if (task.isFromOtherIndex()
+        || sharedEnd == 0
+        || holder.getBranch(sharedEnd - 1).isInitialLevel()) {
       return false;
+    }
+    if (fork.getEnd() < sharedEnd) {
+      // One of the holder's records spans a record boundary of this log.
+      return true;
     }
     return isCompacted(fork)
         ? Branch.mayRepeatOrigins(task.getIndex(host.getState())) && !storesNewWrites()

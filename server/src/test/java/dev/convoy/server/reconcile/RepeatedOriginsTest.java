@@ -6,6 +6,7 @@ import static dev.convoy.model.WriteItem.Type.UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,18 @@ class RepeatedOriginsTest extends ThreeRegionTestCase {
     assertThat(home.findSource("a")).isEqualTo("{'v':2}");
     assertThat(home.findSource("b")).isEqualTo("{'v':1}");
     assertThat(home.findSource("shared")).contains("'x':1", "'y':2");
+  }
+
+  @Test
+  void recordOfTheHolderThatSpansTheLeadersEndIsMerged() throws IOException {
+    home.writeAll(INDEX, List.of("a", "b", "c"), "{'v':1}");
+    east.write(INDEX, "d", "{'v':2}");
+    east.startEpoch(2);
+    east.write(INDEX, "e", "{'v':3}");
+
+    east.importTail(home);
+
+    assertThat(east.findSource("a")).isEqualTo("{'v':1}");
   }
 
   @Test
