@@ -17,6 +17,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,6 +27,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Lists and changes aliases. An alias on a stream covers all its generations. */
 public final class AliasEndpoints {
+  private static final Set<String> ACTIONS = Set.of("add", "remove");
+
   private final MetadataService metadata;
 
   public AliasEndpoints(MetadataService metadata) {
@@ -100,7 +103,10 @@ public final class AliasEndpoints {
     UpdateAliases.Builder update = UpdateAliases.newBuilder();
     List<String> allAliases = new ArrayList<>();
     for (JsonNode action : body.path("actions")) {
-      RequestBodies.checkKeys("action", action, "add", "remove");
+      if (!action.isObject() || action.isEmpty() || !ACTIONS.containsAll(action.propertyNames())) {
+        throw ConvoyException.illegalArgument(
+            "an alias action must be [add] or [remove] but has the keys " + action.propertyNames());
+      }
       for (String type : action.propertyNames()) {
         JsonNode fields = action.get(type);
         RequestBodies.checkKeys(type, fields, "index", "indices", "alias", "aliases");
@@ -123,23 +129,10 @@ public final class AliasEndpoints {
       boolean remove,
       UpdateAliases.Builder update) {
     ClusterState state = metadata.getState();
-    var change = UpdateAliases.Change.newBuilder().setRemove(remove);
+    var change = UpdateAliases.Change.newBuilder();
     String targets = String.join(",", expressions);
     if (remove) {
-      // Not resolved, so that a target that this cluster lacks can be removed too.
-      NameExpression targetNames = NameExpression.parse(targets);
-      targetNames.listConcreteNames().forEach(request::checkAccess);
-      NameExpression aliasNames = NameExpression.parse(String.join(",", aliases));
-      aliasNames.listConcreteNames().forEach(request::checkAccess);
-      for (Resource alias : listMatchingAliases(state, aliasNames)) {
-        if (request.permittedNames().test(alias.getName())) {
-          Aliases.listTargets(alias).stream()
-              .filter(targetNames::selects)
-              .filter(request.permittedNames())
-              .forEach(
-                  target -> update.addChanges(change.setAlias(alias.getName()).setTarget(target)));
-        }
-      }
+      addRemovals(state, request, targets, aliases, update);
       return;
     }
     aliases.forEach(request::checkAccess);
@@ -154,6 +147,49 @@ public final class AliasEndpoints {
             "an alias takes a data stream, not its backing index [" + name + "]");
       }
       aliases.forEach(alias -> update.addChanges(change.setAlias(alias).setTarget(name)));
+    }
+  }
+
+  /**
+   * A target counts if it exists or the alias names it, so that one which this cluster lacks can be
+   * removed. Any other name is a 404, because skipping it would apply half of a swap.
+   */
+  private static void addRemovals(
+      ClusterState state,
+      RestRequest request,
+      String targets,
+      List<String> aliases,
+      UpdateAliases.Builder update) {
+    NameExpression targetNames = NameExpression.parse(targets);
+    targetNames.listConcreteNames().forEach(request::checkAccess);
+    NameExpression aliasNames = NameExpression.parse(String.join(",", aliases));
+    aliasNames.listConcreteNames().forEach(request::checkAccess);
+    Set<String> knownNames = new HashSet<>(state.streams().keySet());
+    state.indicesByName().values().stream()
+        .filter(index -> index.getStream().isEmpty())
+        .forEach(index -> knownNames.add(index.getName()));
+    for (Resource alias : listMatchingAliases(state, aliasNames)) {
+      if (request.permittedNames().test(alias.getName())) {
+        for (String target : Aliases.listTargets(alias)) {
+          if (targetNames.selects(target) && request.permittedNames().test(target)) {
+            knownNames.add(target);
+            update.addChangesBuilder().setRemove(true).setAlias(alias.getName()).setTarget(target);
+          }
+        }
+      }
+    }
+    for (String name : targetNames.listConcreteNames()) {
+      if (state.findResource(Resource.Kind.ALIAS, name) != null
+          || (state.indicesByName().containsKey(name) && !knownNames.contains(name))) {
+        throw ConvoyException.illegalArgument(
+            "an alias has streams and plain indices as its targets, not [" + name + "]");
+      }
+      if (!knownNames.contains(name) && !request.getBoolean("ignore_unavailable", false)) {
+        throw ConvoyException.indexNotFound(name);
+      }
+    }
+    if (knownNames.stream().filter(targetNames::selects).noneMatch(request.permittedNames())) {
+      throw ConvoyException.indexNotFound(targets);
     }
   }
 

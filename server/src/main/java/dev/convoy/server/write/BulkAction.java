@@ -49,7 +49,11 @@ final class BulkAction {
       }
       if (firstKey != null && parser.nextToken() == JsonToken.START_OBJECT) {
         action.readParameters(parser);
-        if (parser.nextToken() == JsonToken.END_OBJECT && parser.nextToken() == null) {
+        if (parser.nextToken() == JsonToken.END_OBJECT) {
+          if (parser.nextToken() != null) {
+            action.problem = "more content follows the action; end each line with a line feed";
+            return action;
+          }
           action.name = firstKey;
         }
       }

@@ -76,7 +76,7 @@ class BulkParserTest {
           {"create":{"x":1}}~{"delete":{"_id":"1"}}  | [x]
           {"indx":{}}~{"index":5,"serial":1}         | line [8]
           {"indx":{}}~{"update":{"reason":"r"}}      | line [8]
-          {"index":{}}{"k":"a"}                      | line [8]
+          {"index":{}}{"k":"a"}                      | end each line with a line feed
           {"index":5,"serial":1}                     | line [8]
           """)
   void failsOnlyTheMalformedItem(String lines, String expectedReason) {
