@@ -8,6 +8,11 @@ import dev.convoy.index.mapping.MappedField;
  * the call.
  */
 public interface FieldVisitor {
+  /** Returning false saves the conversion of a field's values. Some may still be visited. */
+  default boolean acceptsField(MappedField field) {
+    return true;
+  }
+
   void visitKeyword(MappedField field, byte[] bytes, int offset, int length);
 
   void visitText(MappedField field, byte[] bytes, int offset, int length);

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -35,6 +36,9 @@ final class StructureParser {
   private final FeatureLevel level;
   private final ObjectNode dynamicFields = Json.MAPPER.createObjectNode();
   private int timestampCount;
+
+  /** Serves the elements of an array, since a binding grows with the number of multi-fields. */
+  private @Nullable Binding lastBinding;
 
   private record BoundValue(Binding binding, int start, int end) {}
 
@@ -250,7 +254,14 @@ final class StructureParser {
   }
 
   private Binding bindField(MappedField field, Role role) {
-    return Binding.ofField(field, role, parser.hasToken(JsonToken.VALUE_STRING), level);
+    boolean quoted = parser.hasToken(JsonToken.VALUE_STRING);
+    if (lastBinding == null
+        || lastBinding.targets().getFirst().ordinal() != field.ordinal()
+        || lastBinding.role() != role
+        || lastBinding.quoted() != quoted) {
+      lastBinding = Binding.ofField(field, role, quoted, level);
+    }
+    return lastBinding;
   }
 
   private void addValue(BoundValue value) {

@@ -68,7 +68,9 @@ public final class ValueConverter {
     for (int index = 0; index < targets.size(); index++) {
       Target target = targets.get(index);
       MappedField field = mapping.getField(target.ordinal());
-      convertTarget(field, target, binding, text, start, end, unescaped, visitor);
+      if (visitor.acceptsField(field)) {
+        convertTarget(field, target, binding, text, start, end, unescaped, visitor);
+      }
     }
   }
 
@@ -76,7 +78,8 @@ public final class ValueConverter {
   void convertWords(Mapping mapping, Binding binding, WordSequence words, FieldVisitor visitor) {
     for (Target target : binding.targets()) {
       MappedField field = mapping.getField(target.ordinal());
-      if (field.type() != FieldType.TEXT || !visitor.visitWords(field, words)) {
+      if (visitor.acceptsField(field)
+          && (field.type() != FieldType.TEXT || !visitor.visitWords(field, words))) {
         BytesRef text = words.readText();
         BytesRef unescaped = unescaper.unescape(text.bytes, 0, text.length);
         convertTarget(field, target, binding, text.bytes, 0, text.length, unescaped, visitor);

@@ -18,6 +18,9 @@ public final class EngineResources {
   /** The estimated heap at which one tail is frozen, so that its flush fits the writer's budget. */
   final long maxTailBytes;
 
+  /** The heap above which a tail's columns are built a few at a time. */
+  final long maxTailColumnBytes;
+
   private final Semaphore scratchEnginePermits = new Semaphore(MAX_SCRATCH_ENGINES, true);
 
   /** Creates resources that do not limit dictionaries. */
@@ -46,6 +49,7 @@ public final class EngineResources {
         new MergeSelector(Math.min(maxMergedValueCount, segmentWriter.getMaxValueCount()));
     // A value takes two or more bytes of a large source, and so four of a tail's estimate.
     maxTailBytes = Math.min(MAX_TAIL_BYTES, 4L * segmentWriter.getMaxValueCount());
+    maxTailColumnBytes = Math.max(segmentWriterBytes, 2 * maxTailBytes);
   }
 
   /** Limits the temporary engines of rebuilds, each of which holds a tail and uses a core. */

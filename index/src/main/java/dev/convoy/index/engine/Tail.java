@@ -32,8 +32,8 @@ final class Tail {
 
   private final EngineResources resources;
   private final TailHistory history;
-  private final TailIndexer indexer = new TailIndexer(TailIndexer.Scope.ALL_FIELDS);
-  private final TailIndexer idIndexer = new TailIndexer(TailIndexer.Scope.IDS);
+  private final TailIndexer indexer;
+  private final TailIndexer idIndexer = TailIndexer.forIds();
   private long[] replacedSeqNos = LongsRef.EMPTY_LONGS;
   private int replacedCount;
   private int publishedReplacedCount;
@@ -52,6 +52,7 @@ final class Tail {
   /** {@code deletions} covers the operations before {@code firstSeqNo}. */
   Tail(EngineResources resources, long firstSeqNo, long digestBefore, SeqNoSet deletions) {
     this.resources = resources;
+    this.indexer = TailIndexer.forAllFields(resources.maxTailColumnBytes);
     this.history = new TailHistory(firstSeqNo, digestBefore);
     this.deletions = deletions;
   }

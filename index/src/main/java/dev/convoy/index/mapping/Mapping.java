@@ -67,6 +67,7 @@ public final class Mapping {
   private final Map<String, MappedField> fieldsByName = new HashMap<>();
   private final Map<String, ObjectField> objectsByName = new HashMap<>();
   private final List<MappedField> fields;
+  private final int maxMultiFieldCount;
 
   /** {@code leadingNames} get the first ordinals; other fields follow in tree order. */
   private Mapping(JsonNode root, List<String> leadingNames) {
@@ -79,6 +80,8 @@ public final class Mapping {
         fieldsByName.values().stream()
             .sorted(Comparator.comparingInt(MappedField::ordinal))
             .toList();
+    this.maxMultiFieldCount =
+        fields.stream().mapToInt(field -> field.multiFields().size()).max().orElse(0);
   }
 
   /** Parses the content of {@code mappings}; blank text is the empty mapping. Cached. */
@@ -210,6 +213,11 @@ public final class Mapping {
   /** Returns the leaf fields and multi-fields, by ordinal. */
   public List<MappedField> listFields() {
     return fields;
+  }
+
+  /** Returns the greatest number of multi-fields that one field has. */
+  public int getMaxMultiFieldCount() {
+    return maxMultiFieldCount;
   }
 
   public List<String> listFieldNames() {

@@ -101,9 +101,7 @@ final class LuceneCopy implements MeasuredCopy, FieldVisitor {
     if (variant == Variant.ADD_INDEXES && history.operationCount() > 0) {
       var leaf =
           new ColumnLeafReader(
-              new TailIndexer(TailIndexer.Scope.ALL_FIELDS).indexHistory(history, decoder),
-              null,
-              0);
+              TailIndexer.forAllFields(Long.MAX_VALUE).indexHistory(history, decoder), null, 0);
       writer.addIndexes(SortingCodecReader.wrap(SlowCodecReaderWrapper.wrap(leaf), SORT));
     }
     tail = new TailHistory(history.end(), history.endDigest());

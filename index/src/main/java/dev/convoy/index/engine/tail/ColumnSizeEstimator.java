@@ -49,9 +49,11 @@ public final class ColumnSizeEstimator implements FieldVisitor {
   /** Adds the document of {@code operation}, which {@code decoder} has scanned. */
   public void addDocument(Operation operation, RecordDecoder decoder) {
     long minBytes = MIN_DOCUMENT_BYTES + 2L * operation.largeSourceLength();
-    int interval =
-        Math.max(
-            1, SAMPLE_INTERVAL_BYTES / Math.max(SMALL_SOURCE_BYTES, operation.largeSourceLength()));
+    // With many multi-fields, one small document that is skipped can take megabytes.
+    long weightedBytes =
+        (long) Math.max(SMALL_SOURCE_BYTES, operation.largeSourceLength())
+            * Math.max(1, decoder.getMapping().getMaxMultiFieldCount());
+    long interval = Math.max(1, SAMPLE_INTERVAL_BYTES / weightedBytes);
     estimatedBytes += minBytes;
     // Unlike a counter, the hash does not coincide with a period in the input.
     boolean isSample =

@@ -10,12 +10,16 @@ import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.ColumnType;
 import dev.convoy.index.engine.column.History;
+import dev.convoy.index.mapping.FieldType;
 import dev.convoy.index.mapping.MappedField;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +31,13 @@ public final class TailIndexer {
 
   private static final ThreadLocal<TermBatch> BATCH = ThreadLocal.withInitial(TermBatch::new);
 
-  private final Scope scope;
+  /** The values and bytes between two checks of {@link #maxHeapBytes}. */
+  private static final int HEAP_CHECK_INTERVAL = 1 << 17;
+
+  /** Null in {@link Scope#IDS}. */
+  private final @Nullable Predicate<MappedField> selection;
+
+  private final long maxHeapBytes;
   private final List<ColumnBuilder> builders = new ArrayList<>();
   private final Map<String, Integer> builderIndexes = new HashMap<>();
   private Map<String, Integer> publishedIndexes = Map.of();
@@ -39,6 +49,9 @@ public final class TailIndexer {
   private int documentCount;
   private volatile long heapBytes;
 
+  /** Set once the columns have exceeded {@link #maxHeapBytes}. No builder is kept from then on. */
+  private @Nullable PartitionedColumns partitionedColumns;
+
   /** Set if an operation left its document half indexed. */
   private @Nullable RuntimeException failure;
 
@@ -48,17 +61,48 @@ public final class TailIndexer {
     IDS
   }
 
-  public TailIndexer(Scope scope) {
-    this.scope = scope;
+  private TailIndexer(@Nullable Predicate<MappedField> selection, long maxHeapBytes) {
+    this.selection = selection;
+    this.maxHeapBytes = maxHeapBytes;
     registerBuilder(ShardSnapshot.SEQ_NO_FIELD, seqNos);
+  }
+
+  /** Columns that take more than {@code maxHeapBytes} together are built a few at a time. */
+  public static TailIndexer forAllFields(long maxHeapBytes) {
+    return new TailIndexer(TailIndexer::hasColumn, maxHeapBytes);
+  }
+
+  public static TailIndexer forIds() {
+    return new TailIndexer(null, Long.MAX_VALUE);
+  }
+
+  /** {@code ordinals} must name only fields for which {@link #hasColumn} holds. */
+  static TailIndexer forFields(BitSet ordinals) {
+    return new TailIndexer(field -> ordinals.get(field.ordinal()), Long.MAX_VALUE);
+  }
+
+  static boolean hasColumn(MappedField field) {
+    return field.indexed() || (field.hasDocValues() && field.type() != FieldType.TEXT);
+  }
+
+  /** Positions {@code operation} at {@code index} of a {@link TailHistory} view, and returns it. */
+  static Operation readOperation(History history, int index, Operation operation) {
+    byte[] bytes = ((TailHistory.HeapBytes) history.bytes()).array();
+    int offset = (int) history.operationOffsets().get(index);
+    return operation.readAt(bytes, offset, history.firstSeqNo() + index);
   }
 
   /** Returns the columns of a {@link TailHistory} view that is no shorter than the previous one. */
   public synchronized ColumnSet indexHistory(History history, RecordDecoder decoder) {
     if (failure == null) {
       try {
-        indexOperations(history, decoder);
-        return buildColumns();
+        if (partitionedColumns == null && tryIndexOperations(history, decoder)) {
+          return buildColumns();
+        }
+        if (partitionedColumns == null || !partitionedColumns.covers(history)) {
+          partitionedColumns = new PartitionedColumns(history, decoder, maxHeapBytes);
+        }
+        return partitionedColumns;
       } catch (RuntimeException thrown) {
         failure = thrown;
       }
@@ -72,15 +116,27 @@ public final class TailIndexer {
     return heapBytes;
   }
 
+  /** Returns false, and drops the builders, if they exceed {@link #maxHeapBytes}. */
+  private boolean tryIndexOperations(History history, RecordDecoder decoder) {
+    try {
+      indexOperations(history, decoder);
+      return true;
+    } catch (HeapLimitException exceeded) {
+      BATCH.remove();
+      builders.clear();
+      buildersByOrdinal = new ColumnBuilder[0];
+      ids = null;
+      heapBytes = maxHeapBytes;
+      return false;
+    }
+  }
+
   private void indexOperations(History history, RecordDecoder decoder) {
-    byte[] bytes = ((TailHistory.HeapBytes) history.bytes()).array();
     var operation = new Operation();
     var visitor = new Visitor();
     visitor.batch.start();
     for (; operationCount < history.operationCount(); operationCount++) {
-      int offset = (int) history.operationOffsets().get(operationCount);
-      operation.readAt(bytes, offset, history.firstSeqNo() + operationCount);
-      if (operation.kind() == Operation.Kind.INDEX) {
+      if (readOperation(history, operationCount, operation).kind() == Operation.Kind.INDEX) {
         indexDocument(operation, decoder, visitor);
       }
     }
@@ -98,7 +154,7 @@ public final class TailIndexer {
       BytesRef term = ColumnSet.computeIdTerm(id);
       visitor.batch.addTerm(ids, documentCount, term.bytes, term.offset, term.length);
     }
-    if (scope == Scope.ALL_FIELDS) {
+    if (selection != null) {
       decoder.visitValues(operation, visitor);
     }
     documentCount++;
@@ -149,9 +205,16 @@ public final class TailIndexer {
   private final class Visitor implements FieldVisitor {
     final TermBatch batch = BATCH.get();
 
+    private long uncheckedCount;
+
+    @Override
+    public boolean acceptsField(MappedField field) {
+      return Objects.requireNonNull(selection).test(field);
+    }
+
     @Override
     public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {
-      if (field.indexed() || field.hasDocValues()) {
+      if (admitValue(field, length)) {
         batch.addTerm(
             (KeywordColumnBuilder) getBuilder(field), documentCount, bytes, offset, length);
       }
@@ -159,7 +222,7 @@ public final class TailIndexer {
 
     @Override
     public void visitText(MappedField field, byte[] bytes, int offset, int length) {
-      if (field.indexed()) {
+      if (admitValue(field, length)) {
         ((TextColumnBuilder) getBuilder(field))
             .addValue(documentCount, bytes, offset, length, batch);
       }
@@ -167,13 +230,13 @@ public final class TailIndexer {
 
     @Override
     public boolean visitWords(MappedField field, WordSequence words) {
-      return !field.indexed()
+      return !admitValue(field, words.getWordCount())
           || ((TextColumnBuilder) getBuilder(field)).addWords(documentCount, words, batch);
     }
 
     @Override
     public void visitLong(MappedField field, long value) {
-      if (field.indexed() || field.hasDocValues()) {
+      if (admitValue(field, 0)) {
         ((NumberColumnBuilder) getBuilder(field)).addValue(documentCount, value);
       }
     }
@@ -181,6 +244,23 @@ public final class TailIndexer {
     @Override
     public void visitGeoPoint(MappedField field, int latitude, int longitude) {
       visitLong(field, ((long) latitude << Integer.SIZE) | Integer.toUnsignedLong(longitude));
+    }
+
+    private boolean admitValue(MappedField field, int length) {
+      uncheckedCount += length + 1;
+      if (uncheckedCount > HEAP_CHECK_INTERVAL) {
+        uncheckedCount = 0;
+        if (builders.stream().mapToLong(ColumnBuilder::getHeapBytes).sum() > maxHeapBytes) {
+          throw new HeapLimitException();
+        }
+      }
+      return acceptsField(field);
+    }
+  }
+
+  private static final class HeapLimitException extends RuntimeException {
+    HeapLimitException() {
+      super(null, null, false, false);
     }
   }
 
