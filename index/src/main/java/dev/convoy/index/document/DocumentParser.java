@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.convoy.index.mapping.MappedField;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
@@ -15,21 +16,6 @@ final class DocumentParser {
   /** Also keeps a text field's positions, with their gaps between values, within an int. */
   static final int MAX_SOURCE_BYTES = 32 << 20;
 
-  private static final FieldVisitor DISCARDING_VISITOR =
-      new FieldVisitor() {
-        @Override
-        public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {}
-
-        @Override
-        public void visitText(MappedField field, byte[] bytes, int offset, int length) {}
-
-        @Override
-        public void visitLong(MappedField field, long value) {}
-
-        @Override
-        public void visitGeoPoint(MappedField field, int latitude, int longitude) {}
-      };
-
   private final ValueConverter converter = new ValueConverter(true);
 
   /** {@code matcher}, if present, holds layouts that were accepted under {@code mapping}. */
@@ -40,7 +26,8 @@ final class DocumentParser {
       Mapping mapping,
       IndexInfo index,
       FeatureLevel level,
-      @Nullable LayoutMatcher matcher) {
+      @Nullable LayoutMatcher matcher,
+      long maxIndexedBytes) {
     if (length > MAX_SOURCE_BYTES) {
       throw ConvoyException.illegalArgument(
           "the source has " + length + " bytes; the limit is " + MAX_SOURCE_BYTES);
@@ -53,6 +40,7 @@ final class DocumentParser {
       document = parseStructure(buffer, offset, offset + length, mapping, index, level);
     }
     converter.startDocument(!index.getStream().isEmpty());
+    var counter = new IndexedByteCounter(maxIndexedBytes);
     for (int value = 0; value < document.getValueCount(); value++) {
       converter.convertValue(
           document.getMapping(),
@@ -60,8 +48,9 @@ final class DocumentParser {
           buffer,
           document.getStart(value),
           document.getEnd(value),
-          DISCARDING_VISITOR);
+          counter);
     }
+    document.indexedBytes = counter.byteCount;
     return document;
   }
 
@@ -83,6 +72,48 @@ final class DocumentParser {
       ObjectNode update = Json.MAPPER.createObjectNode().set("properties", dynamicFields);
       mapping = mapping.mergeDynamic(Mapping.fromTree(update));
       mapping.checkLimits(index.getSettingsMap());
+    }
+  }
+
+  /** Counts a term's length and separator, and for other values their shortest spelling. */
+  private static final class IndexedByteCounter implements FieldVisitor {
+    private static final int NUMBER_BYTES = 2;
+
+    private final long maxBytes;
+    long byteCount;
+
+    IndexedByteCounter(long maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
+    @Override
+    public void visitKeyword(MappedField field, byte[] bytes, int offset, int length) {
+      addBytes(field, length + 1);
+    }
+
+    @Override
+    public void visitText(MappedField field, byte[] bytes, int offset, int length) {
+      addBytes(field, length + 1);
+    }
+
+    @Override
+    public void visitLong(MappedField field, long value) {
+      addBytes(field, NUMBER_BYTES);
+    }
+
+    @Override
+    public void visitGeoPoint(MappedField field, int latitude, int longitude) {
+      addBytes(field, 2 * NUMBER_BYTES);
+    }
+
+    private void addBytes(MappedField field, int count) {
+      byteCount += count;
+      if (byteCount > maxBytes) {
+        throw new ConvoyException(
+            ErrorCode.CONTENT_TOO_LONG,
+            "at field [%s], the document's values exceed the limit of %d indexed bytes, which counts a value once per multi-field"
+                .formatted(field.name(), maxBytes));
+      }
     }
   }
 }

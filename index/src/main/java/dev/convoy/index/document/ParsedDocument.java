@@ -20,6 +20,7 @@ public final class ParsedDocument {
   final byte[] buffer;
   final int sourceStart;
   final int sourceEnd;
+  long indexedBytes;
 
   private final Mapping mapping;
   private Binding[] bindings = new Binding[INITIAL_CAPACITY];
@@ -37,6 +38,11 @@ public final class ParsedDocument {
   /** Returns the mapping that the document was parsed with, including its dynamic fields. */
   public Mapping getMapping() {
     return mapping;
+  }
+
+  /** Returns the size of the values, each counted once per field and multi-field. */
+  public long getIndexedBytes() {
+    return indexedBytes;
   }
 
   public byte[] copySource() {

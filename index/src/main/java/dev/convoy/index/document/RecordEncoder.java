@@ -99,11 +99,23 @@ public final class RecordEncoder implements DocumentSource {
    */
   public ParsedDocument parseSource(
       byte[] buffer, int offset, int length, Mapping baseMapping, IndexInfo index) {
+    return parseSource(buffer, offset, length, baseMapping, index, Long.MAX_VALUE);
+  }
+
+  /** Also throws a 413 above a limit on {@link ParsedDocument#getIndexedBytes}. */
+  public ParsedDocument parseSource(
+      byte[] buffer,
+      int offset,
+      int length,
+      Mapping baseMapping,
+      IndexInfo index,
+      long maxIndexedBytes) {
     LayoutMatcher usableMatcher = baseMapping.equals(current.mapping()) ? matcher : null;
     return WORKSPACE
         .get()
         .parser
-        .parseSource(buffer, offset, length, baseMapping, index, level, usableMatcher);
+        .parseSource(
+            buffer, offset, length, baseMapping, index, level, usableMatcher, maxIndexedBytes);
   }
 
   /**

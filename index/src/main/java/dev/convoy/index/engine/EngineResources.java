@@ -1,6 +1,7 @@
 package dev.convoy.index.engine;
 
 import dev.convoy.index.engine.segment.SegmentWriter;
+import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.MemoryBudget;
 import java.util.concurrent.Semaphore;
 
@@ -21,6 +22,8 @@ public final class EngineResources {
   /** The heap above which a tail's columns are built a few at a time. */
   final long maxTailColumnBytes;
 
+  final WriteLimits writeLimits;
+
   private final Semaphore scratchEnginePermits = new Semaphore(MAX_SCRATCH_ENGINES, true);
 
   /** Creates resources that do not limit dictionaries. */
@@ -30,7 +33,15 @@ public final class EngineResources {
 
   public EngineResources(
       long loadedSegmentBytes, long segmentWriterBytes, MemoryBudget dictionaries) {
-    this(loadedSegmentBytes, segmentWriterBytes, dictionaries, Integer.MAX_VALUE);
+    this(loadedSegmentBytes, segmentWriterBytes, dictionaries, new WriteLimits());
+  }
+
+  public EngineResources(
+      long loadedSegmentBytes,
+      long segmentWriterBytes,
+      MemoryBudget dictionaries,
+      WriteLimits writeLimits) {
+    this(loadedSegmentBytes, segmentWriterBytes, dictionaries, writeLimits, Integer.MAX_VALUE);
   }
 
   /**
@@ -41,7 +52,9 @@ public final class EngineResources {
       long loadedSegmentBytes,
       long segmentWriterBytes,
       MemoryBudget dictionaries,
+      WriteLimits writeLimits,
       int maxMergedValueCount) {
+    this.writeLimits = writeLimits;
     this.dictionaries = dictionaries;
     loadedShards = new LoadedShardLimiter(loadedSegmentBytes);
     segmentWriter = new SegmentWriter(segmentWriterBytes);

@@ -150,7 +150,8 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
   @Override
   public ShardWriter openWriter(long epoch, long term) {
     try {
-      return new PrimaryWriter(shardId, epoch, term, readShard(this::addWriter), this);
+      return new PrimaryWriter(
+          shardId, epoch, term, readShard(this::addWriter), this, resources.writeLimits);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

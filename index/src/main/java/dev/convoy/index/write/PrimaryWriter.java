@@ -46,13 +46,15 @@ import org.jspecify.annotations.Nullable;
 public final class PrimaryWriter implements ShardWriter {
 
   private static final Failure RECORD_FULL =
-      new Failure(
-          new ConvoyException(ErrorCode.RECORD_FULL, "the updated sources exceed one record"));
+      new Failure(new ConvoyException(ErrorCode.RECORD_FULL, "the earlier items fill one record"));
 
   /** Bounds a record, because a small update can rewrite a large source. */
   private static final int MAX_UPDATED_SOURCE_BYTES = 4 << 20;
 
+  private static final int LARGE_SOURCE_BYTES = 256 << 10;
+
   private final ShardId shardId;
+  private final WriteLimits limits;
   private final DocumentLookup lookup;
   private final RecordEncoder encoder;
   private final PreparedDocuments preparedDocuments;
@@ -60,8 +62,14 @@ public final class PrimaryWriter implements ShardWriter {
 
   /** {@code decoder} must have scanned exactly the applied records. */
   public PrimaryWriter(
-      ShardId shardId, long epoch, long term, RecordDecoder decoder, DocumentLookup lookup) {
+      ShardId shardId,
+      long epoch,
+      long term,
+      RecordDecoder decoder,
+      DocumentLookup lookup,
+      WriteLimits limits) {
     this.shardId = shardId;
+    this.limits = limits;
     this.branch = new Branch(epoch, term);
     this.lookup = lookup;
     this.encoder = new RecordEncoder(decoder);
@@ -98,21 +106,30 @@ public final class PrimaryWriter implements ShardWriter {
   private Preparation prepareItems(
       RecordPlan plan, RequestId requestId, List<WriteItem> items, IndexInfo index)
       throws IOException {
+    plan.maxIndexedBytes = limits.maxIndexedBytes;
     var results = new ArrayList<WriteResult>(items.size());
-    for (WriteItem item : items) {
-      try {
-        results.add(
-            plan.updatedSourceBytes > MAX_UPDATED_SOURCE_BYTES
-                ? RECORD_FULL
-                : planItem(plan, item, index));
-      } catch (ConvoyException e) {
-        results.add(new Failure(e));
+    try {
+      for (WriteItem item : items) {
+        try {
+          results.add(isFull(plan) ? RECORD_FULL : planItem(plan, item, index));
+        } catch (ConvoyException e) {
+          results.add(new Failure(e));
+        }
+      }
+      if (mapFieldsLocally(plan, index)) {
+        return prepare(requestId, items, index);
+      }
+      return finishPlan(plan, requestId, results, RecordResults.encodeAttachment(results));
+    } finally {
+      if (limits.largeUpdateLock.isHeldByCurrentThread()) {
+        limits.largeUpdateLock.unlock();
       }
     }
-    if (mapFieldsLocally(plan, index)) {
-      return prepare(requestId, items, index);
-    }
-    return finishPlan(plan, requestId, results, RecordResults.encodeAttachment(results));
+  }
+
+  private boolean isFull(RecordPlan plan) {
+    return plan.updatedSourceBytes > MAX_UPDATED_SOURCE_BYTES
+        || plan.indexedBytes > limits.maxRecordIndexedBytes;
   }
 
   @Override
@@ -238,9 +255,17 @@ public final class PrimaryWriter implements ShardWriter {
   private Success planUpdate(
       RecordPlan plan, WriteItem item, @Nullable StoredDocument current, IndexInfo index) {
     UpdateBody body = UpdateBody.parse(item);
-    byte[] source = current == null ? body.getUpsertSource() : body.applyTo(current.source());
+    byte[] source = current == null ? body.getUpsertSource() : applyUpdate(body, current);
     MergeSection section = null;
     if (!branch.isInitialLevel() && index.getStream().isEmpty()) {
+      long pathBytes = body.measurePaths(current == null);
+      if (pathBytes > limits.maxPathBytes) {
+        throw new ConvoyException(
+            ErrorCode.CONTENT_TOO_LONG,
+            "the full paths of the updated values take %d bytes; the limit is %d"
+                .formatted(pathBytes, limits.maxPathBytes));
+      }
+      plan.updatedSourceBytes += pathBytes;
       section = new MergeSection.Update(body.listPaths(current == null));
     }
     if (source != null) {
@@ -259,6 +284,22 @@ public final class PrimaryWriter implements ShardWriter {
     }
     return new Success(
         Outcome.NOOP, branch.epoch(), current.primaryTerm(), current.seqNo(), current.version());
+  }
+
+  /** Returns null for a no-op. A source that is already above the limit may only shrink or stay. */
+  private byte @Nullable [] applyUpdate(UpdateBody body, StoredDocument current) {
+    int currentLength = current.source().length;
+    if (currentLength >= LARGE_SOURCE_BYTES && !limits.largeUpdateLock.isHeldByCurrentThread()) {
+      limits.largeUpdateLock.lock();
+    }
+    byte[] source = body.applyTo(current.source());
+    if (source != null && source.length > Math.max(currentLength, limits.maxDocumentBytes)) {
+      throw new ConvoyException(
+          ErrorCode.CONTENT_TOO_LONG,
+          "the updated document of %d bytes exceeds the limit of %d bytes"
+              .formatted(source.length, limits.maxDocumentBytes));
+    }
+    return source;
   }
 
   /**

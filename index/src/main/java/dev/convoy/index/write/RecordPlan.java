@@ -33,8 +33,14 @@ final class RecordPlan {
   private static final int ESTIMATED_OPERATION_BYTES = 64;
   private static final byte[] NO_ATTACHMENT = new byte[0];
 
-  /** The total length of the sources that the planned updates produce. */
+  /** The total length of the sources that the planned updates produce, and of their paths. */
   long updatedSourceBytes;
+
+  /** The sum of {@link ParsedDocument#getIndexedBytes} over the planned documents. */
+  long indexedBytes;
+
+  /** The limit for each document. A merged tail has none, since its writes were acknowledged. */
+  long maxIndexedBytes = Long.MAX_VALUE;
 
   /** If present, the error of every source that has an unmapped field. */
   @Nullable ConvoyException newFieldRefusal;
@@ -95,7 +101,8 @@ final class RecordPlan {
       throw ConvoyException.illegalArgument(
           "Number of documents in the shard cannot exceed [" + IndexWriter.MAX_DOCS + "]");
     }
-    ParsedDocument document = encoder.parseSource(buffer, offset, length, mapping, index);
+    ParsedDocument document =
+        encoder.parseSource(buffer, offset, length, mapping, index, maxIndexedBytes);
     if (newFieldRefusal != null && !document.getMapping().equals(mapping)) {
       throw newFieldRefusal;
     }
@@ -127,6 +134,7 @@ final class RecordPlan {
     if (document != null) {
       mapping = document.getMapping();
       documentCapacity--;
+      indexedBytes += document.getIndexedBytes();
     }
     return new Success(
         RecordResults.deriveOutcome(kind, replacedSeqNo),

@@ -8,11 +8,14 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.FieldPath;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** The body of an update request. */
 final class UpdateBody {
+  private static final int NAME_OVERHEAD_BYTES = 8;
+
   private final SourceObject changes;
   private final @Nullable SourceObject upsert;
   private final boolean detectsNoop;
@@ -49,13 +52,35 @@ final class UpdateBody {
 
   /** Returns the paths that the update sets. An upsert sets those of its whole source. */
   List<FieldPath> listPaths(boolean isUpsert) {
-    return FieldPath.listPaths(isUpsert && upsert != null ? upsert : changes);
+    return FieldPath.listPaths(selectPatch(isUpsert));
+  }
+
+  /** Returns the size of {@link #listPaths} without building it. */
+  long measurePaths(boolean isUpsert) {
+    return measurePaths(selectPatch(isUpsert), 0);
   }
 
   /** Returns the merged source, or null if the update is a detected no-op. */
   byte @Nullable [] applyTo(byte[] currentSource) {
     SourceObject merged = SourceObject.parse(currentSource);
     return merged.mergeFrom(changes) || !detectsNoop ? merged.toBytes() : null;
+  }
+
+  private SourceObject selectPatch(boolean isUpsert) {
+    return isUpsert && upsert != null ? upsert : changes;
+  }
+
+  private static long measurePaths(@Nullable SourceObject object, long prefixBytes) {
+    if (object == null || object.getMemberNames().isEmpty()) {
+      return prefixBytes;
+    }
+    long byteCount = 0;
+    for (String name : object.getMemberNames()) {
+      long nameBytes = UnicodeUtil.calcUTF16toUTF8Length(name, 0, name.length());
+      byteCount +=
+          measurePaths(object.findObject(name), prefixBytes + nameBytes + NAME_OVERHEAD_BYTES);
+    }
+    return byteCount;
   }
 
   private static @Nullable SourceObject readObject(SourceObject body, String name) {

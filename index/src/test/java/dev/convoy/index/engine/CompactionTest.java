@@ -12,6 +12,7 @@ import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.ShardWriter;
 import dev.convoy.index.engine.segment.SegmentName;
+import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.GeneratedId;
@@ -41,7 +42,11 @@ class CompactionTest {
   /** Gives even a small prefix several files. */
   private static final EngineResources SMALL_FILES =
       new EngineResources(
-          Long.MAX_VALUE, Long.MAX_VALUE, new MemoryBudget("dictionaries", Long.MAX_VALUE), 200);
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          new MemoryBudget("dictionaries", Long.MAX_VALUE),
+          new WriteLimits(),
+          200);
 
   @TempDir Path directory;
 

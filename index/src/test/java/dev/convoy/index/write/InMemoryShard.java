@@ -44,6 +44,9 @@ public final class InMemoryShard implements DocumentLookup {
   IndexInfo index;
   PrimaryWriter writer;
 
+  /** Takes effect at the next {@link #restart}. */
+  WriteLimits limits = new WriteLimits();
+
   /** Documents that count as applied before the first operation. */
   long omittedDocumentCount;
 
@@ -78,7 +81,7 @@ public final class InMemoryShard implements DocumentLookup {
   /** Reloads the decoder from its saved state and opens a writer for the next term. */
   public void restart(long epoch) {
     decoder = RecordDecoder.load(decoder.saveState());
-    writer = new PrimaryWriter(SHARD_ID, epoch, ++term, decoder, this);
+    writer = new PrimaryWriter(SHARD_ID, epoch, ++term, decoder, this, limits);
   }
 
   public Prepared prepare(WriteItem... items) {

@@ -1,6 +1,7 @@
 package dev.convoy.server.runtime;
 
 import dev.convoy.index.engine.EngineResources;
+import dev.convoy.index.write.WriteLimits;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.server.monitor.MonitorRegistry;
 import java.util.List;
@@ -163,7 +164,8 @@ public final class HeapBudgets {
 
   /** Returns the limits for this node's engines. Each call starts a separate account. */
   public EngineResources createEngineResources() {
-    return new EngineResources(loadedSegmentBytes, segmentWriterBytes, dictionaries);
+    return new EngineResources(
+        loadedSegmentBytes, segmentWriterBytes, dictionaries, new WriteLimits(maxDocumentBytes));
   }
 
   public long getTotalBytes() {
