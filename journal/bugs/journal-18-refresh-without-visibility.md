@@ -12,6 +12,6 @@ Status: fixed
 - **Same mistake.** Bulks, forwarded writes and `_delete_by_query` share the code. `_refresh` reports each failed copy in `_shards`. A
   returned copy that cannot catch up answers again after 30 s, so that a follower without its leader keeps serving.
 - **Rejected.** Only reporting the failure would leave every refresh unconfirmed while one node is down.
-- **Cost.** A refresh waits up to 4 s after a node has failed, and costs one Raft entry while a node with a copy is dead.
+- **Cost.** A refresh waits up to 4 s after a node has failed, and costs one Raft entry (leasecheck-1).
 - **Tests.** `CatalogLeaseTest.isolatedNodeAnswersNoReadAfterARefreshAndStaysOpenToAnOperator`, `WriteRefresherTest`,
   `CatalogLeasesTest.copyAnswersNoReadFromItsNodesDeathUntilItHasCaughtUp`.

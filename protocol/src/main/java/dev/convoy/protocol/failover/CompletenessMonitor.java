@@ -70,6 +70,11 @@ final class CompletenessMonitor {
     }
   }
 
+  /** Gives the grantors time to replace the grants that the leader has discarded. */
+  void awaitNewGrants(long nowNanos) {
+    firstGrantDeadlineNanos = nowNanos + FIRST_GRANT_TIMEOUT_NANOS;
+  }
+
   void tick(Transaction transaction, long nowNanos) {
     ClusterInfo cluster = transaction.getCluster();
     List<String> currentGrantors = Members.listGrantors(cluster);

@@ -37,6 +37,7 @@ public final class FailoverAgent {
   private ManualPromotion.@Nullable Failure promotionFailure;
   private @Nullable Election election;
   private long highestVotedEpoch;
+  private long resumedAtNanos = Long.MIN_VALUE;
 
   /** The grants that the previous leader gave up when it voted for this cluster. */
   private Grant releasedGrant = Grant.getDefaultInstance();
@@ -61,6 +62,21 @@ public final class FailoverAgent {
   /** Returns what the controller may promise once the last {@link #tick} is committed. */
   public LeaderAuthority getAuthority() {
     return authority;
+  }
+
+  /**
+   * Discards the grants and votes that were requested before {@code nanos}, because the monotonic
+   * clock may have stood still until then. That only lengthens this cluster's own grant and its
+   * timers, so they keep running. The authority reflects the call after the next {@link #tick}.
+   */
+  public void recordResumption(long nanos) {
+    if (nanos > resumedAtNanos) {
+      resumedAtNanos = nanos;
+      leases.discardGrants();
+      completeness.awaitNewGrants(nanos);
+      peers.resetIntervals();
+      election = null;
+    }
   }
 
   /** On the leader, returns the members whose grants it awaits. */
@@ -135,7 +151,7 @@ public final class FailoverAgent {
             && response.getCluster().equals(request.cluster())
             && observeResponse(transaction, response, nowNanos);
     peers.completeRequest(request, answered);
-    if (response == null || !answered) {
+    if (response == null || !answered || request.sentAtNanos() < resumedAtNanos) {
       return;
     }
     ClusterInfo cluster = transaction.getCluster();

@@ -46,6 +46,11 @@ final class Leases {
             MemberDiscovery.getSenderBoot(response)));
   }
 
+  void discardGrants() {
+    grantsByCluster.clear();
+    heldLease = WriteLease.NONE;
+  }
+
   boolean holdsGrant(ClusterInfo cluster, String grantor, long nowNanos) {
     return getExpiryNanos(cluster, grantor, false) > nowNanos;
   }

@@ -42,6 +42,7 @@ public final class NodeLeaseTracker {
   private long leaderTerm;
   private long firstStateVersion;
   private long stateVersion;
+  private long stateEpoch;
 
   /** When this node first saw a completion id. Every lineage starts with the same one. */
   private record Completion(String lineage, long id, long seenAtNanos) {
@@ -64,7 +65,10 @@ public final class NodeLeaseTracker {
     if (status.getRaftTerm() >= leaderTerm) {
       leaderTerm = status.getRaftTerm();
       requiresCatalogLease = status.getGrantsCatalogLeases();
-      if (status.getAnnouncedEpoch() != 0) {
+      if (!requiresCatalogLease) {
+        // Writes already flow in this epoch, and an upgraded Raft leader need not stop them.
+        announcedEpoch = stateEpoch;
+      } else if (status.getAnnouncedEpoch() != 0) {
         announcedEpoch = status.getAnnouncedEpoch();
       }
     }
@@ -145,6 +149,7 @@ public final class NodeLeaseTracker {
     if (stateVersion == 0) {
       firstStateVersion = state.version();
     }
+    stateEpoch = state.cluster().getEpoch();
     stateVersion = state.version();
     applyReachedVersions();
   }

@@ -111,6 +111,16 @@ class CatalogLeasesTest {
   }
 
   @Test
+  void firstUpgradedRaftLeaderStopsNoWrite() {
+    tracker.recordState(createState(1, 2), 0);
+    tracker.recordStatus(ControllerStatus.getDefaultInstance(), 0, 0);
+
+    tracker.recordStatus(sendHeartbeat(HOLDER_ID, 1, 0), 0, 0);
+
+    assertThat(tracker.hasWriteLease(() -> createState(1, 2), 0)).isTrue();
+  }
+
+  @Test
   void nodeOfAnOlderReleaseDelaysNoChange() {
     sendHeartbeat(0, 0, 0);
     commitChange(0);

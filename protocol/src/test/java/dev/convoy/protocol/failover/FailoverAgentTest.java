@@ -59,6 +59,24 @@ class FailoverAgentTest {
   }
 
   @Test
+  void suspectedSuspensionsDiscardTheHeldLeaseAndDelayNoElection() {
+    startGroup(3, 0);
+    Region home = regions.get("home");
+    home.agent.recordResumption(home.getNanos() + 1);
+    isolate("home");
+    runSeconds(1);
+    assertThat(home.agent.getAuthority().holdsWriteLease(home.getCluster(), home.getNanos()))
+        .isFalse();
+
+    for (int second = 0; second < 18; second++) {
+      regions.values().forEach(region -> region.agent.recordResumption(region.getNanos()));
+      runSeconds(1);
+    }
+
+    assertThat(listWritable()).containsExactly("east");
+  }
+
+  @Test
   void skipsAClusterThatIsBehind() {
     startGroup(3, 0);
     regions.get("east").isBehind = true;

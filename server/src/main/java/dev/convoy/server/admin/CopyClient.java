@@ -108,7 +108,7 @@ final class CopyClient {
         .thenApply(reports -> reports.stream().flatMap(List::stream).sorted(REPORT_ORDER).toList());
   }
 
-  private static List<CopyReport> listCopies(ClusterState state, ShardId shardId) {
+  static List<CopyReport> listCopies(ClusterState state, ShardId shardId) {
     IndexInfo index = state.indices().get(shardId.indexUuid());
     ShardPlacement placement = state.shards().get(shardId);
     if (index == null || placement == null) {

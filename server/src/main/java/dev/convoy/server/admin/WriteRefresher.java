@@ -1,7 +1,5 @@
 package dev.convoy.server.admin;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
@@ -24,16 +22,11 @@ import java.util.stream.Collectors;
  */
 public final class WriteRefresher {
   static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final int MAX_KNOWN_SHARDS = 10_000;
 
   private final MetadataService metadata;
   private final Function<CheckpointToken, CompletableFuture<List<CopyReport>>> copyRefresher;
   private final Executor retryExecutor;
   private final Duration timeout;
-
-  /** Shards that every node knows. Writes, policies and followers create them without waiting. */
-  private final Cache<ShardId, Boolean> announcedShards =
-      Caffeine.newBuilder().maximumSize(MAX_KNOWN_SHARDS).executor(Runnable::run).build();
 
   /** {@code copyRefresher} makes one attempt, and {@code retryExecutor} delays the next. */
   WriteRefresher(
@@ -51,9 +44,11 @@ public final class WriteRefresher {
    * Fails at the timeout. This node's state must list the shards of {@code token}, if they exist.
    */
   public CompletableFuture<?> refreshCopies(CheckpointToken token) {
+    if (token.committedEnds().isEmpty()) {
+      return CompletableFuture.completedFuture(token);
+    }
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    return announceShards(token.committedEnds().keySet())
-        .thenCompose(_ -> refreshUntilDeadline(token, deadlineNanos))
+    return refreshUntilDeadline(token, deadlineNanos)
         .thenCompose(
             reports ->
                 // A copy may have begun to serve before its source had the write.
@@ -63,56 +58,50 @@ public final class WriteRefresher {
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** A node that lacks a new generation would search the stream without it. */
-  private CompletableFuture<?> announceShards(Set<ShardId> shardIds) {
-    if (shardIds.stream().allMatch(shardId -> announcedShards.getIfPresent(shardId) != null)) {
-      return CompletableFuture.completedFuture(shardIds);
-    }
-    List<ShardId> known =
-        shardIds.stream().filter(metadata.getState().shards()::containsKey).toList();
-    return metadata
-        .synchronizeState()
-        .thenRun(() -> known.forEach(shardId -> announcedShards.put(shardId, true)));
-  }
-
+  /**
+   * After the barrier every node that serves reads knows the shards, their copies and who is dead,
+   * as of a state between the one before it and the one after the attempt.
+   */
   private CompletableFuture<List<CopyReport>> refreshUntilDeadline(
       CheckpointToken token, long deadlineNanos) {
     if (System.nanoTime() - deadlineNanos > 0) {
       return CompletableFuture.failedFuture(
           ConvoyException.shardUnavailable("a copy did not reach the write before the timeout"));
     }
-    return copyRefresher
-        .apply(token)
+    ClusterState before = metadata.getState();
+    return metadata
+        .synchronizeState()
+        .thenCompose(_ -> copyRefresher.apply(token))
         .thenCompose(
             reports ->
-                confirmNodesAreDead(listFailedNodes(reports))
-                    .thenCompose(
-                        areDead ->
-                            areDead
-                                ? CompletableFuture.completedFuture(reports)
-                                : CompletableFuture.completedFuture(token)
-                                    .thenComposeAsync(
-                                        _ -> refreshUntilDeadline(token, deadlineNanos),
-                                        retryExecutor)));
+                isComplete(token, reports, before, metadata.getState())
+                    ? CompletableFuture.completedFuture(reports)
+                    : CompletableFuture.completedFuture(token)
+                        .thenComposeAsync(
+                            _ -> refreshUntilDeadline(token, deadlineNanos), retryExecutor));
   }
 
-  private CompletableFuture<Boolean> confirmNodesAreDead(Set<String> nodes) {
-    return nodes.isEmpty() || !areDead(nodes)
-        ? CompletableFuture.completedFuture(nodes.isEmpty())
-        : metadata.synchronizeState().thenApply(_ -> areDead(nodes));
+  private static boolean isComplete(
+      CheckpointToken token, List<CopyReport> reports, ClusterState before, ClusterState after) {
+    return token.committedEnds().keySet().stream()
+            .allMatch(
+                shardId -> listCopyNodes(before, shardId).equals(listCopyNodes(after, shardId)))
+        && reports.stream()
+            .filter(CopyReport::hasFailed)
+            .allMatch(copy -> staysDead(getNode(before, copy.node()), getNode(after, copy.node())));
   }
 
-  private boolean areDead(Set<String> nodes) {
-    ClusterState state = metadata.getState();
-    return nodes.stream()
-        .noneMatch(
-            name -> state.nodes().getOrDefault(name, NodeInfo.getDefaultInstance()).getAlive());
-  }
-
-  private static Set<String> listFailedNodes(List<CopyReport> reports) {
-    return reports.stream()
-        .filter(CopyReport::hasFailed)
+  private static Set<String> listCopyNodes(ClusterState state, ShardId shardId) {
+    return CopyClient.listCopies(state, shardId).stream()
         .map(CopyReport::node)
         .collect(Collectors.toSet());
+  }
+
+  private static boolean staysDead(NodeInfo before, NodeInfo after) {
+    return !before.getAlive() && before.equals(after);
+  }
+
+  private static NodeInfo getNode(ClusterState state, String name) {
+    return state.nodes().getOrDefault(name, NodeInfo.getDefaultInstance());
   }
 }

@@ -24,11 +24,17 @@ final class CatalogFetcher implements CatalogPoller.Effects, Closeable {
 
   private final CommitLoop loop;
   private final RemoteClusters remotes;
+  private final SuspensionDetector suspensions;
   private final Async decoder;
   private final CatalogPoller poller = new CatalogPoller(this);
   private final FollowerCatalogs followers = new FollowerCatalogs();
 
-  CatalogFetcher(CommitLoop loop, RemoteClusters remotes, NodeExecutors executors) {
+  CatalogFetcher(
+      CommitLoop loop,
+      RemoteClusters remotes,
+      SuspensionDetector suspensions,
+      NodeExecutors executors) {
+    this.suspensions = suspensions;
     decoder = new Async(executors, "catalog-decoder");
     this.loop = loop;
     this.remotes = remotes;
@@ -84,6 +90,7 @@ final class CatalogFetcher implements CatalogPoller.Effects, Closeable {
       CatalogRequest request,
       BiConsumer<Controller, Optional<CatalogResponse>> handler) {
     LeaderClient client = remotes.getClient(cluster);
+    long sentAtNanos = getNanoTime();
     loop.runOnCompletion(
         MessageParts.fetchMessage(
                 fetchBytes(client, request),
@@ -91,7 +98,13 @@ final class CatalogFetcher implements CatalogPoller.Effects, Closeable {
             .thenApplyAsync(
                 bytes -> MetadataCodec.decompress(bytes, CatalogResponse.newBuilder()).build(),
                 decoder),
-        handler);
+        // After a suspension, the offset would count from a time that seems too recent.
+        (controller, response) ->
+            handler.accept(
+                controller,
+                sentAtNanos < suspensions.getResumedAtNanos()
+                    ? response.map(update -> update.toBuilder().clearFreshOffsetNanos().build())
+                    : response));
   }
 
   @Override

@@ -69,7 +69,7 @@ public record CatalogGate(
   public CompletableFuture<?> admitRequest(
       Router.Match match, @Nullable String authorizationHeader, Executor ioThread) {
     Route route = match.route();
-    if (changesCatalog(route) && !isDiagnostic(route)) {
+    if ((changesCatalog(route) || isRefresh(route)) && !isDiagnostic(route)) {
       // The lease does not cover what writes and policies create, which the request may name.
       return CatalogBarrier.waitForLease(metadata, ioThread)
           .thenCompose(_ -> metadata.synchronizeState());
@@ -79,7 +79,7 @@ public record CatalogGate(
         || (isDiagnostic(route) && !usesCatalogKey(authorizationHeader))) {
       return CompletableFuture.completedFuture(true);
     }
-    if (!isWrite(route)) {
+    if (route.privilege() != Privilege.WRITE) {
       return CatalogBarrier.waitForLease(metadata, ioThread);
     }
     String timeout = match.parameters().get("timeout");
@@ -96,7 +96,7 @@ public record CatalogGate(
   @Override
   public CompletableFuture<RestResponse> invokeHandler(RestRequest request, Executor executor) {
     Route route = request.route();
-    if (isWrite(route) || changesCatalog(route)) {
+    if (route.privilege() == Privilege.WRITE || changesCatalog(route)) {
       return route.handler().handle(request);
     }
     long initialVersion = metadata.getState().version();
@@ -127,8 +127,8 @@ public record CatalogGate(
     return authorizationHeader != null && isCatalogKey.test(authorizationHeader);
   }
 
-  private static boolean isWrite(Route route) {
-    return route.privilege() == Privilege.WRITE && !route.pattern().endsWith("/_refresh");
+  private static boolean isRefresh(Route route) {
+    return route.pattern().endsWith("/_refresh");
   }
 
   private static boolean changesCatalog(Route route) {

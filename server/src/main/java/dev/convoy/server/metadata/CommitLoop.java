@@ -59,7 +59,6 @@ final class CommitLoop {
   private boolean commitRequired;
   private long tickIntervalMillis;
   private volatile boolean stopped;
-  private volatile boolean terminated;
 
   CommitLoop(LeaderContext context) {
     this.context = context;
@@ -82,11 +81,6 @@ final class CommitLoop {
 
   boolean isRunning() {
     return !stopped;
-  }
-
-  /** Returns whether the thread has ended, so that no commit is in flight. */
-  boolean hasTerminated() {
-    return terminated;
   }
 
   void stop() {
@@ -207,7 +201,7 @@ final class CommitLoop {
     } catch (IOException | InterruptedException failure) {
       LOGGER.warn("stopped leading in Raft term {}: {}", context.raftTerm(), failure.toString());
     } finally {
-      terminated = true;
+
       stop();
     }
   }

@@ -187,13 +187,8 @@ final class ControllerNode implements Closeable {
     supervisor.tick();
     RaftMember raft = supervisor.findMember();
     if (findSession() == null) {
-      long term = raft == null ? 0 : raft.getLeaderTerm();
-      LeaderSession previous = session;
-      if (previous != null && previous.mayCommitInTerm(term)) {
-        previous.close();
-        return;
-      }
       closeSession();
+      long term = raft == null ? 0 : raft.getLeaderTerm();
       if (raft != null && term != 0) {
         upgrades = new Upgrades(System.nanoTime());
         session =

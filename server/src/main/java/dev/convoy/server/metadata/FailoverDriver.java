@@ -17,6 +17,8 @@ import dev.convoy.protocol.failover.LeaderAuthority;
 import dev.convoy.protocol.failover.ManualPromotion;
 import dev.convoy.protocol.failover.PeerRequest;
 import dev.convoy.protocol.failover.RenewalPipeline;
+import dev.convoy.protocol.failover.WriteLease;
+import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.transport.Action;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,14 +51,22 @@ final class FailoverDriver {
   private final RemoteClusters remotes;
   private final ShardSurveyor surveyor;
   private @Nullable FailoverAgent agent;
-  private volatile LeaderAuthority committedAuthority = LeaderAuthority.NONE;
+  private volatile DatedAuthority committedAuthority =
+      new DatedAuthority(LeaderAuthority.NONE, CopyStatus.NEVER);
+  private final SuspensionDetector suspensions;
+  private long resumedAtNanos = CopyStatus.NEVER;
   private final List<CompletableFuture<CommandResult>> promotionResults = new ArrayList<>();
   private ClusterInfo loggedCluster = ClusterInfo.getDefaultInstance();
 
+  /** An authority, and the last suspension that the agent knew of when it computed it. */
+  private record DatedAuthority(LeaderAuthority authority, long resumedAtNanos) {}
+
   FailoverDriver(
-      CommitLoop loop, StateHistory history, RemoteClusters remotes, ShardSurveyor surveyor) {
+      CommitLoop loop, LeaderContext context, RemoteClusters remotes, ShardSurveyor surveyor) {
     this.loop = loop;
-    pipeline = new RenewalPipeline(() -> history.getState().cluster(), loop::runAfterCommit);
+    suspensions = context.suspensions();
+    pipeline =
+        new RenewalPipeline(() -> context.history().getState().cluster(), loop::runAfterCommit);
     this.remotes = remotes;
     this.surveyor = surveyor;
   }
@@ -70,7 +80,10 @@ final class FailoverDriver {
   }
 
   LeaderAuthority getAuthority() {
-    return committedAuthority;
+    DatedAuthority dated = committedAuthority;
+    return dated.resumedAtNanos == suspensions.getResumedAtNanos()
+        ? dated.authority
+        : new LeaderAuthority(WriteLease.NONE, WriteLease.NONE, dated.authority.isBootRecorded());
   }
 
   CompletableFuture<FailoverMessage> handleRequest(FailoverMessage request, long confirmedAtNanos) {
@@ -113,6 +126,8 @@ final class FailoverDriver {
   }
 
   void tick(Controller controller) {
+    resumedAtNanos = suspensions.getResumedAtNanos();
+    getAgent().recordResumption(resumedAtNanos);
     for (int count = renewals.size(); count > 0; count--) {
       CommitLoop.runLogged(renewals.remove(), controller);
     }
@@ -126,7 +141,7 @@ final class FailoverDriver {
         state.cluster(),
         RenewalPipeline.isRenewal(getAgent(), requests) && promotionResults.isEmpty(),
         () -> {
-          committedAuthority = getAgent().getAuthority();
+          committedAuthority = new DatedAuthority(getAgent().getAuthority(), resumedAtNanos);
           requests.forEach(this::sendRequest);
           surveyForSwitchover(state);
           reportLeadership(state);

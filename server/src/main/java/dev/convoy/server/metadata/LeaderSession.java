@@ -34,7 +34,7 @@ final class LeaderSession implements Closeable {
   private final LeadershipConfirmation confirmation;
   private final CatalogLeases catalogLeases;
   private final RolloverPacer rolloverPacer = new RolloverPacer(System.nanoTime());
-  private final long startNanos = System.nanoTime();
+
   private long lastMaintenanceNanos = System.nanoTime();
 
   LeaderSession(LeaderContext context) {
@@ -44,26 +44,16 @@ final class LeaderSession implements Closeable {
     loop = new CommitLoop(context);
     surveyor = new ShardSurveyor(context.transport(), loop);
     var remotes = new RemoteClusters(context);
-    catalogFetcher = new CatalogFetcher(loop, remotes, context.executors());
-    failover = new FailoverDriver(loop, context.history(), remotes, surveyor);
+    catalogFetcher = new CatalogFetcher(loop, remotes, context.suspensions(), context.executors());
+    failover = new FailoverDriver(loop, context, remotes, surveyor);
     loop.start(
         controller -> failover.startAgent(controller, BootPoll.detectBoot(context).join()),
         this::runBackgroundWork,
         failover::tickDuringCommit);
   }
 
-  /**
-   * A session ends with a suspension, because all its times then seem more recent than they are.
-   */
   boolean isActive() {
-    return loop.isRunning()
-        && context.suspensions().getResumedAtNanos() < startNanos
-        && context.raft().getLeaderTerm() == context.raftTerm();
-  }
-
-  /** Returns whether a commit of this session could still follow one of a successor's. */
-  boolean mayCommitInTerm(long term) {
-    return term == context.raftTerm() && !loop.hasTerminated();
+    return loop.isRunning() && context.raft().getLeaderTerm() == context.raftTerm();
   }
 
   CompletableFuture<CommandResult> execute(CommandRequest request) {
@@ -94,6 +84,15 @@ final class LeaderSession implements Closeable {
   private CompletableFuture<CommandResult> runRequest(CommandRequest request) {
     if (request.hasPromotion()) {
       return failover.promote(request.getPromotion().getForce());
+    }
+    if (request.getIsBarrier()) {
+      // Barriers are frequent, and their receipts would evict those of changes.
+      return loop.confirmLeadership()
+          .thenApply(
+              _ ->
+                  CommandResult.newBuilder()
+                      .setVersion(context.history().getState().version())
+                      .build());
     }
     long delayNanos =
         request.getCommand().hasRollover() ? rolloverPacer.reserveDelayNanos(System.nanoTime()) : 0;
@@ -145,9 +144,7 @@ final class LeaderSession implements Closeable {
 
   /** Records another controller's answer to a heartbeat that was sent at {@code sentAtNanos}. */
   void recordPeerTerm(String peer, long term, long sentAtNanos) {
-    if (sentAtNanos >= context.suspensions().getResumedAtNanos()) {
-      confirmation.recordPeerTerm(peer, term, sentAtNanos);
-    }
+    confirmation.recordPeerTerm(peer, term, sentAtNanos);
   }
 
   boolean needsConfirmationFrom(String peer) {
@@ -210,11 +207,15 @@ final class LeaderSession implements Closeable {
   private long getConfirmedAtNanos() {
     long confirmedAtNanos =
         confirmation.getConfirmedAtNanos(context.raft().getMembers(), System.nanoTime());
-    return isActive() ? confirmedAtNanos : CopyStatus.NEVER;
+    return isActive() ? discardIfSuspendedSince(confirmedAtNanos) : CopyStatus.NEVER;
   }
 
   private long getMirroredAtNanos() {
-    return catalogFetcher.getFreshAtNanos().orElse(CopyStatus.NEVER);
+    return discardIfSuspendedSince(catalogFetcher.getFreshAtNanos().orElse(CopyStatus.NEVER));
+  }
+
+  private long discardIfSuspendedSince(long nanos) {
+    return nanos < context.suspensions().getResumedAtNanos() ? CopyStatus.NEVER : nanos;
   }
 
   private boolean holdsLease(Controller controller) {

@@ -28,6 +28,7 @@ class WriteRefresherTest {
 
   private final ScriptedMetadata metadata = new ScriptedMetadata("a");
   private final Deque<CopyStatus> answers = new ArrayDeque<>();
+  private Runnable duringAttempt = () -> {};
   private final WriteRefresher refresher =
       new WriteRefresher(metadata, _ -> answerAttempt(), Runnable::run, Duration.ofMinutes(1));
 
@@ -47,20 +48,25 @@ class WriteRefresherTest {
   }
 
   @Test
-  void everyNodeLearnsOfAShardBeforeItsFirstRefresh() {
+  void everyNodeLearnsThePlacementBeforeEachAttempt() {
     refresh(SERVING);
     refresh(SERVING);
-    assertThat(metadata.getSynchronizationCount()).isOne();
+    assertThat(metadata.getSynchronizationCount()).isEqualTo(2);
+  }
+
+  @Test
+  void attemptIsRepeatedIfACopyHasMovedMeanwhile() {
+    duringAttempt = () -> metadata.setPrimary(1, 2, "b");
+    refresh(SERVING, SERVING);
   }
 
   @Test
   void deadNodeIsSkippedOnlyAfterItHasStoppedServing() {
-    refresh(SERVING);
-    metadata.applyDelta(MetadataDelta.newBuilder().addNodes(NodeInfo.newBuilder().setName("a")));
-
-    refresh(FAILED);
-
-    assertThat(metadata.getSynchronizationCount()).isEqualTo(2);
+    duringAttempt =
+        () ->
+            metadata.applyDelta(
+                MetadataDelta.newBuilder().addNodes(NodeInfo.newBuilder().setName("a")));
+    refresh(FAILED, FAILED);
   }
 
   @Test
@@ -80,6 +86,7 @@ class WriteRefresherTest {
   }
 
   private CompletableFuture<List<CopyReport>> answerAttempt() {
+    duringAttempt.run();
     return CompletableFuture.completedFuture(
         List.of(
             new CopyReport(

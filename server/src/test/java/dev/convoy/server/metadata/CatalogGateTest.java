@@ -137,23 +137,23 @@ class CatalogGateTest {
     assertThat(metadata.getSynchronizationCount()).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"GET, /orders", "POST, /orders/_refresh"})
-  void missingIndexIsLookedUpAgainInAConfirmedCatalog(String method, String path) {
+  @Test
+  void missingIndexIsLookedUpAgainInAConfirmedCatalog() {
     metadata.setCatalogStalenessNanos(TimeUnit.HOURS.toNanos(1));
-    CompletableFuture<Integer> status = send(method, path, "admin");
+    CompletableFuture<Integer> status = send("GET", "/orders", "admin");
     await().atMost(Duration.ofMinutes(1)).until(() -> handlerCallCount.get() == 1);
 
     metadata.addIndex(1, "orders", "", "home-0");
     metadata.setCatalogStalenessNanos(0);
 
     assertThat(status.join()).isEqualTo(200);
-    assertThat(send(method, path.replace("orders", "other"), "admin").join()).isEqualTo(404);
+    assertThat(send("GET", "/other", "admin").join()).isEqualTo(404);
   }
 
-  @Test
-  void changeResolvesItsTargetsInASynchronizedCatalog() {
-    assertThat(send("DELETE", "/orders", "admin").join()).isEqualTo(404);
+  @ParameterizedTest
+  @CsvSource({"DELETE, /orders", "POST, /orders/_refresh"})
+  void changeOrRefreshResolvesItsTargetsInASynchronizedCatalog(String method, String path) {
+    assertThat(send(method, path, "admin").join()).isEqualTo(404);
     assertThat(metadata.getSynchronizationCount()).isOne();
   }
 
