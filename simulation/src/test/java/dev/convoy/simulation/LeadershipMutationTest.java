@@ -15,7 +15,12 @@ class LeadershipMutationTest extends MutationTestCase {
             "a node's lease is not capped by the confirmation of Raft leadership",
             "failover.LeaderAuthority",
             "Math.min(writeLease.getExpiryNanos(cluster), maxExpiryNanos)",
-            "writeLease.getExpiryNanos(cluster)"),
+            "writeLease.getExpiryNanos(cluster)",
+            new Mutation(
+                "a primary needs no catalog lease, which has the same cap",
+                "failover.NodeLeaseTracker",
+                "if (!hasCatalogLease(nowNanos)) { return false; }",
+                "")),
         new Mutation(
             "a node dates its lease from the response's arrival",
             "failover.NodeLeaseTracker",

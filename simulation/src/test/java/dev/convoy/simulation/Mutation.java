@@ -19,12 +19,25 @@ import javax.tools.ToolProvider;
  * A bug, as a replacement in one source file of the protocol module.
  *
  * @param original must occur exactly once in the file, ignoring whitespace
+ * @param prerequisite removes a rule in another file that would hide this bug, or is null
  */
-record Mutation(String description, String className, String original, String replacement) {
+record Mutation(
+    String description,
+    String className,
+    String original,
+    String replacement,
+    Mutation prerequisite) {
   private static final Path SOURCE_ROOT = Path.of("../protocol/src/main/java/dev/convoy/protocol");
+
+  Mutation(String description, String className, String original, String replacement) {
+    this(description, className, original, replacement, null);
+  }
 
   /** Returns a loader of the whole class path, with the mutated class in place of the original. */
   URLClassLoader compileMutant(Path outputDirectory) throws IOException {
+    if (prerequisite != null) {
+      prerequisite.compileMutant(outputDirectory).close();
+    }
     Path sourceFile = SOURCE_ROOT.resolve(className.replace('.', '/') + ".java");
     String source = Files.readString(sourceFile);
     Pattern pattern =
