@@ -23,6 +23,8 @@ public final class DynamicRules {
       Set.of("match_mapping_type", "match", "unmatch", "path_match", "path_unmatch");
   private static final List<String> DETECTED_TYPES =
       List.of("*", "string", "long", "double", "boolean", "date", "object");
+  private static final Set<String> OBJECT_PARAMETERS =
+      Set.of("type", "properties", "dynamic", "enabled");
   private static final DateFormat ISO_DATE = DateFormat.of("strict_date_optional_time");
   private static final DateFormat SLASH_DATE =
       DateFormat.of("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis");
@@ -72,7 +74,7 @@ public final class DynamicRules {
    * a leaf is ignored.
    */
   public JsonNode inferObjectDefinition(String path) {
-    ObjectNode definition = selectDefinition(path, "object");
+    ObjectNode definition = inferDefinition(path, JsonToken.START_OBJECT, "");
     return MappingNormalizer.isObjectField(definition)
         ? definition
         : Json.MAPPER.createObjectNode();
@@ -88,6 +90,10 @@ public final class DynamicRules {
           default -> detectStringType(text);
         };
     ObjectNode definition = selectDefinition(path, detectedType);
+    if (detectedType.equals("object") && MappingNormalizer.isObjectField(definition)) {
+      // A template without a type also matches objects, to which its leaf parameters do not apply.
+      return definition.retain(OBJECT_PARAMETERS);
+    }
     if (detectedType.equals("date")
         && MappingNormalizer.getTypeName(definition).equals("date")
         && !definition.hasNonNull("format")

@@ -34,6 +34,14 @@ class DynamicFieldTest {
     assertThat(indexDocument("{'raw.value':1}")).containsExactly("raw.value=1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{'raw.value':1}", "{'raw':{'value':1}}"})
+  void leafParametersOfATemplateWithoutATypeSkipObjects(String source) {
+    useTemplate("*", "{'index':false}");
+    assertThat(indexDocument(source)).containsExactly("raw.value=1");
+    assertThat(shard.getMapping().findField("raw.value").indexed()).isFalse();
+  }
+
   @Test
   void placeholdersAreReplacedInKeysAndNestedValues() {
     useTemplate(

@@ -27,6 +27,12 @@ public final class ClusterSettings {
   private static final String DESTRUCTIVE_REQUIRES_NAME = "action.destructive_requires_name";
   private static final String DEFAULT_MAX_STALENESS = "cluster.search.default_max_staleness";
   private static final Pattern SEEDS_KEY = Pattern.compile("cluster\\.remote\\.([\\w-]+)\\.seeds");
+
+  /** Options of Elasticsearch that scripts set to null when they remove a remote cluster. */
+  private static final Pattern REMOTE_OPTION_KEY =
+      Pattern.compile(
+          "cluster\\.remote\\.[\\w-]+\\.(skip_unavailable|mode|proxy_\\w+|node_connections|server_name|transport\\.\\w+)");
+
   private static final Pattern ADDRESS = Pattern.compile("[^\\s,/]+:(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
   private static final Map<String, Settings.Validator> VALIDATORS =
@@ -108,6 +114,7 @@ public final class ClusterSettings {
     change.getUpdatedMap().forEach((key, value) -> getValidator(key).validate(key, value));
     change.getRemovedList().stream()
         .filter(key -> !key.contains("*") && !transaction.getCluster().containsSettings(key))
+        .filter(key -> !REMOTE_OPTION_KEY.matcher(key).matches())
         .forEach(ClusterSettings::getValidator);
     Map<String, String> settings =
         Settings.applyChange(transaction.getCluster().getSettingsMap(), change);

@@ -128,13 +128,19 @@ public final class IndexSettings {
   }
 
   static void validate(Map<String, String> settings) {
-    settings.forEach(
-        (key, value) -> {
-          Settings.Validator validator = VALIDATORS.get(key);
-          if (validator == null) {
-            throw Settings.createError("unknown setting [%s]".formatted(key));
-          }
-          validator.validate(key, value);
-        });
+    settings.forEach((key, value) -> getValidator(key).validate(key, value));
+  }
+
+  /** Fails on an unknown key, whose null would leave the intended setting in force. */
+  static void checkResetKeys(List<String> keys) {
+    keys.forEach(IndexSettings::getValidator);
+  }
+
+  private static Settings.Validator getValidator(String key) {
+    Settings.Validator validator = VALIDATORS.get(key);
+    if (validator == null) {
+      throw Settings.createError("unknown setting [%s]".formatted(key));
+    }
+    return validator;
   }
 }

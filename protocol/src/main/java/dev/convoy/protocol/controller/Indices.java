@@ -41,6 +41,7 @@ final class Indices {
               .formatted(name, template.name()));
     }
     IndexSettings.validate(request.getSettingsMap());
+    IndexSettings.checkResetKeys(request.getResetSettingsList());
     IndexSettings.checkFeatureLevel(transaction.getCluster(), request.getSettingsMap());
     TemplateContent content =
         (template == null ? TemplateContent.EMPTY : template.composeContent(transaction.getState()))

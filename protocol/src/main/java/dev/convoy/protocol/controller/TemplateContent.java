@@ -30,7 +30,9 @@ record TemplateContent(
    */
   static void validateSettings(Resource template) {
     JsonNode settings = Json.MAPPER.readTree(template.getJson()).at("/template/settings");
-    IndexSettings.validate(Settings.flattenIndexSettings(settings).getUpdatedMap());
+    SettingsChange change = Settings.flattenIndexSettings(settings);
+    IndexSettings.validate(change.getUpdatedMap());
+    IndexSettings.checkResetKeys(change.getRemovedList());
   }
 
   /** Parses the field {@code template} of {@code body}, and validates its structure. */

@@ -120,6 +120,25 @@ class AmbiguousRetentionTest {
   }
 
   @Test
+  void acceptsTheUsualRemovalOfARemoteCluster() {
+    String removal = "{'cluster.remote.east':{'seeds':null,'skip_unavailable':null,'mode':null}}";
+    SettingsChange change = Settings.flatten(Json.MAPPER.readTree(removal.replace('\'', '"')));
+    home.execute(Command.newBuilder().setUpdateClusterSettings(change));
+    assertThat(home.getState().cluster().getSettingsMap())
+        .doesNotContainKey("cluster.remote.east.seeds");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"index.lifecycle", "index.lifecycle.nam", "index.lifecycle.*"})
+  void refusesANullForAnUnknownIndexSetting(String key) {
+    assertThatThrownBy(() -> home.putStreamTemplate("{'%s':null}".formatted(key)))
+        .hasMessage("unknown setting [%s]", key);
+    var creation = CreateIndex.newBuilder().setName("plain").addResetSettings(key);
+    assertThatThrownBy(() -> home.execute(Command.newBuilder().setCreateIndex(creation)))
+        .hasMessage("unknown setting [%s]", key);
+  }
+
+  @Test
   void nullSettingUndoesThePolicyOfAnEarlierTemplate() {
     home.putResource(
         Resource.Kind.LIFECYCLE_POLICY,

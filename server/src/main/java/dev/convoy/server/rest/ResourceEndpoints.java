@@ -8,6 +8,7 @@ import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.NameExpression;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.protocol.controller.Settings;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -17,10 +18,13 @@ import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -140,8 +144,11 @@ public final class ResourceEndpoints {
         body.putArray("composed_of");
       }
       if (body.path("template") instanceof ObjectNode template && template.has("settings")) {
-        var settings =
-            Settings.flattenStoredIndexSettings(template.path("settings")).getUpdatedMap();
+        SettingsChange stored = Settings.flattenStoredIndexSettings(template.path("settings"));
+        // A null undoes a component's setting, so it must survive a GET and a PUT.
+        Map<String, @Nullable String> settings = new HashMap<>();
+        stored.getRemovedList().forEach(key -> settings.put(key, null));
+        settings.putAll(stored.getUpdatedMap());
         template.set("settings", SettingsFormat.formatSettings(request, settings));
       }
       entries.addObject().put("name", resource.getName()).set(kindName, body);
