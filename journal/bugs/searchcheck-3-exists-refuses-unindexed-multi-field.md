@@ -1,0 +1,13 @@
+# searchcheck-3: `exists` on an object gets 400 for a multi-field that is not indexed
+
+Status: open
+
+- **Found by** a model tester of the fix of search-3.
+- **Kind.** Regression. Trigger: plain use.
+- **Promise.** Listed queries answer as OpenSearch does, and programs keep working unless their result was wrong.
+- **How it shows.** `user.name` is a keyword with a multi-field `text` that has `index: false`. `exists` on `user` or `user.*` gets 400. Release 034bf420
+  and OpenSearch give the right matches, which the parent field determines.
+- **Cause.** `TermQueries.createExists` requires every selected name to be searchable, including multi-fields.
+- **Suggested fix.** Skip a multi-field whose parent is selected and searchable.
+- **Same mistake.** `_exists_:user` and `user:*` in a query string use the same method.
+- **Script.** `system-tests/cases/search/searchcheck_3_exists_refuses_unindexed_multi_field.py`
