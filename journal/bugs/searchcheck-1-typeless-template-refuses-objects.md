@@ -1,6 +1,6 @@
 # searchcheck-1: a dynamic template without a type gives its leaf parameters to objects, so valid documents get 400
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fix of documents-4.
 - **Kind.** Regression for dotted names, and a broken promise for nested objects. Trigger: plain use.
@@ -10,6 +10,7 @@ Status: open
   034bf420 too, and OpenSearch stores it. Shippers drop a 400.
 - **Cause.** `DynamicRules.applyTemplate` gives the detected type `object` all parameters of the template. Since documents-4,
   `inferObjectDefinition` does so for dotted names as well.
-- **Suggested fix.** For an object, keep only the parameters that an object takes.
-- **Same mistake.** Any leaf parameter, such as `store`, and `match_mapping_type: "*"`.
-- **Script.** `system-tests/cases/documents/searchcheck_1_typeless_template_refuses_objects.py`
+- **Fix.** The definition of an object keeps only `type`, `properties`, `dynamic` and `enabled`, for nested and dotted names alike.
+- **Same mistake.** That covers every leaf parameter and condition.
+- **Cost.** None.
+- **Test.** `DynamicFieldTest.leafParametersOfATemplateWithoutATypeSkipObjects`.
