@@ -1,0 +1,32 @@
+# diskcheck-1: the records of other indices make a boot discard the log that could replace a missing file
+Status: open
+
+Found by a model tester of the disk fixes. Kind: lost data, a regression of the fix of [pages-1](pages-1-lost-file-replays-whole-log.md).
+Trigger: a shard's only copy loses a segment file that the store lacks.
+
+## Promises
+
+- A sole voter is salvaged at once if nothing is missing.
+- No log is deleted until another copy holds its operations or the loss is accepted.
+
+## How it shows
+
+An index of 100 small documents loses its first segment file. The log holds all of them, and 80 MiB of another index. 034bf420 starts with
+100 documents. Now the shard is quarantined, `_repair` does not start it, and `accept_data_loss` keeps none.
+
+## Cause
+
+`DiskRecovery.selectReplayStart` compares the size of the node's whole log with a sixteenth of the heap. Only the records of the damaged
+copy would be loaded.
+
+## Proposed fix
+
+Count the logged bytes of each copy in the boot's first pass over the log.
+
+## Same mistake
+
+None found.
+
+## Test
+
+`system-tests/cases/memory/diskcheck_1_missing_file_discards_intact_log.py`
