@@ -23,6 +23,7 @@ final class UnsearchableFieldTest {
       {'properties':{'hold':{'type':'keyword','index':false},'peer':{'type':'ip','index':false},
       'hidden':{'type':'keyword','index':false,'doc_values':false},'code':{'type':'long'},
       'due':{'type':'date'},'raw':{'enabled':false},'tag':{'type':'keyword'},
+      'user':{'properties':{'name':{'type':'keyword','fields':{'text':{'type':'text','index':false}}}}},
       'event':{'properties':{'kind':{'type':'keyword'},'body':{'type':'text','index':false}}}}}
       """;
 
@@ -34,7 +35,9 @@ final class UnsearchableFieldTest {
     shard.writeItems(
         List.of(
             InMemoryShard.createItem(
-                WriteItem.Type.INDEX, "held", "{'hold':'yes','peer':'10.0.0.1','code':404}"),
+                WriteItem.Type.INDEX,
+                "held",
+                "{'hold':'yes','peer':'10.0.0.1','code':404,'user':{'name':'a'}}"),
             InMemoryShard.createItem(WriteItem.Type.INDEX, "other", "{'hold':'no'}")));
   }
 
@@ -53,6 +56,8 @@ final class UnsearchableFieldTest {
         "{'query_string':{'query':'_exists_:\\'peer\\''}}",
         "{'bool':{'must_not':{'term':{'hold':'no'}},'minimum_should_match':1}}",
         "{'query_string':{'query':'10.0.0.1'}}",
+        "{'exists':{'field':'user'}}",
+        "{'exists':{'field':'user.*'}}",
         "{'query_string':{'query':'code:404 OR code:abc'}}",
         "{'query_string':{'query':'hold:yes OR code:9*','lenient':true}}",
         "{'query_string':{'query':'hold:* AND NOT hold:no'}}"
@@ -82,6 +87,7 @@ final class UnsearchableFieldTest {
           hidden     | {'range':{'hidden':{}}}
           event.body | {'query_string':{'query':'NOT event.body:yes'}}
           event.body | {'exists':{'field':'event'}}
+          user.name.text | {'exists':{'field':'user.name.*'}}
           raw.hold   | {'term':{'raw.hold':'yes'}}
           raw.hold   | {'query_string':{'query':'NOT raw.hold:yes'}}
           raw        | {'exists':{'field':'raw'}}

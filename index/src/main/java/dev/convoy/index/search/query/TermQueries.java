@@ -201,14 +201,24 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
     var builder = new BooleanQuery.Builder();
     boolean isLeaf = findSearchableField(pattern) != null;
     for (String name : isLeaf ? List.of(pattern) : lookup.getMapping().listFieldNames()) {
-      if (Wildcards.matches(pattern, name) || Wildcards.matches(pattern + ".*", name)) {
-        if (!pattern.equals("*")) {
+      if (selectsField(pattern, name)) {
+        if (!pattern.equals("*") && !hasSelectedParentField(pattern, name)) {
           var _ = findSearchableField(name);
         }
         builder.add(new DeferredQuery(name, _ -> _ -> new FieldExistsQuery(name)), Occur.SHOULD);
       }
     }
     return new ConstantScoreQuery(builder.build());
+  }
+
+  private static boolean selectsField(String pattern, String name) {
+    return Wildcards.matches(pattern, name) || Wildcards.matches(pattern + ".*", name);
+  }
+
+  /** A multi-field has its parent's values, so it need not be searchable beside that parent. */
+  private boolean hasSelectedParentField(String pattern, String name) {
+    String parent = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+    return lookup.getMapping().findField(parent) != null && selectsField(pattern, parent);
   }
 
   Query createWildcard(String name, String pattern, boolean ignoreCase) {
