@@ -1,6 +1,7 @@
 package dev.convoy.transport;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -18,10 +19,17 @@ public final class Sockets {
   private Sockets() {}
 
   public static EventLoopGroup createEventLoops(String threadName, int threadCount) {
-    return new MultiThreadIoEventLoopGroup(
-        threadCount,
-        new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    return Epoll.isAvailable()
+        ? createGroup(threadName, threadCount, EpollIoHandler.newFactory())
+        : createNioEventLoops(threadName, threadCount);
+  }
+
+  /**
+   * For channels that write after the end of their input. Netty 4.2.21 removes such a channel from
+   * epoll and cannot add it again, so the first write that has to wait would fail.
+   */
+  public static EventLoopGroup createNioEventLoops(String threadName, int threadCount) {
+    return createGroup(threadName, threadCount, NioIoHandler.newFactory());
   }
 
   public static Class<? extends SocketChannel> getChannelClass() {
@@ -30,5 +38,11 @@ public final class Sockets {
 
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  private static EventLoopGroup createGroup(
+      String threadName, int threadCount, IoHandlerFactory handlers) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(threadName, true), handlers);
   }
 }

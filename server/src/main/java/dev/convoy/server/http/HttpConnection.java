@@ -158,7 +158,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Reading continues while a handler runs, so that a disconnect is noticed. */
   private void updateAutoRead(ChannelHandlerContext context) {
-    // Netty's epoll transport fails a read after the end of the input.
     if (!((DuplexChannel) context.channel()).isInputShutdown()) {
       context.channel().config().setAutoRead(!decoder.hasWaitingInput());
     }

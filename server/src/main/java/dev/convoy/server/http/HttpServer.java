@@ -11,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -38,7 +39,7 @@ public final class HttpServer implements Closeable {
    * A busy I/O thread accepts only a few connections per turn, so an overload would wait in the
    * listen backlog, where no budget sees it, instead of getting 429.
    */
-  private final EventLoopGroup acceptor = Sockets.createEventLoops("http-accept", 1);
+  private final EventLoopGroup acceptor = Sockets.createNioEventLoops("http-accept", 1);
 
   private final EventLoopGroup eventLoops;
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -49,11 +50,11 @@ public final class HttpServer implements Closeable {
     this.options = options;
     // Fewer threads sleep less often and keep their caches warm.
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_IO_THREADS);
-    eventLoops = Sockets.createEventLoops("http", threadCount);
+    eventLoops = Sockets.createNioEventLoops("http", threadCount);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptor, eventLoops)
-            .channel(Sockets.getServerChannelClass())
+            .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)

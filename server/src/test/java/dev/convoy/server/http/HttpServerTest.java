@@ -331,6 +331,19 @@ class HttpServerTest {
   }
 
   @Test
+  void sendsAWholeResponseToAHalfClosedClientThatFillsTheSocketBuffers() throws IOException {
+    try (Socket socket = sendRequest(formatRequest("GET /_large", ""))) {
+      socket.shutdownOutput();
+      InputStream input = socket.getInputStream();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .during(Duration.ofMillis(500))
+          .until(() -> input.available() > 0);
+      assertThat(readUntilClosed(socket).length()).isGreaterThan(LARGE_JSON.length());
+    }
+  }
+
+  @Test
   void closesAStalledReaderOnceItsMemoryIsNeeded() throws IOException {
     try (Socket stalled = sendRequest(formatRequest("GET /_large", ""))) {
       await().atMost(Duration.ofMinutes(1)).until(() -> budgets.responses.getUsedBytes() > 0);
