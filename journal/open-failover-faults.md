@@ -24,17 +24,7 @@ failure does not show that none is left: two of the seeds that failed at cfa9ef4
 About half of the failures up to 3f425d1 were replays into generations of the first release that had no time ranges yet. At first we stopped the simulated
 client from sending them. From feature level 2 on, such generations are now checked, and the client sends these replays again.
 
-## Found by reading, and still open
-
-None of these is an accepted limit.
-
-- A joining cluster that is restored to before its adoption can store a deleted document again. A new leader that merges a joiner's index a second time can
-  void an acknowledged deletion of that index.
-- A version 1 token of a wholly lost index is accepted. After a restore to a backup from before the upgrade, a lost index can pass for a deleted one.
-- A name keeps tombstones by UUID for only its last 64 deletions.
-- A corrupt log of a replaced history is ambiguous in an election without a reliable majority.
-- A suspended machine whose monotonic clock stops keeps its lease.
-- Below feature level 2, a replay outside the retry window is stored twice, as in the first release.
+The faults that were found by reading now each have a file in [bugs](bugs/), and the README lists those that are open.
 
 ## Gaps in the checks
 
