@@ -1,31 +1,16 @@
 # merge-2: a `min_checkpoint` read with the token of a deduplicated event answers 200 without the event
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: wrong answer. Trigger: several faults.
-
-## Promises
-
-- A `min_checkpoint` read holds the token's write in any region and epoch, or gets 503 after about 10 s, also after `accept_loss`.
-
-## How it shows
-
-X is in home's tail and is replayed on the new leader. One follower has the new generation paused. After the merge it answers X's first
-token with 200 and no X, not 503.
-
-## Cause
-
-`DuplicateRemoval.removeOnceReplicated` waits for one follower only, and the token names only the earlier copy's shard.
-
-## Proposed fix, untested
-
-Record the later copy's shard and mark with the removal, and make a token read of that shard require them too. Waiting for every follower
-would let a dark one block completion.
-
-## Same mistake
-
-None found.
-
-## Test
-
-`system-tests/cases/merge/merge_2_token_of_removed_duplicate.py`
+- **Found by** a model tester of merges.
+- **How it showed.** An event was in home's tail and was replayed on the new leader. One follower had the new generation paused. After the
+  merge it answered the event's first token with 200 and no event.
+- **Cause.** The removal waits for one follower only, and the token names only the removed copy's shard.
+- **Fix.** If a token has a write to a stream from before the leader's base branch, `MinCheckpoint.tightenPromise` also requires every
+  shard of the read to hold what the leader had acknowledged at the request. That includes the remaining copy.
+- **What remains.** By reading: a replay and the whole merge that both happen between the snapshots of two shards of one read.
+- **Same mistake.** None found. A join keeps a document in the token's shard.
+- **Rejected.** Recording the later copy with the removal needs a new record format and a second round of the read. Waiting for every
+  follower would let a dark one block completion.
+- **Cost.** A read with such a token needs contact with the leader, and gets 503 on a follower that is paused or cut off.
+- **Test.** `MinCheckpointTest.tokenOfAFormerLeadersEventNeedsEveryShardOfTheReadToBeCurrent`.

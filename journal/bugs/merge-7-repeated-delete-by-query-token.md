@@ -1,32 +1,15 @@
 # merge-7: the token of a repeated `_delete_by_query` does not cover the earlier deletions after a failover
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: wrong answer. Trigger: ordinary fault.
-
-## Promises
-
-- The token of a repeated `_delete_by_query` covers the earlier deletions.
-- A `min_checkpoint` read holds the token's write in any region and epoch, or gets 503 after about 10 s, also after `accept_loss`.
-
-## How it shows
-
-The deletions are in home's tail. With the second token a follower returns all 5 documents, under `allow_incomplete=true` and after
-`accept_loss`. The first token gets 503 both times.
-
-## Cause
-
-`DeleteByQueryEndpoint.deleteMatches` adds a position of `NO_EPOCH`, which `MinCheckpoint.tightenPromise` turns into `max_staleness=0`
-against whichever cluster leads.
-
-## Proposed fix, untested
-
-Put the request's branch into the token, and refuse it unless that branch is current or proven. An accepted loss is no proof.
-
-## Same mistake
-
-By reading, `default_max_staleness` implies `allow_incomplete`, and version 1 tokens take the same path.
-
-## Test
-
-`system-tests/cases/merge/merge_7_repeated_delete_by_query_token.py`
+- **Found by** a model tester of merges.
+- **How it showed.** The deletions were in home's tail. With the token of a repeated request a follower returned all five documents, under
+  `allow_incomplete=true` and after `accept_loss`.
+- **Cause.** The token asked for `max_staleness=0` against whichever cluster led.
+- **Fix.** It also names the leader's epoch and base incarnation, as the mark of an index that never exists. Under any other leader it is
+  checked like the token of an absent index, which needs a complete catalog and the proof of that epoch. The format is unchanged, and the
+  last release applies that check too.
+- **Same mistake.** `default_max_staleness` does not relax the check. Tokens of version 1 have no branch, and are not covered.
+- **Cost.** After `accept_loss` the token of an earlier epoch always gets 503, even if its deletions had been followed.
+- **Tests.** `MinCheckpointTest.tokenOfAllWritesNeedsItsLeaderOrTheProofOfItsEpoch`, and
+  `DeleteByQueryTest.tokenNamesTheLeaderThatAcknowledgedEarlierDeletions`.

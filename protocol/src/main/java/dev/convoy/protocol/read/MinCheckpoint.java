@@ -1,5 +1,6 @@
 package dev.convoy.protocol.read;
 
+import dev.convoy.model.AccessPatterns;
 import dev.convoy.model.Branch;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
@@ -9,12 +10,15 @@ import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Leadership;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code min_checkpoint} of a read. A copy holds the token's writes if its marks cover the
@@ -23,6 +27,19 @@ import java.util.Set;
  */
 public record MinCheckpoint(CheckpointToken token) {
   public static final MinCheckpoint NONE = new MinCheckpoint(new CheckpointToken(0, Map.of()));
+
+  /** No index has this UUID. See {@link #addLeaderWrites}. */
+  private static final ShardId ALL_SHARDS = new ShardId(0, 0);
+
+  /**
+   * Makes a token that asks for every acknowledged write name the leader that acknowledged them.
+   * Another leader satisfies it only with the proof of that epoch.
+   */
+  public static void addLeaderWrites(CheckpointToken.Builder token, ClusterInfo cluster) {
+    if (Completeness.isTracked(cluster)) {
+      token.addShard(ALL_SHARDS, getBaseBranch(cluster), 1);
+    }
+  }
 
   /**
    * Returns whether a snapshot satisfies the results of {@link #getMinEnd} and {@link #getMarks}.
@@ -38,13 +55,18 @@ public record MinCheckpoint(CheckpointToken token) {
 
   /**
    * Returns what the read must promise besides. Unless the history is known to be unforked,
-   * positions ask for every write that was acknowledged before the request.
+   * positions ask for every write that was acknowledged before the request. So does the token of an
+   * event that a merge may have removed, since its remaining copy is in a shard that it does not
+   * name.
    */
-  public FreshnessPromise tightenPromise(ClusterInfo cluster, FreshnessPromise promise) {
+  public FreshnessPromise tightenPromise(ClusterState state, FreshnessPromise promise) {
+    ClusterInfo cluster = state.cluster();
     boolean hasSameEpoch = token.epoch() == cluster.getEpoch();
     if (!token.hasPositions()
         || (hasSameEpoch && (cluster.getEpoch() == Epochs.FIRST || Leadership.isLeader(cluster)))) {
-      return promise;
+      return mayNameDuplicate(state)
+          ? new FreshnessPromise(0, promise.allowsIncomplete() || !promise.limitsStaleness(), true)
+          : promise;
     }
     return new FreshnessPromise(
         0, promise.allowsIncomplete() || (hasSameEpoch && !promise.limitsStaleness()), true);
@@ -66,6 +88,7 @@ public record MinCheckpoint(CheckpointToken token) {
     }
     for (ShardId shardId : token.committedEnds().keySet()) {
       if (!hasIndex(state, shardId.indexUuid())
+          && !namesCurrentLeader(state.cluster(), shardId)
           && (catalog.stalenessNanos() > requestAgeNanos
               || !coversIndexOrigins(state.cluster())
               || !wouldList(state.cluster(), catalog, shardId))) {
@@ -73,6 +96,26 @@ public record MinCheckpoint(CheckpointToken token) {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the name under which a merge adopted an index of the token, if a read has the index's
+   * former name and omits that one. Returns null otherwise.
+   *
+   * @param readNames supplies the streams and plain indices of the read
+   */
+  public @Nullable String findOmittedName(ClusterState state, Supplier<Set<String>> readNames) {
+    for (ShardId shardId : token.committedEnds().keySet()) {
+      IndexInfo index = state.indices().get(shardId.indexUuid());
+      if (index != null && wasRenamed(index, shardId)) {
+        String name = ClusterState.getAccessName(index);
+        Set<String> names = readNames.get();
+        if (names.contains(AccessPatterns.getOriginalName(name)) && !names.contains(name)) {
+          return name;
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns the marks that a copy of {@code shard} of {@code index} must cover. */
@@ -93,6 +136,53 @@ public record MinCheckpoint(CheckpointToken token) {
             : branches.equals(Set.of(new Branch(cluster.getEpoch(), cluster.getIncarnation())))
                 || branches.equals(Set.of(Branch.of(cluster, 0)));
     return isCurrentHistory ? token.committedEnds().getOrDefault(shardId, 0L) : 0;
+  }
+
+  /** Returns the branch since which the leader has needed no member's tail. */
+  private static Branch getBaseBranch(ClusterInfo cluster) {
+    return new Branch(cluster.getEpoch(), cluster.getLeadership().getBaseIncarnation());
+  }
+
+  private boolean namesCurrentLeader(ClusterInfo cluster, ShardId shardId) {
+    return shardId.equals(ALL_SHARDS)
+        && getOwnMarks(shardId).getEnds().keySet().stream()
+            .allMatch(getBaseBranch(cluster)::equals);
+  }
+
+  /** Returns whether the token has a write to a shared stream that may have been in a tail. */
+  private boolean mayNameDuplicate(ClusterState state) {
+    Branch base = getBaseBranch(state.cluster());
+    for (var entry : token.marks().entrySet()) {
+      IndexInfo index = state.indices().get(entry.getKey().indexUuid());
+      if (index != null
+          && !index.getStream().isEmpty()
+          && (index.hasFollow() || Leadership.isLeader(state.cluster()))
+          && entry.getValue().getEnds().keySet().stream()
+              .anyMatch(branch -> branch.epoch() != base.epoch() || branch.compareTo(base) < 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether the index got its name after the token's write. It got a new origin with it.
+   */
+  private boolean wasRenamed(IndexInfo index, ShardId shardId) {
+    String name = ClusterState.getAccessName(index);
+    if (AccessPatterns.getOriginalName(name).equals(name)) {
+      return false;
+    }
+    IndexOrigin origin = index.getOrigin();
+    Set<Branch> branches = getOwnMarks(shardId).getEnds().keySet();
+    if (branches.isEmpty()) {
+      return token.epoch() < origin.getEpoch();
+    }
+    var renamingBranch = new Branch(origin.getEpoch(), origin.getIncarnation());
+    // A joiner's branch can be the higher one.
+    return branches.stream().anyMatch(branch -> branch.compareTo(renamingBranch) < 0)
+        || token.indexOrigins().stream()
+            .noneMatch(known -> known.getIncarnation() == origin.getIncarnation());
   }
 
   /**

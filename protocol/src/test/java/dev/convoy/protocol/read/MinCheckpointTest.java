@@ -10,6 +10,7 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.EpochRecord;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import java.util.List;
 import java.util.Map;
@@ -49,11 +50,56 @@ class MinCheckpointTest {
         .isTrue();
   }
 
+  @Test
+  void tokenOfAllWritesNeedsItsLeaderOrTheProofOfItsEpoch() {
+    var builder = new CheckpointToken.Builder(0);
+    MinCheckpoint.addLeaderWrites(
+        builder, createCluster(EPOCH, EPOCH, createRecord(EPOCH)).build());
+    var checkpoint = new MinCheckpoint(CheckpointToken.parse(builder.build(true).toString()));
+    var incomplete = new Freshness(0, false, true);
+
+    ClusterState sameLeader = createState(createCluster(EPOCH, EPOCH, createRecord(EPOCH)));
+    assertThat(checkpoint.mayLackIndex(sameLeader, incomplete, 1)).isFalse();
+    for (EpochRecord.Outcome outcome :
+        List.of(EpochRecord.Outcome.LOSS_ACCEPTED, EpochRecord.Outcome.PROVEN)) {
+      ClusterState successor =
+          createState(
+              createCluster(LATER_EPOCH, LATER_EPOCH, createRecord(EPOCH).setOutcome(outcome)));
+      assertThat(checkpoint.mayLackIndex(successor, incomplete, 1)).isTrue();
+      assertThat(checkpoint.mayLackIndex(successor, Freshness.CURRENT, 1))
+          .isEqualTo(outcome != EpochRecord.Outcome.PROVEN);
+    }
+  }
+
+  @Test
+  void tokenOfAFormerLeadersEventNeedsEveryShardOfTheReadToBeCurrent() {
+    IndexInfo.Builder index = IndexInfo.newBuilder().setUuid(1).setName("index");
+    index.getFollowBuilder().setRemoteCluster("west");
+    assertThat(tightenPromise(LATER_EPOCH, index)).isEqualTo(FreshnessPromise.NONE);
+
+    index.setStream("events");
+    assertThat(tightenPromise(EPOCH, index)).isEqualTo(FreshnessPromise.NONE);
+    assertThat(tightenPromise(LATER_EPOCH, index)).isEqualTo(new FreshnessPromise(0, true, true));
+  }
+
+  private static FreshnessPromise tightenPromise(long epoch, IndexInfo.Builder index) {
+    ClusterState state =
+        createState(createCluster(epoch, epoch, createRecord(EPOCH)), index.build());
+    return createCheckpoint().tightenPromise(state, FreshnessPromise.NONE);
+  }
+
   private static EpochRecord.Builder createRecord(long epoch) {
     return EpochRecord.newBuilder().setEpoch(epoch).setLeaderUuid("leader-of-" + epoch);
   }
 
   private static boolean mayLackIndex(long epoch, long catalogEpoch, EpochRecord.Builder record) {
+    return createCheckpoint()
+        .mayLackIndex(
+            createState(createCluster(epoch, catalogEpoch, record)), Freshness.CURRENT, 1);
+  }
+
+  private static ClusterInfo.Builder createCluster(
+      long epoch, long catalogEpoch, EpochRecord.Builder record) {
     var cluster =
         ClusterInfo.newBuilder()
             .setName("east")
@@ -61,13 +107,27 @@ class MinCheckpointTest {
             .setEpoch(epoch)
             .setIncarnation(INCARNATION);
     cluster.getCatalogBuilder().setAppliedEpoch(catalogEpoch);
-    cluster.getLeadershipBuilder().addEpochs(record);
-    ClusterState state =
-        ClusterState.EMPTY.apply(
-            MetadataDelta.newBuilder().setVersion(1).setCluster(cluster).build());
+    cluster
+        .getLeadershipBuilder()
+        .setLineage("lineage")
+        .setBaseIncarnation(INCARNATION)
+        .addEpochs(record);
+    return cluster;
+  }
+
+  private static ClusterState createState(ClusterInfo.Builder cluster, IndexInfo... indices) {
+    return ClusterState.EMPTY.apply(
+        MetadataDelta.newBuilder()
+            .setVersion(1)
+            .setCluster(cluster)
+            .addAllIndices(List.of(indices))
+            .build());
+  }
+
+  private static MinCheckpoint createCheckpoint() {
     HighWaterMarks marks = HighWaterMarks.EMPTY.raise(new Branch(EPOCH, INCARNATION), 1);
     var token =
         new CheckpointToken(EPOCH, Map.of(SHARD_ID, 1L), Map.of(SHARD_ID, marks), List.of(), false);
-    return new MinCheckpoint(token).mayLackIndex(state, Freshness.CURRENT, 1);
+    return new MinCheckpoint(token);
   }
 }

@@ -51,8 +51,7 @@ record CompletedRead<R>(
    */
   void checkFailures(ReadOptions options) {
     boolean isPromised =
-        options.resolvePromise(state.cluster()).limitsStaleness()
-            || options.minCheckpoint().isPresent();
+        options.resolvePromise(state).limitsStaleness() || options.minCheckpoint().isPresent();
     if (!options.allowsPartialResults() || isPromised || results.isEmpty()) {
       requireAllShards();
     }

@@ -13,6 +13,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.read.MinCheckpoint;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestErrors;
@@ -162,7 +163,11 @@ record DeleteByQueryEndpoint(
       Scroll scroll = Scroll.start(opened, firstPage);
       scroll.pointInTime().nodesByShard().keySet().stream()
           .findAny()
-          .ifPresent(shardId -> token.addShard(shardId, null, 0));
+          .ifPresent(
+              shardId -> {
+                token.addShard(shardId, null, 0);
+                MinCheckpoint.addLeaderWrites(token, state.cluster());
+              });
       for (IndexInfo index : scroll.pointInTime().listExistingIndices(state)) {
         pinnedUuidsByName.put(index.getName(), index.getUuid());
       }

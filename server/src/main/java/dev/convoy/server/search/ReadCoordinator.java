@@ -56,6 +56,19 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       return shardIds;
     }
 
+    /** Returns the names of the streams and plain indices that the plan reads. */
+    Set<String> listNames(ClusterState state) {
+      Set<String> names = new HashSet<>();
+      for (ShardId shardId : shardIds) {
+        IndexInfo index = IndexLookup.findIndex(state, shardId.indexUuid());
+        if (index != null) {
+          names.add(ClusterState.getAccessName(index));
+        }
+      }
+      sets.forEach(set -> names.add(set.findStream(state)));
+      return names;
+    }
+
     int countShards() {
       int shardCount = shardIds.size();
       for (ShardSet set : sets) {
@@ -100,8 +113,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       throw ConvoyException.shardUnavailable("this node has not joined its cluster yet");
     }
     long requestAgeNanos = admission.nowNanos() - options.receivedNanos();
-    FreshnessPromise promise =
-        options.resolvePromise(state.cluster()).addElapsedTime(requestAgeNanos);
+    FreshnessPromise promise = options.resolvePromise(state).addElapsedTime(requestAgeNanos);
     Freshness catalog = admission.assessCatalog(IndexLookup.hasIncompleteIndex(state), promise);
     Violation violation = promise.findViolation(catalog);
     if (violation == null
@@ -115,6 +127,14 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       throw new ConvoyException(ErrorCode.STALE_COPY, "the catalog " + violation.describe(catalog));
     }
     Plan<R> plan = expandCheckpointSets(planner.apply(state), state, options.minCheckpoint());
+    String omittedName =
+        options.minCheckpoint().findOmittedName(state, () -> plan.listNames(state));
+    if (omittedName != null) {
+      throw new ConvoyException(
+          ErrorCode.STALE_COPY,
+          "a merge moved the write of [min_checkpoint] to [%s], which the target omits"
+              .formatted(omittedName));
+    }
     var requirements = new ReadRequirements(promise, options.requirements().pin());
     // If every copy declines, the next attempt takes any of them.
     boolean mayBeDeclined =

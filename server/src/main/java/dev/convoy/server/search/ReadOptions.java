@@ -3,7 +3,7 @@ package dev.convoy.server.search;
 import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.index.search.common.SearchLimits;
 import dev.convoy.model.CheckpointToken;
-import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.ClusterState;
 import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
@@ -58,12 +58,12 @@ record ReadOptions(
   /**
    * Returns what the read promises in {@code cluster}, whose default applies if it names no bound.
    */
-  FreshnessPromise resolvePromise(ClusterInfo cluster) {
-    FreshnessPromise promise = minCheckpoint.tightenPromise(cluster, requirements.promise());
+  FreshnessPromise resolvePromise(ClusterState state) {
+    FreshnessPromise promise = minCheckpoint.tightenPromise(state, requirements.promise());
     Duration defaultBound =
         promise.limitsStaleness() || requirements.pin() != null
             ? null
-            : ClusterSettings.findDefaultMaxStaleness(cluster);
+            : ClusterSettings.findDefaultMaxStaleness(state.cluster());
     return defaultBound == null
         ? promise
         : new FreshnessPromise(defaultBound.toNanos(), true, promise.waitsForLaggingCopy());

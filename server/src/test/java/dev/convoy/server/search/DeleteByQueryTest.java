@@ -2,10 +2,13 @@ package dev.convoy.server.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.protocol.write.BulkItem;
@@ -82,6 +85,21 @@ final class DeleteByQueryTest extends ReadClusterTestCase {
   void deletesWaitForATailUnlessTheRequestAllowsIncomplete(boolean isAllowed) {
     assertThat(delete("allow_incomplete=" + isAllowed, ALL).status()).isEqualTo(200);
     assertThat(deletes).map(item -> item.getWrite().allowsIncomplete()).containsOnly(isAllowed);
+  }
+
+  @Test
+  void tokenNamesTheLeaderThatAcknowledgedEarlierDeletions() {
+    ClusterInfo.Builder info = cluster.metadata.getState().cluster().toBuilder();
+    info.getLeadershipBuilder()
+        .setLineage("lineage")
+        .setCompletionId(1)
+        .setBaseIncarnation(1L << 40);
+    cluster.metadata.applyDelta(MetadataDelta.newBuilder().setCluster(info));
+
+    String token = delete("", "'query':{'match_none':{}}").body().path("_checkpoint").asString();
+
+    assertThat(CheckpointToken.parse(token).marks().values())
+        .containsExactly(HighWaterMarks.EMPTY.raise(new Branch(info.getEpoch(), 1L << 40), 1));
   }
 
   @Test

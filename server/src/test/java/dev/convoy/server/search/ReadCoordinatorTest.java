@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.model.Branch;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.server.copy.ShardService.State;
@@ -31,6 +33,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ReadCoordinatorTest extends ReadClusterTestCase {
   private static final long HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
@@ -303,6 +307,21 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
     cluster.rollOver(2);
     cluster.indexDocument(2, "second", 1, DATA_NODES);
     assertThat(response.join().listHitIds()).containsExactly("first", "second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 503", "2, 200"})
+  void minCheckpointIsRefusedUnderTheNameThatItsIndexHadBeforeAMerge(long writeEpoch, int status) {
+    var branch = new Branch(writeEpoch, writeEpoch << 40);
+    IndexOrigin origin = IndexOrigin.newBuilder().setEpoch(2).setIncarnation(2L << 40).build();
+    cluster.metadata.addIndex(9, "events-recovered-0123456789abcdef-e1", "", "a");
+    cluster.updateIndex(9, index -> index.setOrigin(origin));
+    var token = new CheckpointToken.Builder(1);
+    token.addShard(new ShardId(9, 0), branch, 1);
+    token.addIndexOrigin(
+        origin.toBuilder().setEpoch(branch.epoch()).setIncarnation(branch.incarnation()).build());
+
+    assertThat(searchStream("min_checkpoint=" + token.build(true)).status()).isEqualTo(status);
   }
 
   @Test
