@@ -15,5 +15,5 @@ Status: fixed
 - **Rejected.** `incomplete` as the condition: a dark follower or a boot sets it too, and would stop conditional writes without any
   failover. Refusing the whole batch would delay its unconditional items.
 - **Cost.** Conditional writes to existing documents are unavailable until the former leader has reported. A new error type and a flag in
-  two messages, in force from feature level 3. The simulator runs the coordinator's part, but its model of the writer lacks the rule.
-- **Tests.** `OutstandingTailTest`, `BulkWriteTest`, `DeleteByQueryTest`.
+  two messages, in force from feature level 3.
+- **Tests.** `OutstandingTailTest`, `BulkWriteTest`, `DeleteByQueryTest`, and the simulator's invariant `CONDITIONS_HOLD`.

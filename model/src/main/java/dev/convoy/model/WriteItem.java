@@ -1,5 +1,7 @@
 package dev.convoy.model;
 
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,32 @@ public record WriteItem(
   /** Returns whether this item cannot change an existing document. */
   public boolean onlyAdds() {
     return type == Type.CREATE || (type == Type.INDEX && id == null);
+  }
+
+  /**
+   * Returns whether a former leader's writes could change the answer to this item. They precede
+   * every version of the current epoch. A create that finds no document is merged as a put, and one
+   * with the stored source repeats the write that stored it.
+   *
+   * @param storedSource that of the id's document, or null if it has none
+   * @param isOfCurrentEpoch whether that document was written in the current epoch
+   */
+  public boolean dependsOnTail(
+      byte @Nullable [] storedSource, boolean isOfCurrentEpoch, BooleanSupplier isUpsert) {
+    if (allowsIncomplete || isOfCurrentEpoch) {
+      return false;
+    }
+    return ifSeqNo != UNCONDITIONAL
+        || switch (type) {
+          case CREATE -> storedSource != null && !hasSource(storedSource);
+          case UPDATE -> storedSource == null && !isUpsert.getAsBoolean();
+          case INDEX, DELETE -> false;
+        };
+  }
+
+  private boolean hasSource(byte[] source) {
+    return Arrays.equals(
+        buffer, sourceOffset, sourceOffset + sourceLength, source, 0, source.length);
   }
 
   public boolean isSourceOmitted() {

@@ -191,6 +191,7 @@ final class DocumentChecker {
 
   /** Call it once all copies are equal. {@code contents} returns a shard of {@code state}. */
   void checkDocuments(World world, ClusterState state, Function<ShardId, History> contents) {
+    world.conditions.checkVersions();
     writesById.forEach(
         (id, logged) -> {
           Map<String, List<Write>> writesByTarget = new TreeMap<>();

@@ -32,6 +32,7 @@ final class Exemptions {
   private final Set<Long> ungroupedEpochs = new HashSet<>();
 
   private int replacementCount;
+  private boolean wasLossAccepted;
   private boolean hadManualLeader;
 
   private record Write(ShardId shardId, History history, Region writer) {
@@ -92,6 +93,7 @@ final class Exemptions {
 
   void recordAcceptedLoss(Region leader) {
     world.countEvent("accepted losses");
+    wasLossAccepted = true;
     writes.stream()
         .filter(write -> !write.isHeldBy(leader.committedMarks))
         .forEach(write -> waivedWrites.add(write.history));
@@ -128,6 +130,11 @@ final class Exemptions {
   /** Returns whether no disks were replaced and every leader was elected. */
   boolean hadOnlyOutages() {
     return !hasReplacedDisks() && !hadManualLeader;
+  }
+
+  /** Returns whether a leader may have stopped waiting for the tail of an earlier epoch. */
+  boolean mayHaveSkippedTails() {
+    return wasLossAccepted || !hadOnlyOutages();
   }
 
   /** Returns whether a purge under {@code leader} may have been logged without {@code write}. */

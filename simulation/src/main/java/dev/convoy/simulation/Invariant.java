@@ -45,6 +45,8 @@ enum Invariant {
   LEASED_CATALOG_IS_CURRENT,
   /** In the end, each id has the one document that its operations give in origin order. */
   DOCUMENTS_ARE_SEQUENTIAL,
+  /** The leaders of two epochs never both commit a conditional write over one version. */
+  CONDITIONS_HOLD,
   /** A leader commits a retried or replayed event at most once, and a refused one never. */
   EVENTS_ARE_STORED_ONCE,
   /** A merge appends no document that violates the leader's mapping. */

@@ -13,14 +13,18 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.SourceObject;
+import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
 import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.write.OutstandingTails;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +49,9 @@ final class SimulatedRecord implements MergeWriter {
   private final Branch branch;
   private final long purgeEnd;
   private final boolean precedesJoin;
+  private final boolean awaitsTail;
+  private final boolean guardsConditions;
+  private final List<DocumentRecord> comparedVersions = new ArrayList<>();
   private final List<DocumentChecker.Operation> operations = new ArrayList<>();
   private List<History> unchangedRecords = List.of();
   private int operationCount;
@@ -57,6 +64,9 @@ final class SimulatedRecord implements MergeWriter {
     shardId = copy.shardId;
     index = copy.getIndex();
     precedesJoin = world.exemptions.precedesJoin(copy);
+    ClusterInfo cluster = copy.node.getState().cluster();
+    awaitsTail = OutstandingTails.mayChangeDocuments(cluster, index);
+    guardsConditions = FeatureLevel.SAFETY_RULES.isActive(cluster) && !precedesJoin;
     mapping = SimulatedMappings.parseTypes(index);
     mapping.putAll(log.mapping);
   }
@@ -71,6 +81,10 @@ final class SimulatedRecord implements MergeWriter {
             item.id(),
             () -> new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo).toString());
     DocumentRecord current = changes.getOrDefault(id, findRecord(id));
+    if (awaitsTail && dependsOnTail(item, current)) {
+      results.add(new WriteResult.Failure(WriteErrors.createOutstandingTailError(id)));
+      return;
+    }
     // The version stands in for the pair of sequence number and primary term.
     boolean failsCondition =
         item.ifSeqNo() != WriteItem.UNCONDITIONAL
@@ -78,6 +92,9 @@ final class SimulatedRecord implements MergeWriter {
     if (failsCondition || (item.type() == WriteItem.Type.CREATE && current.isLive())) {
       results.add(new WriteResult.Failure(new ConvoyException(ErrorCode.VERSION_CONFLICT, id)));
       return;
+    }
+    if (item.ifSeqNo() != WriteItem.UNCONDITIONAL && guardsConditions) {
+      comparedVersions.add(current);
     }
     addOperation(
         item.type(),
@@ -99,6 +116,7 @@ final class SimulatedRecord implements MergeWriter {
     }
     History extended = world.histories.createRecord(log, operationCount, requestId, this);
     world.documents.recordLogged(shardId, index, extended, operations);
+    comparedVersions.forEach(version -> world.conditions.recordLogged(shardId, version, extended));
     return List.of(extended);
   }
 
@@ -170,6 +188,18 @@ final class SimulatedRecord implements MergeWriter {
   @Override
   public void discard() {
     operationCount = 0;
+  }
+
+  /** Every simulated update is an upsert. */
+  private boolean dependsOnTail(WriteItem item, DocumentRecord current) {
+    return item.dependsOnTail(
+        current.isLive() ? current.source().toByteArray() : null,
+        current.isLive()
+            && current
+                .origins()
+                .streamOrigins()
+                .anyMatch(origin -> origin.branch().epoch() == branch.epoch()),
+        () -> true);
   }
 
   private void checkMapping(DocumentRecord record) {

@@ -22,6 +22,7 @@ final class World {
   final EventShipper shipper;
   final HistoryChecker histories;
   final DocumentChecker documents = new DocumentChecker();
+  final ConditionChecker conditions = new ConditionChecker(this);
   final DocumentWorkload workload;
   final ReadChecker reads = new ReadChecker(this);
   final Exemptions exemptions = new Exemptions(this);

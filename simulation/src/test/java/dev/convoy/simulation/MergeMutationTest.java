@@ -66,9 +66,14 @@ class MergeMutationTest extends MutationTestCase {
             "< duplicate.laterEnd",
             "< 0"),
         new Mutation(
+            "a condition does not wait for the tail",
+            "write.OutstandingTails",
+            "&& !EpochProofs.listUnproven(cluster).isEmpty()",
+            "&& false"),
+        new Mutation(
             "a tombstone removes no duplicate",
             "merge.EventCopy",
-            "&& getEvent().isPresent()",
-            "&& record.isLive()"));
+            "|| !getEvent().isPresent()",
+            "|| !record.isLive()"));
   }
 }

@@ -32,7 +32,6 @@ import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -347,32 +346,16 @@ public final class PrimaryWriter implements ShardWriter {
             && id.seqNo() >= getPreparedEnd());
   }
 
-  /**
-   * Returns whether a former leader's writes could change the answer to {@code item}. They precede
-   * every version of this epoch. A create that finds no document is merged as a put, and one with
-   * the stored source repeats the write that stored it.
-   */
   private boolean dependsOnTail(WriteItem item, @Nullable StoredDocument current) {
-    if (item.allowsIncomplete() || (current != null && isOfCurrentEpoch(current))) {
-      return false;
-    }
-    return item.ifSeqNo() != WriteItem.UNCONDITIONAL
-        || switch (item.type()) {
-          case CREATE -> current != null && !hasSource(item, current.source());
-          case UPDATE -> current == null && UpdateBody.parse(item).getUpsertSource() == null;
-          case INDEX, DELETE -> false;
-        };
+    return item.dependsOnTail(
+        current == null ? null : current.source(),
+        current != null && isOfCurrentEpoch(current),
+        () -> UpdateBody.parse(item).getUpsertSource() != null);
   }
 
   private boolean isOfCurrentEpoch(StoredDocument document) {
     return document.seqNo() >= getPreparedEnd()
         || getLineage().getBranch(document.seqNo()).epoch() == branch.epoch();
-  }
-
-  private static boolean hasSource(WriteItem item, byte[] source) {
-    int start = item.sourceOffset();
-    return Arrays.equals(
-        item.buffer(), start, start + item.sourceLength(), source, 0, source.length);
   }
 
   private static void checkPreconditions(
