@@ -18,3 +18,14 @@ Status: fixed
   retention, and any shortening during an outage.
 - **Cost.** After concurrent changes, some data is kept longer than the later policy says, until a user names that policy for it.
 - **Test.** `RetentionGuardTest`, and `CatalogSimulationTest`.
+
+## The simulator's check
+
+`RetentionChecker` records what each user's cluster held, and reads no origins. It took several attempts to state what a user asks for,
+and its first versions reported these wrongly: a policy that a user creates for indices that already name it, a shortening followed
+by a smaller extension in one step, a later version of a shared policy, and a template that a user changes while holding the
+generation. The last leaves one limit. If a leader builds a generation from a replaced template, its user then changes that template,
+and another cluster leads, that generation keeps the policy with which it was created.
+
+The check also found two more cases, which are fixed. A generation of a replaced template stayed short if the newer template lost the
+merge to a third change. And the first step of a report lacked the unchanged policy that a changed setting names.

@@ -92,6 +92,18 @@ public final class CatalogExport {
         }
       }
     }
+    // An index's policy name may mean another policy on the leader, even if this one is unchanged.
+    for (IndexInfo index : indices) {
+      Resource policy =
+          index == null
+              ? null
+              : state.findResource(
+                  Resource.Kind.LIFECYCLE_POLICY,
+                  LifecyclePolicies.getPolicyName(index.getSettingsMap()));
+      if (policy != null && resources.add(policy)) {
+        update.addChanges(CatalogChanges.getChange(state, ChangeKeys.forResource(policy)));
+      }
+    }
     resources.stream().filter(Objects::nonNull).forEach(update::addResources);
     indices.stream()
         .filter(Objects::nonNull)

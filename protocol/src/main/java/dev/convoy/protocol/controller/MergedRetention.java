@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -132,6 +133,45 @@ final class MergedRetention {
         .applyGuard(guard);
     guard.extendToCurrentTemplates(
         source.indicesByName().values().stream().filter(isAdopted).toList());
+    extendToUnseenTemplates(transaction, source, before, isAdopted);
+    extendToUnseenTemplates(
+        transaction, before, source, index -> !source.indices().containsKey(index.getUuid()));
+  }
+
+  /**
+   * Gives the generations that only {@code holder} has the policy of a template of {@code other}
+   * that their cluster never saw. That template may have lost the merge to a later change.
+   */
+  private static void extendToUnseenTemplates(
+      Transaction transaction,
+      ClusterState holder,
+      ClusterState other,
+      Predicate<IndexInfo> isOwn) {
+    var guard = new RetentionGuard(transaction, other);
+    for (StreamInfo stream : holder.streams().values()) {
+      IndexTemplate template = IndexTemplate.findMatching(other, stream.getName());
+      Resource resource =
+          template == null
+                  || !template.createsStream()
+                  || !other.streams().containsKey(stream.getName())
+              ? null
+              : other.findResource(Resource.Kind.INDEX_TEMPLATE, template.name());
+      String policyName =
+          resource != null && CatalogChanges.isUnknownChange(other, resource, getMarks(holder))
+              ? RetentionGuard.findPolicyName(other, resource)
+              : null;
+      for (long uuid : stream.getIndexUuidsList()) {
+        // A member exports a local stream without its indices.
+        IndexInfo index = holder.indices().get(uuid);
+        if (policyName != null
+            && index != null
+            && isOwn.test(index)
+            && !CatalogMarks.covers(getMarks(other), index.getOrigin())
+            && !RetentionGuard.hasUsersPolicy(holder, index)) {
+          guard.preserveIndex(uuid, policyName);
+        }
+      }
+    }
   }
 
   /**
@@ -141,9 +181,10 @@ final class MergedRetention {
   static void protectNamedPolicy(Transaction transaction, ClusterState source, IndexInfo remote) {
     String name = LifecyclePolicies.getPolicyName(remote.getSettingsMap());
     Resource policy = source.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
-    if (policy != null
-        && isIndependent(
-            source, policy, transaction.getState(), getMarks(transaction.getState()))) {
+    // A member of an earlier release omits an unchanged policy from the first step of its report.
+    if (policy == null
+        ? FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
+        : isIndependent(source, policy, transaction.getState(), getMarks(transaction.getState()))) {
       new RetentionGuard(transaction, source).preserveIndex(remote.getUuid(), name);
     }
   }
@@ -236,9 +277,12 @@ final class MergedRetention {
   private static boolean coversPolicyName(
       Map<String, Long> marks, ClusterState state, IndexInfo index) {
     long uuid = ClusterState.isVisible(index) ? index.getUuid() : index.getMergedInto();
-    return CatalogMarks.covers(
-        marks,
-        CatalogChanges.getOrigin(state, ChangeKeys.forSetting(uuid, IndexSettings.LIFECYCLE_NAME)));
+    CatalogChange change =
+        CatalogChanges.getChange(state, ChangeKeys.forSetting(uuid, IndexSettings.LIFECYCLE_NAME));
+    // Another leader may have merged the same indices into another target, under that one's policy.
+    return change.hasOrigin()
+        ? CatalogMarks.covers(marks, change.getOrigin())
+        : ClusterState.isVisible(index) && index.getMergedUuidsCount() == 0;
   }
 
   private static Map<String, Long> getMarks(ClusterState state) {

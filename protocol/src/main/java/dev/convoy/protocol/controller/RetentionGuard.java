@@ -58,6 +58,13 @@ final class RetentionGuard {
     return getPolicyName(state.indices().getOrDefault(index.getMergedInto(), index));
   }
 
+  /** Returns whether a user has named the policy of {@code index} since its creation. */
+  static boolean hasUsersPolicy(ClusterState state, IndexInfo index) {
+    CatalogChange change =
+        state.changes().get(ChangeKeys.forSetting(index.getUuid(), LIFECYCLE_NAME));
+    return change != null && !change.getExtendsRetention();
+  }
+
   /** Returns the policy that an index or component template names, or null if that is unknown. */
   static @Nullable String findPolicyName(ClusterState state, Resource template) {
     return template.getKind() == Resource.Kind.INDEX_TEMPLATE
@@ -127,11 +134,9 @@ final class RetentionGuard {
       return;
     }
     for (IndexInfo index : indices) {
-      CatalogChange change =
-          former.changes().get(ChangeKeys.forSetting(index.getUuid(), LIFECYCLE_NAME));
       // The request that creates a plain index can name a policy, and that leaves no record.
-      if ((change == null || change.getExtendsRetention())
-          && (isStream(index) || change != null || getPolicyName(index).equals(staleName))) {
+      if (!hasUsersPolicy(former, index)
+          && (isStream(index) || getPolicyName(index).equals(staleName))) {
         extendPolicy(index.getUuid(), currentName);
       }
     }

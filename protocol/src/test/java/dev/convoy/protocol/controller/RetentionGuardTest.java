@@ -274,6 +274,17 @@ class RetentionGuardTest extends TwoClusterTestCase {
   }
 
   @Test
+  void generationOfAReplacedTemplateGetsItsPolicyAlthoughALaterChangeWins() {
+    createStreamAndFollow("short");
+    putStreamTemplate(home, "events", "events-*", "long");
+    east.promote(2);
+    putStreamTemplate(east, "events", "events-*", "long");
+    exchangeCatalogs(east, home);
+
+    assertThat(listHours(east, "events-0")).containsExactly(SHORT, LONG);
+  }
+
+  @Test
   void plainIndexOfAReplacedTemplateGetsTheLongerPolicyUnlessItNamesItsOwn() {
     putPlainPolicies();
     putPolicy(home, "own", 2 * SHORT);
