@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,14 @@ final class CatalogWorkload {
 
   /** Sends changes at random times while {@code isActive} holds. */
   void scheduleChanges(BooleanSupplier isActive) {
+    scheduleTasks(world, isActive, this::runChange);
+  }
+
+  /**
+   * Runs {@code task} on every region's controller at random times while {@code isActive} holds.
+   */
+  static void scheduleTasks(
+      World world, BooleanSupplier isActive, Consumer<ControllerProcess> task) {
     world.scheduler.schedule(
         (long) (world.scheduler.random.nextExponential() * SECOND / 2),
         () -> {
@@ -67,9 +76,9 @@ final class CatalogWorkload {
                 .map(Region::getController)
                 .forEach(
                     process ->
-                        process.loop.execute(() -> process.submitTask(() -> runChange(process))));
+                        process.loop.execute(() -> process.submitTask(() -> task.accept(process))));
           }
-          scheduleChanges(isActive);
+          scheduleTasks(world, isActive, task);
         });
   }
 

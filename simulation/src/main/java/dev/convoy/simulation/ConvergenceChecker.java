@@ -184,6 +184,7 @@ record ConvergenceChecker(World world) {
     return !CatalogWorkload.DELETABLE_NAMES.stream()
             .anyMatch(ClusterState.getAccessName(index)::startsWith)
         && !index.getStream().equals(RetentionWorkload.STREAM)
+        && !ClusterState.getAccessName(index).startsWith(PolicyCommands.PREFIX)
         && ClusterState.isVisible(index)
         && !index.getName().contains("-recovered-")
         && (stream == null || stream.getIndexUuidsList().getLast() == uuid);

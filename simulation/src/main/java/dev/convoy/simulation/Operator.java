@@ -50,6 +50,9 @@ final class Operator {
       world.retention.startStream(home, () -> !faultsEnded);
     }
 
+    if (world.scenario.changesPolicies()) {
+      world.retention.startPolicyChanges(() -> world.faultsStarted && !faultsEnded);
+    }
     createIndices(home);
   }
 

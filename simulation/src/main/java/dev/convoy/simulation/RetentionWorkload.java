@@ -12,14 +12,15 @@ import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.Leadership;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
- * Rolls over a stream whose generations expire, and checks their deletions against true time. The
- * stream gets no writes.
+ * Rolls over a stream whose generations expire, sends {@link PolicyCommands} to every leader, and
+ * checks the deletions against true time. These streams and indices get no writes.
  */
 final class RetentionWorkload {
   static final String STREAM = "expiring";
@@ -35,6 +36,8 @@ final class RetentionWorkload {
 
   private final World world;
   private final Map<RolloverKey, Long> rolloverNanos = new HashMap<>();
+  private final Map<Long, Long> creationNanos = new HashMap<>();
+  private final RetentionChecker checker = new RetentionChecker();
   private long retentionMillis;
 
   RetentionWorkload(World world) {
@@ -72,27 +75,35 @@ final class RetentionWorkload {
     scheduleRollover(isActive);
   }
 
+  /** Sends {@link PolicyCommands} at random times while {@code isActive} holds. */
+  void startPolicyChanges(BooleanSupplier isActive) {
+    var commands = new PolicyCommands(world.scheduler.random.split());
+    CatalogWorkload.scheduleTasks(world, isActive, process -> runCommand(process, commands));
+  }
+
   /** Call it at the moment at which a controller takes {@code delta}, before its commit. */
   void checkDelta(ClusterState previous, MetadataDelta delta) {
     long nowNanos = world.scheduler.getNowNanos();
     for (IndexInfo index : delta.getIndicesList()) {
+      creationNanos.putIfAbsent(index.getUuid(), nowNanos);
       if (RunningTime.isRolledOver(index)) {
         rolloverNanos.putIfAbsent(RolloverKey.of(index), nowNanos);
       }
     }
+    if (world.scenario.changesPolicies()
+        && delta.getIndicesCount() + delta.getResourcesCount() > 0) {
+      checker.checkStep(
+          previous, previous.apply(delta), world.regions.stream().map(Region::getState).toList());
+    }
     for (long uuid : delta.getRemovedIndicesList()) {
       IndexInfo index = previous.indices().get(uuid);
-      if (index != null && index.getStream().equals(STREAM) && !index.hasFollow()) {
-        world.countEvent("lifecycle deletions");
-        // Running time is rounded down to milliseconds in each cluster that an index has passed.
-        long ageMillis =
-            (nowNanos - rolloverNanos.getOrDefault(RolloverKey.of(index), nowNanos)) / MILLISECOND;
-        Invariant.NO_EARLY_DELETION.check(
-            ageMillis + World.REGION_NAMES.size() >= retentionMillis,
-            () ->
-                "%s deletes %s after %d of %d ms"
-                    .formatted(
-                        previous.cluster().getName(), index.getName(), ageMillis, retentionMillis));
+      if (index == null || index.hasFollow()) {
+        continue;
+      }
+      if (index.getStream().equals(STREAM)) {
+        checkAge(previous, index, retentionMillis);
+      } else if (ClusterState.getAccessName(index).startsWith(PolicyCommands.PREFIX)) {
+        checkAge(previous, index, checker.computeMinAgeMillis(previous, index));
       }
     }
   }
@@ -102,6 +113,36 @@ final class RetentionWorkload {
     return Optional.ofNullable(world.findLeader().getState().streams().get(STREAM))
         .filter(stream -> stream.getIndexUuidsCount() > 1)
         .map(stream -> "retention leaves the generations " + stream.getIndexUuidsList());
+  }
+
+  private void checkAge(ClusterState state, IndexInfo index, long minAgeMillis) {
+    world.countEvent("lifecycle deletions");
+    long nowNanos = world.scheduler.getNowNanos();
+    long startNanos =
+        index.getStream().isEmpty()
+            ? creationNanos.getOrDefault(index.getUuid(), nowNanos)
+            : rolloverNanos.getOrDefault(RolloverKey.of(index), nowNanos);
+    // Running time is rounded down to milliseconds in each cluster that an index has passed.
+    long ageMillis = (nowNanos - startNanos) / MILLISECOND;
+    Invariant.NO_EARLY_DELETION.check(
+        ageMillis + World.REGION_NAMES.size() >= minAgeMillis,
+        () ->
+            "%s deletes %s after %d of %d ms"
+                .formatted(state.cluster().getName(), index.getName(), ageMillis, minAgeMillis));
+  }
+
+  private void runCommand(ControllerProcess process, PolicyCommands commands) {
+    ClusterState before = process.controller.getState();
+    if (before.indices().isEmpty()
+        || !Leadership.isLeader(before.cluster())
+        || !world.catalogs.changes.isChecked(before.cluster())) {
+      return;
+    }
+    Command command = commands.sampleCommand(before);
+    if (checker.tryCommand(process.controller, command, process.loop.getWallTimeMillis())) {
+      world.countEvent("policy changes");
+      world.scheduler.trace(process.loop.host, () -> "runs " + PolicyCommands.format(command));
+    }
   }
 
   private void scheduleRollover(BooleanSupplier isActive) {

@@ -96,6 +96,11 @@ record Scenario(
     return faults.contains(Fault.CLOCK_JUMP);
   }
 
+  /** Returns whether users change policies and templates, as in half of the region scenarios. */
+  boolean changesPolicies() {
+    return failsWholeRegions() && uploadIntervalNanos % 2 == 1;
+  }
+
   static Scenario sampleScenario(Scheduler scheduler) {
     SplittableRandom random = scheduler.random;
     boolean hasFailoverGroup = scheduler.sampleBoolean(0.5);

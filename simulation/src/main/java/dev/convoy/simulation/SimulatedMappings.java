@@ -2,20 +2,28 @@ package dev.convoy.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.Json;
 import dev.convoy.model.SourceObject;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
+import dev.convoy.protocol.controller.Controller;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** Mappings of flat fields. A mapped field accepts one value: the name of its type. */
 final class SimulatedMappings {
   private static final String FIELD_PREFIX = "typed";
 
   private SimulatedMappings() {}
+
+  static Controller createController(String name, ClusterState state, RandomGenerator random) {
+    return new Controller(
+        name, state, (current, update, _, _) -> mergeJson(current, update), random);
+  }
 
   /** Implements the controller's mapping merger. A field keeps its type. */
   static String mergeJson(String current, String update) {

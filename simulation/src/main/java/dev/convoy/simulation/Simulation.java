@@ -34,6 +34,11 @@ public final class Simulation {
     operator = new Operator(world);
   }
 
+  /** Runs one seed with a small random scenario. */
+  public static Result runSeed(long seed, @Nullable PrintStream traceOutput) {
+    return runSeed(seed, 0, traceOutput);
+  }
+
   /**
    * Runs one seed.
    *
@@ -44,18 +49,14 @@ public final class Simulation {
     Scenario scenario = selectScenario(scheduler, seed, nodeCount);
     var world = new World(scheduler, scenario);
     scheduler.trace("seed " + seed, world.scenario::toString);
-    String failure = null;
-    try {
-      var simulation = new Simulation(world);
-      simulation.runPhases(() -> new FaultInjector(world, simulation.operator).runFaultPhase());
-    } catch (Invariant.ViolationException violation) {
-      failure = violation.invariant + ": " + violation.getMessage();
-    } catch (RuntimeException exception) {
-      failure = Invariant.NO_EXCEPTION + ": " + exception;
-      if (traceOutput != null) {
-        exception.printStackTrace(traceOutput);
-      }
-    }
+    String failure =
+        findFailure(
+            () -> {
+              var simulation = new Simulation(world);
+              simulation.runPhases(
+                  () -> new FaultInjector(world, simulation.operator).runFaultPhase());
+            },
+            traceOutput);
     world.counters.put("events", scheduler.getEventCount());
     world.counters.put("region promotions", (long) world.catalogs.getPromotionCount());
     world.counters.put("simulated seconds", scheduler.getNowNanos() / SECOND);
@@ -67,6 +68,21 @@ public final class Simulation {
                 .formatted(
                     failure, scheduler.getNowNanos() / 1e9, world.catalogs.getPromotionCount()),
         world.counters);
+  }
+
+  /** Returns the invariant that {@code run} violates with a description, or null. */
+  static @Nullable String findFailure(Runnable run, @Nullable PrintStream traceOutput) {
+    try {
+      run.run();
+      return null;
+    } catch (Invariant.ViolationException violation) {
+      return violation.invariant + ": " + violation.getMessage();
+    } catch (RuntimeException exception) {
+      if (traceOutput != null) {
+        exception.printStackTrace(traceOutput);
+      }
+      return Invariant.NO_EXCEPTION + ": " + exception;
+    }
   }
 
   private static Scenario selectScenario(Scheduler scheduler, long seed, int nodeCount) {

@@ -1,5 +1,6 @@
 package dev.convoy.simulation;
 
+import java.io.PrintStream;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -36,6 +37,9 @@ public final class SimulationCommand implements Callable<Integer> {
   @Option(names = "--nodes", description = "Simulate 400 streams on this many nodes, at least 15.")
   int nodeCount;
 
+  @Option(names = "--catalogs", description = "Simulate only the catalogs, with local policies.")
+  boolean isCatalogOnly;
+
   @Option(names = "--trace", description = "Print every fault, metadata change and write.")
   boolean tracing;
 
@@ -63,7 +67,11 @@ public final class SimulationCommand implements Callable<Integer> {
   }
 
   private boolean runSeed(long seed) {
-    Simulation.Result result = Simulation.runSeed(seed, nodeCount, tracing ? System.out : null);
+    PrintStream traceOutput = tracing ? System.out : null;
+    Simulation.Result result =
+        isCatalogOnly
+            ? CatalogSimulation.runSeed(seed, traceOutput)
+            : Simulation.runSeed(seed, nodeCount, traceOutput);
     result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
     if (result.failure() != null) {
       System.out.println("seed " + seed + ": " + result.failure());

@@ -32,16 +32,18 @@ abstract class MutationTestCase {
     return 1;
   }
 
+  /** Returns a class with the static method {@code runSeed(long, PrintStream)}. */
+  Class<?> getSimulationClass() {
+    return Simulation.class;
+  }
+
   @ParameterizedTest
   @MethodSource("listMutations")
   void simulatorDetectsMutation(Mutation mutation, @TempDir Path outputDirectory) throws Exception {
     try (URLClassLoader mutant = mutation.compileMutant(outputDirectory)) {
-      Method runSeed =
-          mutant
-              .loadClass(Simulation.class.getName())
-              .getMethod("runSeed", long.class, int.class, PrintStream.class);
-      Detection detection = searchSeeds(runSeed);
-      assertThat(Simulation.runSeed(detection.seed, 0, null).failure())
+      Detection detection =
+          searchSeeds(getRunMethod(mutant.loadClass(getSimulationClass().getName())));
+      assertThat(findFailure(getRunMethod(getSimulationClass()), detection.seed))
           .as("seed %d without the mutation", detection.seed)
           .isNull();
       System.out.println(mutation + ": " + detection);
@@ -67,9 +69,13 @@ abstract class MutationTestCase {
     }
   }
 
+  private static Method getRunMethod(Class<?> simulationClass) throws NoSuchMethodException {
+    return simulationClass.getMethod("runSeed", long.class, PrintStream.class);
+  }
+
   private static String findFailure(Method runSeed, long seed) {
     try {
-      Object result = runSeed.invoke(null, seed, 0, null);
+      Object result = runSeed.invoke(null, seed, null);
       return (String) result.getClass().getMethod("failure").invoke(result);
     } catch (ReflectiveOperationException exception) {
       throw new IllegalStateException(exception);

@@ -33,6 +33,7 @@ class SimulationTest {
             "rollbacks",
             "region boots",
             "replaced regions",
+            "policy changes",
             "accepted losses");
   }
 

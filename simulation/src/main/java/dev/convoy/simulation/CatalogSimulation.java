@@ -1,0 +1,194 @@
+package dev.convoy.simulation;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.CommandBatch;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.CatalogAdoption;
+import dev.convoy.protocol.controller.CatalogChanges;
+import dev.convoy.protocol.controller.CatalogExport;
+import dev.convoy.protocol.controller.CatalogMarks;
+import dev.convoy.protocol.controller.CatalogMirror;
+import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.controller.Incarnations;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.MemberReports;
+import dev.convoy.protocol.controller.RoleChanges;
+import dev.convoy.protocol.controller.Transaction;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs only the catalogs of three clusters without a group, whose followers follow some names and
+ * keep local streams, indices, templates and policies under the others. Any cluster takes {@link
+ * PolicyCommands}, and is promoted, reports and mirrors, in random order. No such step may fail.
+ */
+public final class CatalogSimulation {
+  private static final int STEP_COUNT = 150;
+  private static final long NOW_MILLIS = 1_800_000_000_000L;
+
+  private final SplittableRandom random;
+  private final @Nullable PrintStream traceOutput;
+  private final PolicyCommands commands;
+  private final RetentionChecker checker = new RetentionChecker();
+  private final List<Controller> clusters;
+  private long epoch = 1;
+
+  private CatalogSimulation(long seed, @Nullable PrintStream traceOutput) {
+    random = new SplittableRandom(seed);
+    this.traceOutput = traceOutput;
+    commands = new PolicyCommands(random.split());
+    clusters = World.REGION_NAMES.stream().map(this::createCluster).toList();
+  }
+
+  /** Runs one seed. */
+  public static Simulation.Result runSeed(long seed, @Nullable PrintStream traceOutput) {
+    var simulation = new CatalogSimulation(seed, traceOutput);
+    String failure =
+        Simulation.findFailure(
+            () -> {
+              for (int step = 0; step < STEP_COUNT; step++) {
+                simulation.runRandomStep();
+              }
+            },
+            traceOutput);
+    return new Simulation.Result(seed, failure, Map.of("region promotions", simulation.epoch - 1));
+  }
+
+  private Controller createCluster(String name) {
+    Controller cluster =
+        SimulatedMappings.createController(name, ClusterState.EMPTY, random.split());
+    cluster.update(NOW_MILLIS, transaction -> Incarnations.beginAbove(transaction, 0));
+    CommandBatch.Builder setup = CommandBatch.newBuilder();
+    setup
+        .addCommandsBuilder()
+        .getRegisterNodeBuilder()
+        .getNodeBuilder()
+        .setName(name)
+        .setHoldsData(true);
+    for (String remote : World.REGION_NAMES) {
+      if (!remote.equals(name)) {
+        setup
+            .addCommandsBuilder()
+            .getUpdateClusterSettingsBuilder()
+            .putUpdated("cluster.remote." + remote + ".seeds", remote + ":9300");
+      }
+    }
+    if (!name.equals(World.REGION_NAMES.getFirst())) {
+      setup
+          .addCommandsBuilder()
+          .getPutResourceBuilder()
+          .setKind(Resource.Kind.AUTO_FOLLOW_PATTERN)
+          .setName("pattern")
+          .setJson("{\"remote_cluster\": \"home\", \"leader_index_patterns\": [\"*-0\"]}");
+    }
+    cluster.execute(Command.newBuilder().setBatch(setup).build(), NOW_MILLIS);
+    return cluster;
+  }
+
+  private void runRandomStep() {
+    Controller cluster = clusters.get(random.nextInt(clusters.size()));
+    Controller other = clusters.get(random.nextInt(clusters.size()));
+    ClusterInfo info = cluster.getState().cluster();
+    int choice = random.nextInt(20);
+    if (choice < 12) {
+      Command command = commands.sampleCommand(cluster.getState());
+      if (checker.tryCommand(cluster, command, NOW_MILLIS)) {
+        trace(cluster, "runs " + PolicyCommands.format(command));
+      }
+    } else if (choice == 12 && !Leadership.isJoining(info)) {
+      epoch++;
+      runStep(
+          cluster,
+          "is promoted",
+          transaction -> {
+            Leadership.promote(transaction, epoch, Leadership.Handover.NONE);
+            CatalogChanges.recordExistingResources(transaction);
+          });
+    } else if (Leadership.isLeader(info)
+        && !other.equals(cluster)
+        && other.getState().cluster().getEpoch() <= info.getEpoch()) {
+      exchangeCatalogs(cluster, other);
+    }
+  }
+
+  /** Runs the steps of {@code CatalogPoller}, until a partition ends them at a random point. */
+  private void exchangeCatalogs(Controller leader, Controller member) {
+    ClusterInfo info = leader.getState().cluster();
+    String name = member.getState().cluster().getName();
+    runStep(
+        member,
+        "follows " + info.getName(),
+        transaction -> {
+          transaction.updateCluster(
+              cluster -> cluster.getCatalogBuilder().setLineage(info.getCatalog().getLineage()));
+          if (transaction.getCluster().getEpoch() < info.getEpoch()) {
+            Leadership.followLeader(transaction, info.getEpoch(), info.getName());
+          }
+          RoleChanges.applyBatch(transaction);
+        });
+    ClusterState reported = member.getState();
+    if (info.getFailover().getUnadoptedClustersList().contains(name)
+        || !CatalogMarks.coversReader(
+            info.getCatalog(), name, reported.cluster().getCatalog().getSeenVersionsMap())) {
+      runStep(
+          leader,
+          "merges the changes of " + name,
+          transaction -> {
+            MemberReports.requestReport(transaction, name);
+            CatalogAdoption.applyChanges(
+                transaction,
+                CatalogExport.exportChanges(reported, info.getCatalog().getSeenVersionsMap()));
+            RoleChanges.applyBatch(transaction);
+          });
+      if (isInterrupted()) {
+        return;
+      }
+      runStep(
+          leader,
+          "merges the catalog of " + name,
+          transaction -> CatalogAdoption.apply(transaction, export(reported, info.getName())));
+    }
+    if (!isInterrupted()) {
+      leader.update(NOW_MILLIS, RoleChanges::applyBatch);
+      MetadataDelta update = export(leader.getState(), name);
+      runStep(member, "mirrors", transaction -> CatalogMirror.apply(transaction, update));
+    }
+  }
+
+  private boolean isInterrupted() {
+    return random.nextInt(5) == 0;
+  }
+
+  private void runStep(Controller cluster, String description, Consumer<Transaction> change) {
+    ClusterState before = cluster.getState();
+    cluster.update(NOW_MILLIS, change);
+    trace(cluster, description);
+    ClusterState after = cluster.getState();
+    List<ClusterState> others =
+        clusters.stream()
+            .filter(other -> !other.equals(cluster))
+            .map(Controller::getState)
+            .toList();
+    checker.checkStep(before, after, others);
+    before.streams().keySet().forEach(stream -> checker.checkLocalStream(before, after, stream));
+  }
+
+  private void trace(Controller cluster, String description) {
+    if (traceOutput != null) {
+      ClusterState state = cluster.getState();
+      traceOutput.println(state.cluster().getName() + " " + description);
+      traceOutput.println("    " + RetentionChecker.describeRetentions(state));
+    }
+  }
+
+  private static MetadataDelta export(ClusterState state, String reader) {
+    return CatalogExport.export(ClusterState.EMPTY, state, state.toSnapshot(), reader);
+  }
+}

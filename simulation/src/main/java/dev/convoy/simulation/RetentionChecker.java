@@ -1,0 +1,420 @@
+package dev.convoy.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.Json;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.Rollover;
+import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.Controller;
+import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.LifecyclePolicies;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that the retention of the indices of {@link PolicyCommands} shrinks only where a user
+ * asked for that. It follows what each user's cluster held, and reads no origins or marks.
+ */
+final class RetentionChecker {
+  private final Map<Long, IndexRecord> recordsByUuid = new HashMap<>();
+
+  /** By the retention in milliseconds, which identifies a version of a policy and its copies. */
+  private final Map<Long, PolicyChange> policyChanges = new HashMap<>();
+
+  /** The clusters in which a user has made a change while they held the target. */
+  private final Map<Target, Set<String>> clustersByTarget = new HashMap<>();
+
+  private final Map<Integer, String> templateNamesBySerial = new HashMap<>();
+  private int latestSerial;
+
+  /**
+   * One version of a policy.
+   *
+   * @param knownUuids the indices that had the policy in the user's cluster
+   * @param knownTargets their targets, and the streams that a user created with this version
+   * @param heldTargets all targets of that cluster
+   */
+  private record PolicyChange(
+      String policyName,
+      long replacedMillis,
+      Set<Long> knownUuids,
+      Set<Target> knownTargets,
+      Set<Target> heldTargets) {}
+
+  /** A plain index, or the generations that descend from one creation of a stream. */
+  private record Target(long firstUuid, boolean wasLocal) {}
+
+  /** {@code serialAtCreation} is that of the newest template that any cluster had stored. */
+  private static final class IndexRecord {
+    final Target target;
+    final int serialAtCreation;
+    final Set<Long> heldMillis = new HashSet<>();
+    final Set<Long> requestedMillis = new HashSet<>();
+    boolean hasOwnPolicy;
+
+    /** Whether it had a policy of the shared catalog, and not only as a local index. */
+    boolean hasSharedPolicy;
+
+    /** The newest template that a cluster with this index has had for its stream. */
+    int newestSerial;
+
+    IndexRecord(Target target, int serialAtCreation) {
+      this.target = target;
+      hasSharedPolicy = !target.wasLocal;
+      this.serialAtCreation = serialAtCreation;
+    }
+  }
+
+  /** Runs a command of {@link PolicyCommands}, and returns whether the cluster has accepted it. */
+  boolean tryCommand(Controller controller, Command command, long nowMillis) {
+    ClusterState before = controller.getState();
+    try {
+      controller.execute(command, nowMillis);
+    } catch (ConvoyException refusal) {
+      return false;
+    }
+    recordCommand(command, before, controller.getState());
+    return true;
+  }
+
+  private void recordCommand(Command command, ClusterState before, ClusterState after) {
+    recordState(before);
+    recordState(after);
+    Set<Target> targets =
+        listIndices(after).stream()
+            .map(index -> getRecord(index).target)
+            .collect(Collectors.toSet());
+    for (Target target : targets) {
+      clustersByTarget.computeIfAbsent(target, _ -> new HashSet<>()).add(after.cluster().getName());
+    }
+    Resource put = command.getPutResource();
+    if (put.getKind() == Resource.Kind.LIFECYCLE_POLICY) {
+      List<IndexInfo> users =
+          listIndices(after).stream()
+              .filter(index -> getPolicyName(after, index).equals(put.getName()))
+              .toList();
+      policyChanges.put(
+          getRetentionMillis(after, put.getName()),
+          new PolicyChange(
+              put.getName(),
+              getRetentionMillis(before, put.getName()),
+              users.stream().map(IndexInfo::getUuid).collect(Collectors.toSet()),
+              users.stream()
+                  .map(index -> getRecord(index).target)
+                  .collect(Collectors.toCollection(HashSet::new)),
+              targets));
+    } else if (command.hasPutResource() && put.getKind() == Resource.Kind.INDEX_TEMPLATE) {
+      latestSerial =
+          Json.MAPPER
+              .readTree(put.getJson())
+              .at("/template/settings/" + PolicyCommands.SERIAL_SETTING)
+              .asInt();
+      templateNamesBySerial.put(latestSerial, put.getName());
+    }
+    Resource.Kind kind = Resource.Kind.INDEX_TEMPLATE;
+    if (!before.listResources(kind).equals(after.listResources(kind))) {
+      // A user who has these generations chooses a template only for their successors.
+      listIndices(after).forEach(index -> getRecord(index).newestSerial = Integer.MAX_VALUE);
+    }
+    if (command.hasCreateStream()) {
+      IndexInfo first = getWriteIndex(after, command.getCreateStream());
+      PolicyChange change = policyChanges.get(getRetentionMillis(after, first));
+      if (change != null) {
+        change.knownTargets.add(getRecord(first).target);
+      }
+    }
+    for (IndexInfo index : listIndices(after)) {
+      if (command
+          .getUpdateIndexSettings()
+          .getIndexUuidsList()
+          .contains(getVisibleIndex(after, index).getUuid())) {
+        getRecord(index).requestedMillis.add(getRetentionMillis(after, index));
+        getRecord(index).hasOwnPolicy = true;
+        getRecord(index).hasSharedPolicy |= Leadership.isLeader(after.cluster());
+      }
+    }
+  }
+
+  /**
+   * Checks one cluster's step.
+   *
+   * @param others the states of the other clusters, from which it may have adopted indices
+   */
+  void checkStep(ClusterState before, ClusterState after, List<ClusterState> others) {
+    recordState(before);
+    for (IndexInfo index : listIndices(after)) {
+      if (!index.hasFollow() && recordsByUuid.containsKey(index.getUuid())) {
+        ClusterState former =
+            (before.indices().containsKey(index.getUuid()) ? List.of(before) : others)
+                .stream()
+                    .filter(state -> state.indices().containsKey(index.getUuid()))
+                    .min(Comparator.comparingLong(state -> getRetentionMillis(state, index)))
+                    .orElse(after);
+        long formerMillis = getRetentionMillis(former, index);
+        long millis = getRetentionMillis(after, index);
+        check(
+            millis >= formerMillis
+                || isPermitted(after, others, index)
+                || isAwaited(former, index, millis),
+            after,
+            index,
+            "keeps it for %d ms in place of %d ms".formatted(millis, formerMillis));
+      }
+    }
+    recordState(after);
+    if (!before.resources().equals(after.resources())
+        || !before.indices().keySet().containsAll(after.indices().keySet())) {
+      after.streams().values().stream()
+          .filter(stream -> stream.getName().startsWith(PolicyCommands.PREFIX))
+          .forEach(stream -> checkGenerations(after, stream));
+    }
+  }
+
+  /**
+   * Checks a step without users' commands, from {@code before} of the cluster that created {@code
+   * stream} as a local one. Until a user of another cluster has seen it, its next generation must
+   * be kept as long in {@code after}.
+   */
+  void checkLocalStream(ClusterState before, ClusterState after, String stream) {
+    IndexInfo writeIndex = getWriteIndex(before, stream);
+    Target target = getRecord(writeIndex).target;
+    IndexInfo entry = after.indices().get(writeIndex.getUuid());
+    ClusterState formerNext = tryRollOver(before, stream);
+    ClusterState next = entry == null ? null : tryRollOver(after, entry.getStream());
+    if (target.wasLocal
+        && Set.of(before.cluster().getName()).equals(clustersByTarget.get(target))
+        && entry != null
+        && formerNext != null
+        && next != null) {
+      long formerMillis = getRetentionMillis(formerNext, getWriteIndex(formerNext, stream));
+      long millis = getRetentionMillis(next, getWriteIndex(next, entry.getStream()));
+      check(
+          millis >= formerMillis,
+          after,
+          entry,
+          "would keep the next one for %d ms in place of %d ms".formatted(millis, formerMillis));
+    }
+  }
+
+  /** Returns each index's name, policy and retention in milliseconds, for a trace. */
+  static List<String> describeRetentions(ClusterState state) {
+    return listIndices(state).stream()
+        .map(
+            index ->
+                "%s %s=%d"
+                    .formatted(
+                        index.getName(),
+                        LifecyclePolicies.getPolicyName(index.getSettingsMap()),
+                        getRetentionMillis(state, index)))
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the least age at which the cluster of {@code state} may delete {@code index}. */
+  long computeMinAgeMillis(ClusterState state, IndexInfo index) {
+    // The step that deletes it may also have changed its policy.
+    return policyChanges.keySet().stream()
+        .filter(millis -> isRequested(getRecord(index), millis))
+        .reduce(getRetentionMillis(state, index), Math::min);
+  }
+
+  /**
+   * An index may name a policy that does not exist yet. It awaits the one that a user then creates
+   * in a cluster that has its target.
+   */
+  private boolean isAwaited(ClusterState before, IndexInfo index, long millis) {
+    String name = getPolicyName(before, index);
+    PolicyChange creation = policyChanges.get(findFirstVersion(millis));
+    return creation != null
+        && creation.policyName.equals(name)
+        && creation.heldTargets.contains(getRecord(index).target)
+        && before.findResource(Resource.Kind.LIFECYCLE_POLICY, name) == null;
+  }
+
+  /** A step can shorten a retention on request, and extend it again by less. */
+  private boolean isPermitted(ClusterState state, List<ClusterState> others, IndexInfo index) {
+    IndexRecord record = getRecord(index);
+    long millis = getRetentionMillis(state, index);
+    Stream<Long> versions =
+        Stream.concat(Stream.of(state), others.stream())
+            .flatMap(
+                holder ->
+                    holder.listResources(Resource.Kind.LIFECYCLE_POLICY).stream()
+                        .map(policy -> getRetentionMillis(holder, policy.getName())));
+    return Stream.concat(record.requestedMillis.stream(), versions)
+        .anyMatch(candidate -> candidate <= millis && isRequested(record, candidate));
+  }
+
+  /**
+   * A user asks for {@code millis} by naming the policy for the index, or by changing a policy in a
+   * cluster where its target has that policy. A change of the shared policy that the index had
+   * counts too.
+   */
+  private boolean isRequested(IndexRecord record, long millis) {
+    // A user who names a missing policy asks for whichever one gets that name.
+    if (record.requestedMillis.contains(millis)
+        || record.requestedMillis.contains(Long.MAX_VALUE)) {
+      return true;
+    }
+    PolicyChange change = policyChanges.get(millis);
+    if (change != null
+        && record.hasSharedPolicy
+        && record.heldMillis.stream()
+            .anyMatch(held -> findFirstVersion(held) == findFirstVersion(millis))) {
+      return true;
+    }
+    while (change != null && !change.knownTargets.contains(record.target)) {
+      change = policyChanges.get(change.replacedMillis);
+    }
+    return change != null;
+  }
+
+  /** Returns the retention with which the policy of {@code millis} was created. */
+  private long findFirstVersion(long millis) {
+    PolicyChange change = policyChanges.get(millis);
+    return change == null || change.replacedMillis == Long.MAX_VALUE
+        ? millis
+        : findFirstVersion(change.replacedMillis);
+  }
+
+  /** Checks the generations that were created after their template had been replaced. */
+  private void checkGenerations(ClusterState after, StreamInfo stream) {
+    ClusterState next = tryRollOver(after, stream.getName());
+    if (next == null) {
+      return;
+    }
+    IndexInfo successor = getWriteIndex(next, stream.getName());
+    long nextMillis = getRetentionMillis(next, successor);
+    IndexInfo writeIndex = getWriteIndex(after, stream.getName());
+    int serial = getSerial(successor);
+    for (long uuid : stream.getIndexUuidsList()) {
+      IndexInfo index = requireNonNull(after.indices().get(uuid));
+      IndexRecord record = getRecord(index);
+      boolean isStale =
+          Math.max(getSerial(index), record.newestSerial) < serial
+              && serial <= record.serialAtCreation
+              && Objects.equals(
+                  templateNamesBySerial.get(getSerial(index)), templateNamesBySerial.get(serial));
+      record.newestSerial = Math.max(record.newestSerial, serial);
+      if (isStale && !record.target.wasLocal) {
+        check(!index.equals(writeIndex), after, index, "writes to it under a replaced template");
+        long millis = getRetentionMillis(after, index);
+        PolicyChange change = policyChanges.get(millis);
+        check(
+            millis >= nextMillis
+                || record.hasOwnPolicy
+                || (change != null && change.knownUuids.contains(uuid)),
+            after,
+            index,
+            "leaves it the shorter policy of a replaced template");
+      }
+    }
+  }
+
+  private void recordState(ClusterState state) {
+    for (StreamInfo stream : state.streams().values()) {
+      Target target = null;
+      for (long uuid : stream.getIndexUuidsList()) {
+        target = recordIndex(state, requireNonNull(state.indices().get(uuid)), target);
+      }
+      if (!stream.getTemplateProblem().isEmpty()) {
+        // It has the serial of its predecessor.
+        getRecord(getWriteIndex(state, stream.getName())).newestSerial = Integer.MAX_VALUE;
+      }
+    }
+    listIndices(state).forEach(index -> recordIndex(state, index, null));
+  }
+
+  private Target recordIndex(ClusterState state, IndexInfo index, @Nullable Target streamTarget) {
+    IndexRecord record =
+        recordsByUuid.computeIfAbsent(
+            index.getUuid(),
+            uuid ->
+                new IndexRecord(
+                    streamTarget != null
+                        ? streamTarget
+                        : new Target(uuid, !Leadership.isLeader(state.cluster())),
+                    latestSerial));
+    record.heldMillis.add(getRetentionMillis(state, index));
+    return record.target;
+  }
+
+  private IndexRecord getRecord(IndexInfo index) {
+    return requireNonNull(recordsByUuid.get(index.getUuid()));
+  }
+
+  /** Returns the state after a user's rollover, or null if that is refused. */
+  private static @Nullable ClusterState tryRollOver(ClusterState state, String stream) {
+    Controller controller =
+        SimulatedMappings.createController(
+            state.cluster().getName(), state, new SplittableRandom(0));
+    try {
+      controller.execute(
+          Command.newBuilder().setRollover(Rollover.newBuilder().setStream(stream)).build(), 1);
+      return controller.getState();
+    } catch (ConvoyException refusal) {
+      return null;
+    }
+  }
+
+  private static void check(boolean holds, ClusterState state, IndexInfo index, String problem) {
+    Invariant.NO_EARLY_DELETION.check(
+        holds,
+        () -> "%s has %s and %s".formatted(state.cluster().getName(), index.getName(), problem));
+  }
+
+  private static List<IndexInfo> listIndices(ClusterState state) {
+    return state.indices().values().stream()
+        .filter(index -> ClusterState.getAccessName(index).startsWith(PolicyCommands.PREFIX))
+        .toList();
+  }
+
+  private static IndexInfo getWriteIndex(ClusterState state, String stream) {
+    long uuid = requireNonNull(state.streams().get(stream)).getIndexUuidsList().getLast();
+    return requireNonNull(state.indices().get(uuid));
+  }
+
+  /** Returns the entry of {@code state} whose policy deletes the documents of {@code index}. */
+  private static IndexInfo getVisibleIndex(ClusterState state, IndexInfo index) {
+    IndexInfo entry = state.indices().getOrDefault(index.getUuid(), index);
+    return state.indices().getOrDefault(entry.getMergedInto(), entry);
+  }
+
+  private static int getSerial(IndexInfo index) {
+    return Integer.parseInt(index.getSettingsOrDefault(PolicyCommands.SERIAL_SETTING, "0"));
+  }
+
+  private static long getRetentionMillis(ClusterState state, IndexInfo index) {
+    return getRetentionMillis(state, getPolicyName(state, index));
+  }
+
+  private static String getPolicyName(ClusterState state, IndexInfo index) {
+    return LifecyclePolicies.getPolicyName(getVisibleIndex(state, index).getSettingsMap());
+  }
+
+  private static long getRetentionMillis(ClusterState state, String policyName) {
+    Resource policy = state.findResource(Resource.Kind.LIFECYCLE_POLICY, policyName);
+    String minAge =
+        policy == null
+            ? ""
+            : Json.MAPPER
+                .readTree(policy.getJson())
+                .at("/policy/phases/delete/min_age")
+                .asString("");
+    return minAge.isEmpty() ? Long.MAX_VALUE : Long.parseLong(minAge.replace("ms", ""));
+  }
+}
