@@ -6,11 +6,12 @@ Status: fixed
 - **How it showed.** East followed only `ev-*`, and both regions had an index `orders` with ids 0-9. After a failover and the merge, 10 of 20 versions
   were kept nowhere.
 - **Cause.** East's local index logged under home's branch (catalog-2), so each index's marks claimed the other's versions.
-- **Fix.** From feature level 3 a local index has branches of its own, and `IndexInfo.uses_local_incarnations` marks the indices that were created
-  since then. An older index that was local is never merged by origin: the adopted one gets a recovered name.
-- **Same mistake.** The shared marks also satisfied the other index's `min_checkpoint` tokens, which both rules prevent. A joiner's index is stored
+- **Fix.** An index that was local is never merged by origin: the adopted one gets a recovered name. `IndexInfo.was_local` marks it, and for earlier
+  releases `created_outside_catalog` without `uses_local_incarnations`.
+- **First attempt.** It merged local indices that had branches of their own. Their deletes then removed the leader's documents (catalogcheck-3).
+- **Same mistake.** The shared marks also satisfied the other index's `min_checkpoint` tokens, which only a merge allowed. A joiner's index is stored
   as new writes, and so compares no origins. Versions that an earlier merge has dropped are not recovered.
 - **Rejected.** Merging old indices by comparing sources: the target would log the other index's mark for the shared branch, which then hides a third
   cluster's tail of that branch.
-- **Cost.** An old local index and its namesake stay two indices.
-- **Test.** `LocalIndexTest.localIndexIsMergedOnlyIfItHasBranchesOfItsOwn`.
+- **Cost.** A local index and its namesake stay two indices.
+- **Test.** `LocalIndexTest.localIndexIsNotMergedWithTheFormerLeadersIndexOfItsName`.

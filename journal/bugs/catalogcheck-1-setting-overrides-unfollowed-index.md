@@ -1,6 +1,6 @@
 # catalogcheck-1: a merge gives an unfollowed index the former leader's shorter policy
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the retention fixes.
 - **Kind.** Lost data. Trigger: `unfollow` and a failover, without a group.
@@ -10,7 +10,7 @@ Status: open
   policy only after the unfollow.
 - **Cause.** An unfollowed index keeps its UUID. A follower's own change has no record, and `CatalogMirror` drops the mirrored origin of a
   skipped index's setting. Home's change is therefore the later one, and `ChangeMerger.mergeAsExtension` takes it as a choice for all documents.
-- **Suggested fix, untested.** Treat an index that entered the catalog after the source's marks like one with unknown merged documents: the
-  longer policy holds.
-- **Same mistake.** By reading: the generations of an unfollowed stream, and every other setting that east changed.
-- **Script.** `system-tests/cases/catalog/catalogcheck_1_setting_overrides_unfollowed_index.py`
+- **Fix.** `ChangeMerger.mergeAsExtension` keeps the longer policy if only this side has unfollowed the index.
+- **Same mistake.** catalogcheck-4 has the other directions. The former leader's other recorded settings still replace those of the unfollowed copy.
+- **Cost.** None.
+- **Test.** `LocalIndexTest.unfollowedIndexKeepsItsLongerPolicy`.

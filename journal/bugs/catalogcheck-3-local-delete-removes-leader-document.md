@@ -1,6 +1,6 @@
 # catalogcheck-3: a delete in a follower's local index removes a document of the leader's unrelated index
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fixes for catalog-2 and catalog-4. 034bf420 has the bug too.
 - **Kind.** Lost data. Trigger: a local index with a name that the leader also uses, and a failover, without a group.
@@ -9,7 +9,8 @@ Status: open
   promotion and home's return, home's 5 documents are in no index and no conflict entry.
 - **Cause.** The two indices are joined by origin, and a follower's own branch orders above its leader's, whatever the real order was. A delete
   of the later branch removes the document and suppresses its conflict entry. In a group, the deletes of a joiner have no effect.
-- **Suggested fix, untested.** Give the deletes that a follower logged in its own branch no effect on another index, or adopt the former leader's
-  index as `NAME-recovered-...` if the other one was local.
-- **Same mistake.** A delete in an unfollowed copy removes the version that the leader wrote later under that id, also without a conflict entry.
-- **Script.** `system-tests/cases/catalog/catalogcheck_3_local_delete_removes_leader_document.py`
+- **Fix.** An index with `was_local` is never merged, so the former leader's index gets a recovered name.
+- **Same mistake.** catalogcheck-5 covers an unfollowed copy that is offered to a group. After a promotion, a delete in an unfollowed copy still removes
+  the version that the former leader wrote under that id: both are one index, and the join orders its operations by origin.
+- **Cost.** A local index and the leader's index of its name are no longer joined by id.
+- **Test.** `LocalIndexTest.localIndexIsNotMergedWithTheFormerLeadersIndexOfItsName`.

@@ -1,6 +1,6 @@
 # catalogcheck-5: when a group forms, the deletes in an unfollowed copy remove the leader's later documents
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fix for catalog-2.
 - **Kind.** Lost data. Trigger: `unfollow`, and then a failover group. It needs no fault.
@@ -9,6 +9,8 @@ Status: open
   in no index and no conflict entry. A delete that answered 404 has the same effect.
 - **Cause.** By reading: the leader has the offered UUID, so `CatalogAdoption.updateTailSources` adds an ordinary tail source, without `joined`.
   East's own branch orders above the leader's, so its deletes win whatever the real order was.
-- **Suggested fix, untested.** Give the deletes of a follower's own branch no effect on versions that it had not seen, or record those as conflicts.
-- **Same mistake.** catalogcheck-3.
-- **Script.** `system-tests/cases/catalog/catalogcheck_5_joiner_delete_in_unfollowed_index.py`
+- **Fix.** The leader marks the member's tail of an offered, unfollowed index as a joiner's, so its documents become new writes and its deletes have no effect.
+- **Not covered.** An index from before feature level 3 is sent whole (catalog-2), and its old versions must not become new writes, so it is still
+  joined by origin. So is a tail whose leader fails after the member has mirrored the catalog and before the merge ends.
+- **Cost.** None.
+- **Test.** `LocalIndexTest.unfollowedIndexKeepsItsLongerPolicy`, in its case with a group.

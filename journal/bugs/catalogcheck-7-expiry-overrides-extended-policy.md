@@ -1,6 +1,6 @@
 # catalogcheck-7: a former leader's retention deletes an index whose policy the new leader has extended
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fix for catalog-3. 034bf420 passes the script.
 - **Kind.** Lost data. Trigger: a promotion during a partition, without a group.
@@ -8,7 +8,8 @@ Status: open
 - **How it shows.** The promoted east extends the policy of `orders` to 365 d before the index expires, or names a longer one. Home deletes its
   copy by the former policy, and a write creates the name again. The merge deletes east's `orders`. Without that write, the index stays.
 - **Cause.** `IndexAdoption.deleteExpiredPredecessors` turns the member's expiry into a tombstone. Only a later write voids it, and a later policy does not.
-- **Suggested fix, untested.** Leave the index alone, and adopt the successor as `NAME-recovered-...`, if the member's marks do not cover the
-  last change of the index's policy or of its policy name.
-- **Same mistake.** Not searched.
-- **Script.** `system-tests/cases/catalog/catalogcheck_7_expiry_overrides_extended_policy.py`
+- **Fix.** The index stays, and the successor gets a recovered name, if the member's marks do not cover the last change of the index's policy or of its
+  policy name.
+- **Same mistake.** No other merge turns an expiry into a deletion: a tombstone with `is_expiry` deletes no copy.
+- **Cost.** None.
+- **Test.** `ExpiredPredecessorTest.bothStayIfTheNewLeaderHasExtendedTheRetention`.

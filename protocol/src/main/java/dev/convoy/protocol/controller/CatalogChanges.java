@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -108,6 +109,22 @@ public final class CatalogChanges {
                 .setEntryOrigin(transaction.createOrigin())
                 .build());
       }
+    }
+  }
+
+  /**
+   * Gives an expired plain index a tombstone, unless the marks show that this catalog had it. A
+   * merge must not join it with a successor of its name.
+   */
+  static void recordExpiry(Transaction transaction, IndexInfo index) {
+    CatalogInfo catalog = transaction.getCluster().getCatalog();
+    if (FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
+        && (catalog.getPartial()
+            || !CatalogMarks.covers(catalog.getSeenVersionsMap(), index.getOrigin()))) {
+      recordOwnChange(
+          transaction,
+          CatalogChange.newBuilder().setKey(ChangeKeys.forDeletion(index)).setIsExpiry(true));
+      dropOldUuids(transaction, Names.getOriginalName(index.getName()));
     }
   }
 

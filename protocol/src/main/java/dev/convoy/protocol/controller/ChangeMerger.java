@@ -62,6 +62,9 @@ final class ChangeMerger {
     return switch (key.type()) {
       case RESOURCE -> copyResource(key.getResourceKind(), key.item());
       case DELETION -> {
+        if (change.getIsExpiry()) {
+          yield true;
+        }
         if (key.isDeletionByUuid()) {
           PendingDeletions.markUuid(transaction, key.getIndexUuid(), change.getOrigin());
         } else {
@@ -151,8 +154,9 @@ final class ChangeMerger {
       return true;
     }
     boolean hasUnknownDocuments =
-        local.getMergedUuidsList().stream()
-            .anyMatch(uuid -> !remote.getMergedUuidsList().contains(uuid));
+        IndexMerges.isUnfollowedCopy(local, remote)
+            || local.getMergedUuidsList().stream()
+                .anyMatch(uuid -> !remote.getMergedUuidsList().contains(uuid));
     if (!change.getExtendsRetention() && !hasUnknownDocuments) {
       return false;
     }

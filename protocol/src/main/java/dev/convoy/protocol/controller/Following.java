@@ -266,6 +266,7 @@ public final class Following {
           transaction,
           index.toBuilder()
               .clearFollow()
+              .setWasLocal(true)
               .clearMergedUuids()
               .clearPendingDeletion()
               .clearIncomplete()

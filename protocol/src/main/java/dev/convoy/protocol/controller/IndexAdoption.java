@@ -65,6 +65,7 @@ final class IndexAdoption {
       if (index == null
           || !index.getStream().isEmpty()
           || !wasDeletedByMember(index)
+          || hasUnknownPolicy(index)
           || PendingDeletions.findTombstone(state, index).isPresent()) {
         continue;
       }
@@ -81,6 +82,7 @@ final class IndexAdoption {
             CatalogChange.newBuilder()
                 .setKey(ChangeKeys.forDeletion(index))
                 .setOrigin(tombstone)
+                .setIsExpiry(true)
                 .build());
         PendingDeletions.markTarget(transaction, index.getName(), tombstone);
       }
@@ -110,7 +112,7 @@ final class IndexAdoption {
         Generations.mergeTimeRanges(transaction, remote);
         Generations.mergeWindow(transaction, source, remote);
         IndexMerges.inheritEndOfJoin(transaction, remote);
-        inheritRepeatedOrigins(remote);
+        mergeUnfollowedCopy(remote);
         TailSources.inheritDuplicateCheck(transaction, remote);
       }
     }
@@ -136,22 +138,71 @@ final class IndexAdoption {
         adoptGenerations(stream, generations);
       }
     }
+    if (missingIndices.keySet().stream()
+        .map(transaction.getState().indices()::get)
+        .anyMatch(
+            index ->
+                index != null && index.getStream().isEmpty() && ClusterState.isVisible(index))) {
+      // The current branch may have written to an expired index of that name. Other copies of the
+      // two do not show that, so another leader could merge them.
+      Incarnations.beginAbove(transaction, 0);
+    }
   }
 
-  /** A member that has unfollowed a shared index may offer a log that repeats its origins. */
-  private void inheritRepeatedOrigins(IndexInfo remote) {
-    if (Branch.mayRepeatOrigins(remote)) {
-      transaction.putIndex(
-          transaction.getIndex(remote.getUuid()).toBuilder()
-              .setCreatedOutsideCatalog(true)
-              .build());
+  /**
+   * If one side has unfollowed a shared index, each chose its policy for its own documents only.
+   * The member's copy may also repeat this one's origins, or be offered like a joiner's index.
+   */
+  private void mergeUnfollowedCopy(IndexInfo remote) {
+    IndexInfo local = transaction.getIndex(remote.getUuid());
+    boolean isUnfollowedByMember = IndexMerges.isUnfollowedCopy(remote, local);
+    if (isUnfollowedByMember || IndexMerges.isUnfollowedCopy(local, remote)) {
+      new RetentionGuard(transaction, source)
+          .extendPolicy(remote.getUuid(), LifecyclePolicies.getPolicyName(remote.getSettingsMap()));
     }
+    if (isUnfollowedByMember) {
+      transaction.putIndex(
+          transaction.getIndex(local.getUuid()).toBuilder()
+              .setWasLocal(true)
+              .setCreatedOutsideCatalog(
+                  local.getCreatedOutsideCatalog() || Branch.mayRepeatOrigins(remote))
+              .build());
+      // A log that repeats origins is sent whole, and its old versions must not become new writes.
+      if (isOffered(remote) && !Branch.mayRepeatOrigins(remote)) {
+        transaction.listShards(local).forEach(this::addJoinedSource);
+      }
+    }
+  }
+
+  private void addJoinedSource(ShardPlacement shard) {
+    ShardPlacement.Builder updated = shard.toBuilder();
+    int position = TailSources.findSource(shard, member);
+    (position < 0 ? updated.addTailSourcesBuilder() : updated.getTailSourcesBuilder(position))
+        .setCluster(member)
+        .setJoined(true);
+    transaction.putShard(updated);
+  }
+
+  /**
+   * Returns whether the policy of {@code index} has changed here without the member's knowledge.
+   */
+  private boolean hasUnknownPolicy(IndexInfo index) {
+    ClusterState state = transaction.getState();
+    Map<String, Long> marks = source.cluster().getCatalog().getSeenVersionsMap();
+    Resource policy =
+        Resource.newBuilder()
+            .setKind(Resource.Kind.LIFECYCLE_POLICY)
+            .setName(LifecyclePolicies.getPolicyName(index.getSettingsMap()))
+            .build();
+    String settingKey = ChangeKeys.forSetting(index.getUuid(), IndexSettings.LIFECYCLE_NAME);
+    return CatalogChanges.isUnknownChange(state, policy, marks)
+        || !CatalogMarks.covers(marks, CatalogChanges.getOrigin(state, settingKey));
   }
 
   /** Returns whether the member has had {@code index} and those merged into it, and has none. */
   private boolean wasDeletedByMember(IndexInfo index) {
     CatalogInfo catalog = source.cluster().getCatalog();
-    return FeatureLevel.BRANCHES.isActive(transaction.getCluster())
+    return FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
         && !catalog.getPartial()
         && Stream.concat(
                 Stream.of(index), index.getMergedUuidsList().stream().map(transaction::getIndex))
@@ -215,7 +266,7 @@ final class IndexAdoption {
   }
 
   /** Returns whether the member created {@code remote} before it joined, and no leader lists it. */
-  private static boolean isOffered(IndexInfo remote) {
+  static boolean isOffered(IndexInfo remote) {
     return remote.getFromJoiner() && remote.getOrigin().getIncarnation() == 0;
   }
 
@@ -224,13 +275,13 @@ final class IndexAdoption {
     IndexInfo target = findMergeTarget(index.build(), remote.getMergedInto());
     if (target != null) {
       index.setName(target.getName()).setMergedInto(target.getUuid()).clearPendingDeletion();
-      addIndex(recordRename(index, remote), remote, target);
+      addIndex(IndexRenames.recordRename(transaction, index, remote), remote, target);
       transaction.putIndex(target.toBuilder().addMergedUuids(remote.getUuid()).build());
       mergeMapping(target.getUuid(), remote);
       IndexAges.mergeAges(transaction, target.getUuid(), source.cluster(), remote);
     } else {
-      index.setName(selectFreeName(remote.getName(), remote));
-      addIndex(recordRename(index, remote), remote, null);
+      index.setName(IndexRenames.selectFreeName(transaction.getState(), remote.getName(), remote));
+      addIndex(IndexRenames.recordRename(transaction, index, remote), remote, null);
       Aliases.addAdoptedTarget(transaction, index.getName(), remote.getName());
     }
   }
@@ -253,15 +304,20 @@ final class IndexAdoption {
   private void adoptGenerations(StreamInfo remote, List<IndexInfo> generations) {
     StreamInfo local = transaction.getState().streams().get(remote.getName());
     String name =
-        local == null ? selectFreeName(remote.getName(), generations.getFirst()) : local.getName();
+        local == null
+            ? IndexRenames.selectFreeName(
+                transaction.getState(), remote.getName(), generations.getFirst())
+            : local.getName();
     IndexInfo writeIndex = local == null ? null : transaction.getWriteIndex(local);
     List<Long> uuids = new ArrayList<>(local == null ? List.of() : local.getIndexUuidsList());
     for (IndexInfo generation : generations) {
       IndexInfo.Builder index =
           convertIndex(generation)
               .setStream(name)
-              .setName(selectFreeName(generation.getName(), generation));
-      recordRename(index, generation);
+              .setName(
+                  IndexRenames.selectFreeName(
+                      transaction.getState(), generation.getName(), generation));
+      IndexRenames.recordRename(transaction, index, generation);
       int position = uuids.size();
       while (position > 0
           && CatalogMarks.ORIGIN_ORDER.compare(
@@ -333,33 +389,6 @@ final class IndexAdoption {
                   remote.getOrigin().getVersion()));
     }
     return index;
-  }
-
-  /**
-   * A renamed index gets a new origin, so that no leader takes it for an expired one. It keeps its
-   * order relative to tombstones, and the one of its former name passes to the new name.
-   */
-  private IndexInfo.Builder recordRename(IndexInfo.Builder index, IndexInfo remote) {
-    String name = ClusterState.getAccessName(index.build());
-    if (name.equals(ClusterState.getAccessName(remote))) {
-      return index;
-    }
-    if (!isOffered(remote)) {
-      PendingDeletions.copyTombstone(transaction, remote, name);
-    }
-    return index
-        .setStreamOrigin(PendingDeletions.getFirstOrigin(index.build()))
-        .setOrigin(transaction.createOrigin());
-  }
-
-  private String selectFreeName(String name, IndexInfo remote) {
-    ClusterState state = transaction.getState();
-    String candidate = name;
-    while (Names.isUsed(state, candidate)
-        || state.findResource(Resource.Kind.ALIAS, candidate) != null) {
-      candidate = Names.formatRecoveredName(candidate, remote.getOrigin());
-    }
-    return candidate;
   }
 
   /** The index takes the overrides of {@code neighbor}, and is placed next to it. */

@@ -38,6 +38,12 @@ final class IndexMerges {
         && PendingDeletions.findTombstone(state, adopted).isEmpty();
   }
 
+  /** Returns whether only {@code copy}, of two entries of one index, has been unfollowed. */
+  static boolean isUnfollowedCopy(IndexInfo copy, IndexInfo other) {
+    return (copy.getWasLocal() && !other.getWasLocal())
+        || (copy.getCreatedOutsideCatalog() && !other.getCreatedOutsideCatalog());
+  }
+
   /** Returns index {@code uuid} or, if that is hidden, its target. Returns null if it is absent. */
   static @Nullable IndexInfo findVisibleIndex(ClusterState state, long uuid) {
     IndexInfo index = state.indices().get(uuid);
@@ -82,6 +88,25 @@ final class IndexMerges {
     }
   }
 
+  /**
+   * On the leader, makes each hidden index without a target visible. A follower retains one that
+   * its leader never had, even when that leader deletes the target.
+   */
+  static void releaseOrphans(Transaction transaction) {
+    for (IndexInfo index : transaction.getState().indices().values()) {
+      ClusterState state = transaction.getState();
+      if (!ClusterState.isVisible(index) && !state.indices().containsKey(index.getMergedInto())) {
+        IndexInfo.Builder released =
+            index.toBuilder()
+                .clearMergedInto()
+                .setName(IndexRenames.selectFreeName(state, index.getName(), index));
+        endJoinIfVisible(released);
+        transaction.putIndex(IndexRenames.recordRename(transaction, released, index).build());
+        Aliases.addAdoptedTarget(transaction, released.getName(), index.getName());
+      }
+    }
+  }
+
   /** Call it after a tail source of the shard {@code key} was removed. */
   static void onTailRecovered(Transaction transaction, ShardKey key) {
     IndexInfo index = transaction.getIndex(key.getIndexUuid());
@@ -106,18 +131,23 @@ final class IndexMerges {
 
   private static boolean mayShareBranch(
       ClusterState state, ClusterState source, IndexInfo target, IndexInfo adopted) {
-    // A copy that never followed the target's first epoch has no operation of that epoch.
-    IndexInfo remote = source.indices().getOrDefault(adopted.getUuid(), adopted);
+    // A member that has never led or mirrored the target's first epoch has none of its operations.
     boolean hasSeenTargetEpoch =
-        Math.max(remote.getOrigin().getEpoch(), remote.getFollow().getListedEpoch())
-            >= target.getOrigin().getEpoch();
-    return Branch.mayRepeatOrigins(adopted)
+        source.cluster().getCatalog().getLatestBranch().getEpoch() >= target.getOrigin().getEpoch();
+    return wasWrittenByFollower(adopted)
         || (hasSeenTargetEpoch && mayHaveReplaced(state, adopted, target))
         || Stream.concat(
                 Stream.of(target), target.getMergedUuidsList().stream().map(state.indices()::get))
             .filter(part -> !part.getFromJoiner())
-            .anyMatch(
-                part -> Branch.mayRepeatOrigins(part) || mayHaveReplaced(source, part, adopted));
+            .anyMatch(part -> wasWrittenByFollower(part) || mayHaveReplaced(source, part, adopted));
+  }
+
+  /**
+   * Such an index may have branches from before its origin. Its deletes were also not meant for the
+   * leader's index of that name, whose later writes they would outrank.
+   */
+  private static boolean wasWrittenByFollower(IndexInfo index) {
+    return index.getWasLocal() || Branch.mayRepeatOrigins(index);
   }
 
   /**

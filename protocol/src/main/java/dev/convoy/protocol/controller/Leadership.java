@@ -122,6 +122,7 @@ public final class Leadership {
       RoleChanges.finishChange(transaction);
     }
     Following.markResources(transaction, false);
+    IndexMerges.releaseOrphans(transaction);
     for (StreamInfo stream : transaction.getState().streams().values()) {
       Streams.appendWriteIndex(transaction, stream);
     }

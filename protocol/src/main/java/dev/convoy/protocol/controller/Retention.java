@@ -71,11 +71,21 @@ public final class Retention {
         transaction.putIndex(
             IndexAges.clampFutureTimes(transaction.getCluster(), index, nowMillis));
       } else if (computeDeadline(transaction.getState(), currentPolicies, index) <= nowMillis) {
-        Indices.remove(transaction, index);
+        removeExpiredIndex(transaction, index);
       } else {
         updateDeadline(transaction.getState(), uuid);
       }
     }
+  }
+
+  static void removeExpiredIndex(Transaction transaction, IndexInfo index) {
+    if (index.getStream().isEmpty()) {
+      CatalogChanges.recordExpiry(transaction, index);
+      index
+          .getMergedUuidsList()
+          .forEach(uuid -> CatalogChanges.recordExpiry(transaction, transaction.getIndex(uuid)));
+    }
+    Indices.remove(transaction, index);
   }
 
   private void updateAllDeadlines(ClusterState state) {

@@ -110,7 +110,7 @@ public final class RoleChanges {
     }
     if (!index.hasFollow() && !change.getWasLeader()) {
       // A local index enters the shared catalog only now.
-      updated.setOrigin(transaction.createOrigin()).clearStreamOrigin();
+      updated.setOrigin(transaction.createOrigin()).clearStreamOrigin().setWasLocal(true);
       updated.setCreatedOutsideCatalog(FeatureLevel.BRANCHES.isActive(cluster));
     }
     IndexMerges.endJoinIfVisible(updated);

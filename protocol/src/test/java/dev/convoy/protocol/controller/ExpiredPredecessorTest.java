@@ -8,6 +8,8 @@ import dev.convoy.model.proto.ShardReport;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An index that retention has deleted shares a branch with its successor, so they never merge. */
 class ExpiredPredecessorTest extends TwoClusterTestCase {
@@ -46,6 +48,20 @@ class ExpiredPredecessorTest extends TwoClusterTestCase {
     assertKeptApart(east, expiredUuid, successorUuid);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"expire", "other"})
+  void bothStayIfTheNewLeaderHasExtendedTheRetention(String policy) {
+    east.promote(2);
+    putPolicy(east, policy, 100);
+    if (policy.equals("other")) {
+      east.putIndexSetting("stock", IndexSettings.LIFECYCLE_NAME, policy);
+    }
+
+    exchangeCatalogs(east, home);
+
+    assertKeptApart(east, expiredUuid, successorUuid);
+  }
+
   @Test
   void bothStayIfAPartialFollowerReportsTheSuccessor() {
     west.follow(home, "stock");
@@ -65,6 +81,17 @@ class ExpiredPredecessorTest extends TwoClusterTestCase {
     west.adopt(east);
 
     assertKeptApart(west, successorUuid, expiredUuid);
+  }
+
+  @Test
+  void partialLeaderDoesNotAdoptWhatItsOwnRetentionHasDeleted() {
+    west.follow(home, "stock");
+    west.promote(2);
+    west.update(transaction -> Retention.removeExpiredIndex(transaction, west.getIndex("stock")));
+
+    west.adopt(home);
+
+    assertThat(west.getState().indices()).doesNotContainKey(successorUuid);
   }
 
   private void finishDeletionCheck(boolean isWritten) {

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.model.Branch;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Unfollow;
 import dev.convoy.protocol.failover.FailoverAgent;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Indices that a follower writes itself, or does not follow, and what a failover does to them. */
 class LocalIndexTest extends TwoClusterTestCase {
@@ -44,7 +47,7 @@ class LocalIndexTest extends TwoClusterTestCase {
 
   @ParameterizedTest
   @EnumSource(names = {"BRANCHES", "SAFETY_RULES"})
-  void localIndexIsMergedOnlyIfItHasBranchesOfItsOwn(FeatureLevel level) {
+  void localIndexIsNotMergedWithTheFormerLeadersIndexOfItsName(FeatureLevel level) {
     for (ControllerFixture cluster : new ControllerFixture[] {home, east}) {
       cluster.update(
           transaction ->
@@ -57,11 +60,95 @@ class LocalIndexTest extends TwoClusterTestCase {
 
     promoteEastAndMerge();
 
-    boolean isMerged = level == FeatureLevel.SAFETY_RULES;
-    assertThat(east.getIndex("orders").getMergedUuidsList().contains(skippedUuid))
-        .isEqualTo(isMerged);
-    assertThat(Names.isRecoveredName(east.getState().indices().get(skippedUuid).getName()))
-        .isEqualTo(!isMerged);
+    assertKeptApart(skippedUuid);
+  }
+
+  @Test
+  void unfollowedIndexIsNotMergedWithItsSuccessor() {
+    home.create("orders");
+    east.follow(home, "*");
+    unfollowOrders(east);
+    home.deleteIndex("orders");
+    home.create("orders");
+    long successorUuid = home.getIndex("orders").getUuid();
+
+    promoteEastAndMerge();
+
+    assertKeptApart(successorUuid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unfollowedIndexKeepsItsLongerPolicy(boolean isOfferedToGroup) {
+    putPolicy(home, "short", 1);
+    putPolicy(home, "long", 100);
+    home.create("orders");
+    home.putIndexSetting("orders", IndexSettings.LIFECYCLE_NAME, "short");
+    east.follow(home, "*");
+    unfollowOrders(east);
+    east.putIndexSetting("orders", IndexSettings.LIFECYCLE_NAME, "long");
+    east.mirror(home);
+    east.update(Following::retrySkippedNames);
+    east.mirror(home);
+
+    if (isOfferedToGroup) {
+      east.update(
+          transaction ->
+              transaction.updateCluster(
+                  info ->
+                      info.getFailoverBuilder()
+                          .addAllGroup(List.of("home", "east", "west"))
+                          .setGroupConfirmed(true)));
+      exchangeCatalogs(home, east);
+      assertThat(home.getShard("orders").getTailSources(0).getJoined())
+          .as("east's deletes have no effect")
+          .isTrue();
+    } else {
+      promoteEastAndMerge();
+    }
+
+    assertThat(List.of(home, east))
+        .map(cluster -> cluster.getIndex("orders").getSettingsOrThrow(IndexSettings.LIFECYCLE_NAME))
+        .containsOnly("long");
+  }
+
+  @Test
+  void shortPolicyOfAnUnfollowedCopySparesTheFormerLeadersDocuments() {
+    putPolicy(home, "short", 1);
+    putPolicy(home, "long", 100);
+    createIndex(home, "orders", IndexSettings.LIFECYCLE_NAME, "long");
+    east.follow(home, "*");
+    unfollowOrders(east);
+    east.putIndexSetting("orders", IndexSettings.LIFECYCLE_NAME, "short");
+
+    promoteEastAndMerge();
+
+    assertThat(east.getIndex("orders").getSettingsMap())
+        .containsEntry(IndexSettings.LIFECYCLE_NAME, "long");
+  }
+
+  @Test
+  void promotionMakesAHiddenIndexWithoutItsTargetVisible() {
+    var west = new ControllerFixture("west", 3, "home", "east");
+    east.follow(home, "*");
+    west.follow(home, "*");
+    home.create("orders");
+    long hiddenUuid = home.getIndex("orders").getUuid();
+    east.promote(2);
+    east.create("orders");
+    west.enterEpochOf(east);
+    west.mirror(east);
+    exchangeCatalogs(east, home);
+    west.promote(3);
+    west.update(transaction -> Indices.remove(transaction, west.getIndex("orders")));
+    east.enterEpochOf(west);
+    east.mirror(west);
+
+    east.promote(4);
+
+    assertThat(east.getState().indicesByName().values())
+        .map(IndexInfo::getUuid)
+        .containsExactly(hiddenUuid);
   }
 
   @Test
@@ -170,6 +257,12 @@ class LocalIndexTest extends TwoClusterTestCase {
     east.promote(4);
 
     assertThat(east.getState().indices().get(targetUuid).getMergedUuidsList()).isEmpty();
+  }
+
+  private void assertKeptApart(long adoptedUuid) {
+    assertThat(east.getIndex("orders").getMergedUuidsList()).isEmpty();
+    assertThat(east.getState().indices().get(adoptedUuid).getName())
+        .startsWith("orders-recovered-");
   }
 
   private static void unfollowOrders(ControllerFixture cluster) {
