@@ -6,7 +6,7 @@ Status: fixed
 - **How it showed.** `{"indx":{}}` with the source `{"index":5,"serial":1}` failed the next valid item and shifted later results. With
   the source `{"delete":{"_id":"kept"}}`, that document was deleted.
 - **Cause.** `BulkParser` resumed at the first line whose first key was an action's name.
-- **Fix.** It resumes only at a valid action. It also tracks whether a line stands where the failed item's source could. Such a line
+- **Fix.** It resumes only at a valid action, or an invalid one with `_id` or `_index`. It also tracks whether a line stands where the failed item's source could. Such a line
   runs only if it takes a source and the next line is no action. Otherwise it gets 400 as ambiguous, in an item of its own.
 - **Same mistake.** An action and its source on one line took the next action as their source. After an action and a blank line, a
   source that looks like a delete ran. Several malformed items in a row got one result, which shifted the rest. All are fixed.

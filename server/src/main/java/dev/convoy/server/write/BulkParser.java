@@ -135,13 +135,18 @@ final class BulkParser {
     }
   }
 
-  /** Returns whether the current line is a valid action, or repeats {@link #unknownName}. */
+  /**
+   * Returns whether the current line is a valid action, an invalid one that names its document or
+   * index, or a repetition of {@link #unknownName}.
+   */
   private boolean isAtAction() {
     if (!hasLine()) {
       return false;
     }
     BulkAction action = parseAction();
-    return action.problem == null || (unknownName != null && unknownName.equals(action.name));
+    return action.problem == null
+        || (action.isWellFormed() && (action.id != null || action.target != null))
+        || (unknownName != null && unknownName.equals(action.name));
   }
 
   private BulkAction parseAction() {

@@ -98,6 +98,7 @@ class BulkParserTest {
         "{'indx':{}}~{'delete':{'_id':'kept'}}",
         "{index:{}}~~{'delete':{'_id':'kept'}}",
         "{'index':{}}~~{'delete':{'_id':'kept'}}",
+        "{'index':{}}~~{'index':{'_id':'u','x':1}}~{'delete':{'_id':'kept'}}",
         "{'indx':{}}~{'index':{'_id':'kept'}}",
         "{'indx':{}}~{'index':{'_id':'kept'}}~{'indx':{}}~{}",
         "{'indx':{}}~{'index':{}}~{'delete':{'_id':'kept'}}"
