@@ -1,5 +1,5 @@
 # diskcheck-1: the records of other indices make a boot discard the log that could replace a missing file
-Status: open
+Status: fixed
 
 Found by a model tester of the disk fixes. Kind: lost data, a regression of the fix of [pages-1](pages-1-lost-file-replays-whole-log.md).
 Trigger: a shard's only copy loses a segment file that the store lacks.
@@ -12,21 +12,27 @@ Trigger: a shard's only copy loses a segment file that the store lacks.
 ## How it shows
 
 An index of 100 small documents loses its first segment file. The log holds all of them, and 80 MiB of another index. 034bf420 starts with
-100 documents. Now the shard is quarantined, `_repair` does not start it, and `accept_data_loss` keeps none.
+100 documents. After that fix the shard was quarantined, `_repair` did not start it, and `accept_data_loss` kept none.
 
 ## Cause
 
-`DiskRecovery.selectReplayStart` compares the size of the node's whole log with a sixteenth of the heap. Only the records of the damaged
-copy would be loaded.
+`DiskRecovery.selectReplayStart` compared the size of the node's whole log with a sixteenth of the heap. Only the records of the damaged
+copy are loaded.
 
-## Proposed fix
+## Fix
 
-Count the logged bytes of each copy in the boot's first pass over the log.
+The boot's first pass over the log counts the bytes of each copy. The copies whose files form no commit share the sixteenth of the heap.
+
+## Cost
+
+None. The cost of pages-1 remains for a copy whose own records exceed that share, and the streaming replay that
+[pages-2](pages-2-lost-directory-replays-whole-log.md) needs would remove it.
 
 ## Same mistake
 
 None found.
 
-## Test
+## Tests
 
+`ObsoleteLogTest.logReplacesAMissingFileBesideManyRecordsOfAnotherIndex` and
 `system-tests/cases/memory/diskcheck_1_missing_file_discards_intact_log.py`

@@ -10,12 +10,13 @@ Files with a gap form no commit, so the copy's flushed end counted as 0. The boo
 
 ## Fix
 
-If the log exceeds a sixteenth of the heap, the flushed end is the highest end among the remaining files' names, as for a corrupt file.
+If the logged records of such copies exceed a sixteenth of the heap, the flushed end is the highest end among the remaining files' names, as
+for a corrupt file. The first version counted the whole log, which caused [diskcheck-1](diskcheck-1-missing-file-discards-intact-log.md).
 [pages-2](pages-2-lost-directory-replays-whole-log.md) is the case without any file.
 
 ## Cost
 
-A large log no longer replaces the missing file of a shard's only copy. That shard then needs the store or a backup, as it does once the log
+That many records no longer replace the missing file of a shard's only copy. That shard then needs the store or a backup, as it does once the log
 has been trimmed.
 
 ## Test

@@ -16,7 +16,6 @@ import dev.convoy.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,6 +75,7 @@ final class DiskRecovery implements Closeable {
       flushedCopies.add(openCopy(location));
     }
     contents = replayLog();
+    limitSavedLogs();
   }
 
   /** Describes the flushed prefix in {@code index}, which reads the trailers of all its files. */
@@ -219,24 +219,40 @@ final class DiskRecovery implements Closeable {
       LOGGER.error("cannot open the copy in {}", location.path(), failure);
       unreadableCopies.put(location.copyId(), failure.toString());
       return new RecoveredCopy(
-          location.shardId(),
-          location.copyId(),
-          index == null ? selectReplayStart(location.path()) : index.getFlushedEnd(),
-          0);
+          location.shardId(), location.copyId(), index == null ? 0 : index.getFlushedEnd(), 0);
     }
   }
 
   /**
-   * Returns the sequence number from which the log is saved for a copy whose files form no commit.
-   * The whole log can replace a missing file, but a large one is mostly flushed records, which need
-   * not fit the heap. Those may be dropped, as the log itself could have done.
+   * Selects how much of the log is saved for each copy whose files form no commit. All of a copy's
+   * records can replace a missing file, but many of them are mostly flushed, and need not fit the
+   * heap. The flushed ones are then dropped, as the log itself could have done.
    */
-  private long selectReplayStart(Path copyDirectory) {
-    try (Stream<Path> logFiles = Files.list(directory.getLogDirectory())) {
-      if (logFiles.mapToLong(file -> file.toFile().length()).sum()
-          <= context.budgets.heapBytes / HEAP_BYTES_PER_SAVED_LOG_BYTE) {
-        return 0;
+  private void limitSavedLogs() {
+    Map<Long, Long> loggedBytesByCopyId =
+        Stream.concat(contents.copies().stream(), contents.scannedCopies().stream())
+            .collect(
+                Collectors.toMap(
+                    RecoveredCopy::getCopyId, RecoveredCopy::getSkippedBytes, Math::max));
+    long remainingBytes = context.budgets.heapBytes / HEAP_BYTES_PER_SAVED_LOG_BYTE;
+    for (int index = 0; index < flushedCopies.size(); index++) {
+      ShardId shardId = flushedCopies.get(index).getShardId();
+      long copyId = flushedCopies.get(index).getCopyId();
+      if (indicesByCopyId.containsKey(copyId)) {
+        continue;
       }
+      long loggedBytes = loggedBytesByCopyId.getOrDefault(copyId, 0L);
+      if (loggedBytes <= remainingBytes) {
+        remainingBytes -= loggedBytes;
+      } else {
+        long end = findLastFileEnd(directory.getCopyDirectory(shardId, copyId));
+        flushedCopies.set(index, new RecoveredCopy(shardId, copyId, end, 0));
+      }
+    }
+  }
+
+  private static long findLastFileEnd(Path copyDirectory) {
+    try {
       return Stream.of(FSDirectory.listAll(copyDirectory))
           .map(SegmentName::parse)
           .filter(Objects::nonNull)

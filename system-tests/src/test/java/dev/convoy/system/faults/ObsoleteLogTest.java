@@ -51,6 +51,22 @@ class ObsoleteLogTest {
     waitUntilAsserted(() -> assertThat(directory).doesNotExist());
   }
 
+  @Test
+  void logReplacesAMissingFileBesideManyRecordsOfAnotherIndex() throws IOException {
+    cluster.getControl().kill("home-store");
+    cluster.getClient("home").put("/parcels/_doc/1?refresh=true", Map.of());
+    cluster.getClient("home").post("/parcels/_flush", null);
+    Path file =
+        DiskFaults.listFiles(cluster.getDataDirectory("home-0").resolve("shards")).getFirst();
+    cluster.getClient("home").put("/parcels/_doc/1?refresh=true", Map.of());
+    cluster.getClient("home").post("/parcels/_flush", null);
+    cluster.getControl().kill("home-0");
+    Files.delete(file);
+    appendRecords(new ShardId(1, 0), 1);
+
+    assertNodeStarts();
+  }
+
   private void assertNodeStarts() {
     cluster.getControl().start("home-0");
     waitUntilAsserted(
