@@ -1,0 +1,31 @@
+# diskcheck-4: the previous release deletes the files of a copy that was set aside in place
+Status: open
+
+Found by a model tester of the disk fixes. Kind: lost data, a regression of the fix of [writes-12](writes-12-unwritable-copy-directory.md).
+Trigger: wrong permissions during an upgrade, and a return to the previous release.
+
+## Promises
+
+- Old formats are written until every node supports the feature level.
+- No file is deleted until another copy holds its operations or the loss is accepted.
+
+## How it shows
+
+An upgraded node cannot read the directory of a shard's only copy, which the store lacks. The operator restores the mode and starts 034bf420,
+which deletes the intact segment file. With either release alone, the shard gets its 20 documents back.
+
+## Cause
+
+`DamageDirectory.addCopy` left the files in `shards/` at every feature level. 034bf420 takes a copy that is listed under `damaged/` for obsolete.
+
+## Proposed fix
+
+Leave files in place only from `SAFETY_RULES` on.
+
+## Same mistake
+
+None found.
+
+## Test
+
+`system-tests/cases/journal/diskcheck_4_rollback_deletes_files_left_in_place.py`, with 034bf420 as `CONVOY_PREVIOUS`.
