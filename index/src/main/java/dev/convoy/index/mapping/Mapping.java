@@ -224,6 +224,15 @@ public final class Mapping {
     return fields.stream().map(MappedField::name).toList();
   }
 
+  /** Returns the sorted names of the objects with {@code enabled: false}. */
+  public List<String> listDisabledObjectNames() {
+    return objectsByName.values().stream()
+        .filter(object -> !object.enabled())
+        .map(ObjectField::name)
+        .sorted()
+        .toList();
+  }
+
   public DynamicRules getDynamicRules() {
     return new DynamicRules(root);
   }

@@ -24,6 +24,8 @@ final class UnsearchableFieldTest {
       'hidden':{'type':'keyword','index':false,'doc_values':false},'code':{'type':'long'},
       'due':{'type':'date'},'raw':{'enabled':false},'tag':{'type':'keyword'},
       'user':{'properties':{'name':{'type':'keyword','fields':{'text':{'type':'text','index':false}}}}},
+      'request':{'properties':{'id':{'type':'keyword'},'body':{'enabled':false}}},
+      'reply':{'enabled':false,'properties':{'state':{'type':'keyword'},'text':{'type':'text'}}},
       'event':{'properties':{'kind':{'type':'keyword'},'body':{'type':'text','index':false}}}}}
       """;
 
@@ -57,6 +59,9 @@ final class UnsearchableFieldTest {
         "{'bool':{'must_not':{'term':{'hold':'no'}},'minimum_should_match':1}}",
         "{'query_string':{'query':'10.0.0.1'}}",
         "{'exists':{'field':'user'}}",
+        "{'bool':{'must':[{'exists':{'field':'*'}},{'term':{'hold':'yes'}}]}}",
+        "{'multi_match':{'query':'yes','fields':['hold','re*'],'lenient':true}}",
+        "{'multi_match':{'query':'yes','fields':['*old','request.i*']}}",
         "{'exists':{'field':'user.*'}}",
         "{'query_string':{'query':'code:404 OR code:abc'}}",
         "{'query_string':{'query':'hold:yes OR code:9*','lenient':true}}",
@@ -91,6 +96,14 @@ final class UnsearchableFieldTest {
           raw.hold   | {'term':{'raw.hold':'yes'}}
           raw.hold   | {'query_string':{'query':'NOT raw.hold:yes'}}
           raw        | {'exists':{'field':'raw'}}
+          request.body | {'exists':{'field':'request'}}
+          request.body | {'exists':{'field':'request.*'}}
+          request.body | {'query_string':{'query':'NOT _exists_:request'}}
+          request.body | {'multi_match':{'query':'yes','fields':['request.*']}}
+          raw        | {'multi_match':{'query':'yes','fields':['raw.h*']}}
+          reply.state | {'term':{'reply.state':'yes'}}
+          reply.state | {'match':{'reply.state':'yes'}}
+          reply.text | {'match':{'reply.text':'yes'}}
           _exists_   | {'query_string':{'query':'NOT _exists_:hol*'}}
           _id        | {'query_string':{'query':'NOT _id:he*'}}
           code       | {'query_string':{'query':'NOT code:40*'}}

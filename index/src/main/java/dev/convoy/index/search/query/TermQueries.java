@@ -120,9 +120,8 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
   /** Returns null for an unmapped field. Throws if the field's values are not indexed. */
   static @Nullable MappedField findSearchableField(Mapping mapping, String name) {
     MappedField field = Fields.findField(mapping, name);
-    if (field == null
-        ? Mapping.isMetadataField(name) || isInDisabledObject(mapping, name)
-        : !Fields.isSearchable(field)) {
+    if (isInDisabledObject(mapping, name)
+        || (field == null ? Mapping.isMetadataField(name) : !Fields.isSearchable(field))) {
       throw new NotIndexedException(name);
     }
     return field;
@@ -140,6 +139,15 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
         return object != null && !object.enabled();
       }
     }
+  }
+
+  /**
+   * Returns the disabled objects that contain {@code pattern}, or whose whole content it selects.
+   */
+  static List<String> listDisabledObjects(Mapping mapping, String pattern) {
+    return mapping.listDisabledObjectNames().stream()
+        .filter(name -> pattern.startsWith(name + ".") || Wildcards.matches(pattern, name + "."))
+        .toList();
   }
 
   static void checkPatternLength(String pattern) {
@@ -200,6 +208,12 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
     }
     var builder = new BooleanQuery.Builder();
     boolean isLeaf = findSearchableField(pattern) != null;
+    if (!isLeaf && !pattern.equals("*")) {
+      List<String> disabledNames = listDisabledObjects(lookup.getMapping(), pattern + ".*");
+      if (!disabledNames.isEmpty()) {
+        throw new NotIndexedException(disabledNames.getFirst());
+      }
+    }
     for (String name : isLeaf ? List.of(pattern) : lookup.getMapping().listFieldNames()) {
       if (selectsField(pattern, name)) {
         if (!pattern.equals("*") && !hasSelectedParentField(pattern, name)) {

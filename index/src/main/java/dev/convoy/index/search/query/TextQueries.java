@@ -139,6 +139,11 @@ record TextQueries(TermQueries terms) {
           boosts.merge(name, boost, (first, second) -> first * second);
         }
       }
+      if (pattern.contains("*") && !standsForSearchableFields(pattern, requestsLeniency)) {
+        // A query on one of these names is refused.
+        TermQueries.listDisabledObjects(terms.lookup().getMapping(), pattern)
+            .forEach(name -> boosts.put(name, boost));
+      }
     }
     return boosts;
   }
@@ -158,7 +163,12 @@ record TextQueries(TermQueries terms) {
     }
     return !pattern.contains("*")
         || (field.type() != FieldType.GEO_POINT
-            && (Fields.isSearchable(field) || !(requestsLeniency || pattern.equals("*"))));
+            && ((Fields.isSearchable(field) && !TermQueries.isInDisabledObject(mapping, name))
+                || !standsForSearchableFields(pattern, requestsLeniency)));
+  }
+
+  private static boolean standsForSearchableFields(String pattern, boolean requestsLeniency) {
+    return requestsLeniency || pattern.equals("*");
   }
 
   /** Scores by the best field. Returns null if {@code factory} does so for every field. */
@@ -184,8 +194,12 @@ record TextQueries(TermQueries terms) {
   }
 
   private @Nullable Query buildMatch(String name, String text, MatchMode mode) {
-    MappedField field = terms.lookup().getMapping().findField(name);
-    if (field == null || field.type() != FieldType.TEXT || !field.indexed()) {
+    Mapping mapping = terms.lookup().getMapping();
+    MappedField field = mapping.findField(name);
+    if (field == null
+        || field.type() != FieldType.TEXT
+        || !field.indexed()
+        || TermQueries.isInDisabledObject(mapping, name)) {
       return mode.applyLeniency(() -> createExactMatch(name, text, mode));
     }
     var builder = new QueryBuilder(mode.selectAnalyzer(field));
