@@ -1,6 +1,6 @@
 # memory-17: one large bulk to each of many shards runs out of memory
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: crash. Trigger: plain use.
 
@@ -20,15 +20,22 @@ Actual: OutOfMemoryError after about 870 bulks, in 12 s.
 `PrimaryWrites.tryReleaseWriter`, 15 to 30 s later. No budget counts it. In a heap dump after 500 records of 0.7 MB, `recordsByFirstSeqNo`
 held 332 MiB.
 
-## Proposed fix, untested
+## Fix
 
-Drop applied records after the apply or on the maintenance tick. Trap: they are guarded by the writer lock, for which the protocol loop must
-not wait.
+After a record of 4 KiB or more, `PrimaryWrites` waits for the apply, and then a worker drops the applied records under the writer lock.
+The protocol loop and the applier never wait for that lock. A shard has at most one such task pending.
+
+A release on the maintenance tick was rejected: it visits every shard, and what it leaves between two ticks grows with the write rate.
 
 ## Same mistake
 
-`RetryDetector.unappliedRecords` references the same record for as long, so both must release it.
+`RetryDetector.unappliedRecords` referenced the same record for as long. The same task releases it.
+
+## Cost
+
+At most one timer and one worker task per record of 4 KiB or more; not measured. Smaller records still stay until the next write or the writer's
+release, which spares single writes that task.
 
 ## Test
 
-`system-tests/cases/memory/memory_17_last_record_of_each_writer.py`
+`DataNodeTest.primaryReleasesAnAppliedRecordWithoutAnotherWrite`

@@ -53,6 +53,9 @@ public interface ShardWriter {
    */
   boolean enterBranch(Branch branch);
 
+  /** Releases the prepared records that the index has applied. Each preparation also does. */
+  void removeAppliedRecords();
+
   /** Returns the lineage as of {@link #getPreparedEnd}. */
   LogLineage getLineage();
 

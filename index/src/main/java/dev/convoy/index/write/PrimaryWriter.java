@@ -83,6 +83,11 @@ public final class PrimaryWriter implements ShardWriter {
   }
 
   @Override
+  public void removeAppliedRecords() {
+    preparedDocuments.removeApplied();
+  }
+
+  @Override
   public LogLineage getLineage() {
     return preparedDocuments.getLineage();
   }

@@ -89,6 +89,12 @@ final class PrimaryView implements WriteAdmission.Documents, RetryDetector.Log {
     return wasUsed;
   }
 
+  void removeAppliedRecords() {
+    if (writer != null) {
+      writer.removeAppliedRecords();
+    }
+  }
+
   void discardWriter() {
     writer = null;
     shardIndex.releaseWriter();

@@ -48,6 +48,9 @@ final class PrimaryWrites {
   private static final int MIN_ACCOUNTED_SOURCE_BYTES = 256 << 10;
   private static final int ESTIMATED_UPDATED_SOURCE_BYTES = 1 << 10;
 
+  /** A smaller record may stay until the next write, or until the writer is released. */
+  private static final int MIN_RELEASED_RECORD_BYTES = 4 << 10;
+
   /** A source of one-digit numbers reaches this. */
   private static final int MAX_PARSED_BYTES_PER_BYTE = 12;
 
@@ -63,6 +66,8 @@ final class PrimaryWrites {
   private final WriteAdmission admission;
   private final RetryDetector retryDetector;
   private boolean isWriterCheckScheduled;
+  private boolean isRecordReleaseScheduled;
+  private long largeRecordEnd;
   private @Nullable MappingUpdate mappingUpdate;
 
   // Confined to the protocol loop.
@@ -367,6 +372,41 @@ final class PrimaryWrites {
       uncommittedBytes.addAndGet(recordBytes);
     }
     context.loop.enqueue(() -> acknowledgements.addEntry(entry));
+    if (recordBytes >= MIN_RELEASED_RECORD_BYTES) {
+      largeRecordEnd = view.getPreparedEnd();
+      scheduleRecordRelease();
+    }
+  }
+
+  /**
+   * No budget counts an applied record, so it must not wait for the shard's next write. Called
+   * under the lock. A shard has at most one release pending.
+   */
+  private void scheduleRecordRelease() {
+    if (!isRecordReleaseScheduled) {
+      isRecordReleaseScheduled = true;
+      var _ =
+          copy.waitUntilApplied(largeRecordEnd, APPLY_TIMEOUT)
+              .whenCompleteAsync((_, _) -> releaseAppliedRecords(), context.workers);
+    }
+  }
+
+  private void releaseAppliedRecords() {
+    copy.writerLock.lock();
+    try {
+      isRecordReleaseScheduled = false;
+      if (stopped || copy.applier.isStopped()) {
+        return;
+      }
+      // Tested first, because the index may apply more records during the removal.
+      if (view.getAppliedEnd() < largeRecordEnd) {
+        scheduleRecordRelease();
+      }
+      view.removeAppliedRecords();
+      retryDetector.removeAppliedRecords();
+    } finally {
+      copy.writerLock.unlock();
+    }
   }
 
   private void scheduleWriterCheck() {

@@ -36,6 +36,7 @@ import dev.convoy.transport.NettyTransport;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -49,8 +50,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -266,6 +269,46 @@ class DataNodeTest {
 
     assertThat(primary.getWrites().tryReleaseWriter()).isTrue();
     assertThat(commitWrite(primary, WriteItem.Type.INDEX, "{}").version()).isEqualTo(2);
+  }
+
+  @Test
+  void primaryReleasesAnAppliedRecordWithoutAnotherWrite(@TempDir Path directory)
+      throws IOException {
+    DataNode node = startNode("a", directory);
+    addShard(SHARD_ID, List.of(node));
+    updateIndex(index -> index.setMappingJson("{\"dynamic\":false}"));
+    LocalCopy primary = node.findCopy(SHARD_ID);
+    commitWrite(primary, WriteItem.Type.CREATE, "{}");
+    var randomBytes = new byte[64 << 10];
+    new Random(1).nextBytes(randomBytes);
+    byte[] source =
+        "{\"text\":\"%s\"}"
+            .formatted(HexFormat.of().formatHex(randomBytes))
+            .getBytes(StandardCharsets.UTF_8);
+    var item = new WriteItem(WriteItem.Type.INDEX, "2", -1, -1, source, 0, source.length);
+    var record = new AtomicReference<WeakReference<RecordBatch>>();
+    primary
+        .runOnWriter(
+            1,
+            (writer, index) -> {
+              var prepared =
+                  (ShardWriter.Prepared) writer.prepare(RequestId.INTERNAL, List.of(item), index);
+              record.set(new WeakReference<>(prepared.record()));
+              return prepared;
+            })
+        .join();
+    primary.waitUntilApplied(2, TIMEOUT).join();
+    primary.getIndex().flush();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              // An empty task keeps the writer from being released as idle.
+              primary.runOnWriter(1, (_, _) -> new ShardWriter.Prepared(null, List.of())).join();
+              System.gc();
+              return record.get().refersTo(null);
+            });
   }
 
   /** A later primary may have changed or deleted the document. */
