@@ -1,13 +1,22 @@
 package dev.convoy.index.search;
 
+import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.WireLists;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.proto.IndexInfo;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.queryparser.charstream.FastCharStream;
+import org.apache.lucene.queryparser.classic.QueryParserConstants;
+import org.apache.lucene.queryparser.classic.QueryParserTokenManager;
+import org.apache.lucene.queryparser.classic.Token;
+import org.apache.lucene.queryparser.classic.TokenMgrError;
+import org.apache.lucene.queryparser.flexible.standard.parser.EscapeQuerySyntaxImpl;
+import org.apache.lucene.queryparser.flexible.standard.parser.ParseException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -19,11 +28,46 @@ public record IndexAliases(Map<String, List<String>> aliasesByTarget) {
 
   /** Returns false if {@code json} holds no query on {@code _index}. */
   public static boolean mayBeQueriedBy(JsonNode json) {
-    if (json.isString()) {
-      // A query string can escape any character of a field name.
-      return json.asString().contains("_index") || json.asString().contains("\\");
+    JsonNode queryString = json.path("query_string");
+    return json.has("_index")
+        || listsIndexField(json.path("multi_match").path("fields"))
+        || listsIndexField(queryString.path("fields"))
+        || listsIndexField(queryString.path("default_field"))
+        || namesIndexField(queryString.path("query").stringValue(""))
+        || json.valueStream().anyMatch(IndexAliases::mayBeQueriedBy);
+  }
+
+  private static boolean listsIndexField(JsonNode fields) {
+    return Options.toList(fields).stream().anyMatch(field -> isIndexField(field.stringValue("")));
+  }
+
+  /** A wildcard selects only mapped fields, and so never {@code _index}. */
+  private static boolean isIndexField(String boostedName) {
+    return boostedName.equals("_index") || boostedName.startsWith("_index^");
+  }
+
+  private static boolean namesIndexField(String queryString) {
+    // A query string can escape any character of a field name.
+    if (!queryString.contains("_index") && !queryString.contains("\\")) {
+      return false;
     }
-    return json.has("_index") || json.valueStream().anyMatch(IndexAliases::mayBeQueriedBy);
+    var lexer = new QueryParserTokenManager(new FastCharStream(new StringReader(queryString)));
+    try {
+      String previous = "";
+      for (Token token = lexer.getNextToken();
+          token.kind != QueryParserConstants.EOF;
+          token = lexer.getNextToken()) {
+        if (token.kind == QueryParserConstants.COLON
+            && isIndexField(EscapeQuerySyntaxImpl.discardEscapeChar(previous).toString())) {
+          return true;
+        }
+        previous = token.image;
+      }
+      return false;
+    } catch (TokenMgrError | ParseException malformed) {
+      // The query compiler refuses this text.
+      return false;
+    }
   }
 
   static IndexAliases readFrom(ByteReader input) {

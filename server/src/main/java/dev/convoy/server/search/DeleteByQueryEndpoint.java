@@ -155,8 +155,7 @@ record DeleteByQueryEndpoint(
     private CompletableFuture<Scroll> deleteMatches(CompletedRead<PointInTime> opened) {
       ClusterState state = opened.state();
       if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster())
-          && SearchRead.mayQueryAliases(firstPage, state)
-          && firstPage.query().toString().contains("_index")) {
+          && SearchRead.mayQueryAliases(firstPage, state)) {
         throw ConvoyException.illegalArgument(
             "a query on [_index] does not match aliases until every node is upgraded; name the indices in the target instead");
       }
