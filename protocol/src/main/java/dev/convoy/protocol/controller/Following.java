@@ -313,6 +313,20 @@ public final class Following {
     }
   }
 
+  /**
+   * Call it when a follower enters an epoch. Its local indices keep their role, but a primary takes
+   * writes only in the epoch in which its term began.
+   */
+  public static void startLocalTerms(Transaction transaction) {
+    for (IndexInfo index : transaction.getState().indices().values()) {
+      if (!index.hasFollow()) {
+        for (ShardPlacement shard : transaction.listShards(index)) {
+          transaction.putShard(ShardReconciler.startTerm(shard.toBuilder(), shard.getPrimary()));
+        }
+      }
+    }
+  }
+
   /** Makes a follower independent once it has no pattern, followed index or failover group. */
   static void detachIfUnused(Transaction transaction) {
     ClusterState state = transaction.getState();

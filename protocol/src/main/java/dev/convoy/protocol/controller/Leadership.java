@@ -150,6 +150,8 @@ public final class Leadership {
     if (isLeader(before)) {
       Following.markResources(transaction, true);
       transaction.putResource(AutoFollowPattern.createFailbackPattern(leader));
+    } else {
+      Following.startLocalTerms(transaction);
     }
   }
 

@@ -25,6 +25,9 @@ final class LeaderDiscovery {
       Following.join(transaction, response.getCluster());
     }
     if (completesJoin(transaction.getCluster(), response)) {
+      if (response.getEpoch() != transaction.getCluster().getEpoch()) {
+        Following.startLocalTerms(transaction);
+      }
       transaction.updateCluster(
           cluster ->
               cluster

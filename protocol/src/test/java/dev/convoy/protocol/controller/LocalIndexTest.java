@@ -152,6 +152,18 @@ class LocalIndexTest extends TwoClusterTestCase {
   }
 
   @Test
+  void localIndexGetsANewTermWhenAnotherClusterIsPromoted() {
+    east.follow(home, "events-*");
+    east.create("orders");
+    long term = east.getShard("orders").getTerm();
+
+    east.update(transaction -> Leadership.followLeader(transaction, 2, "west"));
+
+    assertThat(east.getShard("orders").getTerm()).isGreaterThan(term);
+    assertThat(east.getIndex("orders").hasFollow()).isFalse();
+  }
+
+  @Test
   void skippedIndexIsMergedIntoOneThatThePromotedFollowerHasCreated() {
     home.create("orders");
     long skippedUuid = home.getIndex("orders").getUuid();

@@ -57,6 +57,17 @@ class LeaderDiscoveryTest {
     assertThat(cluster.getEpoch()).isEqualTo(4);
   }
 
+  @Test
+  void localIndexGetsANewTermWhenItsClusterJoinsALaterEpoch() {
+    home.execute(Command.newBuilder().setAutoCreate("orders"));
+    long term = home.getState().shards().firstEntry().getValue().getTerm();
+    home.getController().update(0, transaction -> Following.join(transaction, "east"));
+
+    observeEast("earlier", 2, "east");
+
+    assertThat(home.getState().shards().firstEntry().getValue().getTerm()).isGreaterThan(term);
+  }
+
   /** Returns home's view after a message with east's. */
   private ClusterInfo observeEast(String lineage, long epoch, String leader) {
     FailoverMessage status =
