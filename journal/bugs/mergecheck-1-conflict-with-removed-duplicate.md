@@ -1,6 +1,6 @@
 # mergecheck-1: a create gets 409 from a merged duplicate that is then removed, and the stream has no event
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fix of history-5.
 - **Kind.** Lost data. Trigger: a region failover, and a create while the former leader's tail is being merged.
@@ -10,7 +10,12 @@ Status: open
 - **Cause.** `MemberReports.completeReport` proves the epoch once the tail is imported, and `DuplicateRemoval` runs afterwards. In between,
   `OutstandingTails.mayChangeDocuments` is false, so the id check answers 409 from the imported copy, which the new leader's tombstone
   then removes. A create that has waited for the tail runs again at the start of that interval.
-- **Suggested fix, untested.** Let `mayChangeDocuments` hold for a backing index until its duplicates are removed.
-- **Same mistake.** By reading: a create with the imported copy's own source gets 409 too, although the new leader had acknowledged the
-  deletion. A conditional write to that copy is also decided before its removal.
-- **Script.** `system-tests/cases/merge/mergecheck_1_conflict_with_removed_duplicate.py`
+- **Fix.** While a shard has an import whose duplicates are not yet removed, `WriteAdmission` answers an id check that finds an event with
+  `tail_outstanding_exception`, whatever the source is. `BulkWrite` runs waiting items again every second, since one shard's merge can end
+  long before the last tail arrives.
+- **Same mistake, not fixed.** By reading: a conditional write to the imported copy is decided before its removal. It then counts as the
+  later version. The check also misses a generation that imported nothing, and whose event a tombstone in another one's tail removes.
+- **Cost.** Replays of that shard's events wait for the removal, usually seconds. If the holder goes dark during the import, they wait until
+  it returns or `accept_loss`.
+- **Tests.** `BulkWriteTest.importedEventIsNoConflictUntilItsDuplicatesAreRemoved` and
+  `undecidedItemRunsAgainWhileAnotherTailIsOutstanding`.

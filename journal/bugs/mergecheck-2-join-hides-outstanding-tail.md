@@ -1,6 +1,6 @@
 # mergecheck-2: a joined version counts as the new leader's own, so conditions and creates do not wait for the former leader
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fixes of merge-8 and history-5.
 - **Kind.** Lost data. Trigger: a region failover under load, in which the other follower is ahead of the promoted one.
@@ -10,6 +10,8 @@ Status: open
   the second gets 409. The merge displaces home's conditional write, and leaves the second id without a document.
 - **Cause.** `PrimaryWriter.isOfCurrentEpoch` reads the branch of the document's log position. A join logs a former leader's version at a
   position of the current branch, although its origin precedes the outstanding tail.
-- **Suggested fix, untested.** Decide by the origin of the document's last write.
-- **Same mistake.** By reading: the creates of a stream whose generation was joined, and the first of two former leaders' tails.
-- **Script.** `system-tests/cases/merge/mergecheck_2_join_hides_outstanding_tail.py`
+- **Fix.** `DocumentEpochs` also requires an origin of the current epoch in the document's record. It reads that record only for an item
+  that would otherwise wait, and whose document has a position in the current epoch.
+- **Same mistake.** The creates of a stream and the tails of two former leaders take the same path.
+- **Cost.** A snapshot for each record with such an item, while a tail is outstanding.
+- **Test.** `OutstandingTailTest.versionThatAJoinLogsInThisEpochDecidesNothing`.

@@ -62,16 +62,14 @@ public record WriteItem(
   }
 
   /**
-   * Returns whether a former leader's writes could change the answer to this item. They precede
-   * every version of the current epoch. A create that finds no document is merged as a put, and one
-   * with the stored source repeats the write that stored it.
+   * Returns whether a former leader's writes could change the answer to this item, unless a client
+   * has written its document in the current epoch. A create that finds no document is merged as a
+   * put, and one with the stored source repeats the write that stored it.
    *
    * @param storedSource that of the id's document, or null if it has none
-   * @param isOfCurrentEpoch whether that document was written in the current epoch
    */
-  public boolean dependsOnTail(
-      byte @Nullable [] storedSource, boolean isOfCurrentEpoch, BooleanSupplier isUpsert) {
-    if (allowsIncomplete || isOfCurrentEpoch) {
+  public boolean dependsOnTail(byte @Nullable [] storedSource, BooleanSupplier isUpsert) {
+    if (allowsIncomplete) {
       return false;
     }
     return ifSeqNo != UNCONDITIONAL

@@ -192,14 +192,12 @@ final class SimulatedRecord implements MergeWriter {
 
   /** Every simulated update is an upsert. */
   private boolean dependsOnTail(WriteItem item, DocumentRecord current) {
-    return item.dependsOnTail(
-        current.isLive() ? current.source().toByteArray() : null,
-        current.isLive()
-            && current
+    return item.dependsOnTail(current.isLive() ? current.source().toByteArray() : null, () -> true)
+        && (!current.isLive()
+            || current
                 .origins()
                 .streamOrigins()
-                .anyMatch(origin -> origin.branch().epoch() == branch.epoch()),
-        () -> true);
+                .noneMatch(origin -> origin.branch().epoch() == branch.epoch()));
   }
 
   private void checkMapping(DocumentRecord record) {

@@ -113,11 +113,13 @@ public final class PrimaryWriter implements ShardWriter {
     plan.maxIndexedBytes = limits.maxIndexedBytes;
     var results = new ArrayList<WriteResult>(items.size());
     try {
-      for (WriteItem item : items) {
-        try {
-          results.add(isFull(plan) ? RECORD_FULL : planItem(plan, item, index));
-        } catch (ConvoyException e) {
-          results.add(new Failure(e));
+      try (var epochs = new DocumentEpochs(preparedDocuments, lookup, branch.epoch())) {
+        for (WriteItem item : items) {
+          try {
+            results.add(isFull(plan) ? RECORD_FULL : planItem(plan, item, index, epochs));
+          } catch (ConvoyException e) {
+            results.add(new Failure(e));
+          }
         }
       }
       if (mapFieldsLocally(plan, index)) {
@@ -227,14 +229,15 @@ public final class PrimaryWriter implements ShardWriter {
     return new Prepared(plan.encodeRecord(requestId, attachment), results);
   }
 
-  private WriteResult planItem(RecordPlan plan, WriteItem item, IndexInfo index)
-      throws IOException {
+  private WriteResult planItem(
+      RecordPlan plan, WriteItem item, IndexInfo index, DocumentEpochs epochs) throws IOException {
     String id = item.id();
     StoredDocument current = null;
     if (id != null) {
       checkNotReserved(id);
       current = plan.findDocument(id);
-      if (index.getIncomplete() && (plan.waitingIds.contains(id) || dependsOnTail(item, current))) {
+      if (index.getIncomplete()
+          && (plan.waitingIds.contains(id) || dependsOnTail(item, current, epochs))) {
         plan.waitingIds.add(id);
         throw WriteErrors.createOutstandingTailError(id);
       }
@@ -351,16 +354,12 @@ public final class PrimaryWriter implements ShardWriter {
             && id.seqNo() >= getPreparedEnd());
   }
 
-  private boolean dependsOnTail(WriteItem item, @Nullable StoredDocument current) {
+  private static boolean dependsOnTail(
+      WriteItem item, @Nullable StoredDocument current, DocumentEpochs epochs) throws IOException {
     return item.dependsOnTail(
-        current == null ? null : current.source(),
-        current != null && isOfCurrentEpoch(current),
-        () -> UpdateBody.parse(item).getUpsertSource() != null);
-  }
-
-  private boolean isOfCurrentEpoch(StoredDocument document) {
-    return document.seqNo() >= getPreparedEnd()
-        || getLineage().getBranch(document.seqNo()).epoch() == branch.epoch();
+            current == null ? null : current.source(),
+            () -> UpdateBody.parse(item).getUpsertSource() != null)
+        && (current == null || !epochs.isOfCurrentEpoch(current));
   }
 
   private static void checkPreconditions(

@@ -10,6 +10,7 @@ import dev.convoy.index.ShardWriter.Prepared;
 import dev.convoy.index.document.FieldVisitor;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
+import dev.convoy.index.document.RecordFold;
 import dev.convoy.index.document.SplitSource;
 import dev.convoy.index.document.WordSequence;
 import dev.convoy.index.mapping.MappedField;
@@ -195,7 +196,11 @@ public final class InMemoryShard implements DocumentLookup {
 
       @Override
       public DocumentRecord findRecord(String id) {
-        throw new UnsupportedOperationException("records with origins need the engine");
+        return RecordFold.applyOperations(
+            DocumentRecord.createAbsent(id),
+            operations.stream().filter(operation -> id.equals(operation.id())).iterator(),
+            lineage,
+            decoder);
       }
 
       @Override

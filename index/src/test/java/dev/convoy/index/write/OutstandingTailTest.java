@@ -7,9 +7,15 @@ import static dev.convoy.model.WriteItem.Type.INDEX;
 import static dev.convoy.model.WriteItem.Type.UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.index.ShardSnapshot.StoredDocument;
+import dev.convoy.model.Branch;
+import dev.convoy.model.Origin;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +47,21 @@ class OutstandingTailTest {
 
     assertThat(writeItems(createItem(CREATE, "a", "{'n':3}"), createConditional(INDEX)))
         .containsExactly(409, 200);
+  }
+
+  @Test
+  void versionThatAJoinLogsInThisEpochDecidesNothing() {
+    shard.writer.enterBranch(new Branch(2, Branch.MIN_INCARNATION));
+    var origins = DocumentOrigins.NONE.applyPut(new Origin(new Branch(1, 0), 1), EventVersion.NONE);
+    var joined = new DocumentRecord("a", origins, 2, ByteString.copyFromUtf8("{}"));
+    shard.apply(
+        shard
+            .prepareWithMappingUpdates(
+                () -> shard.writer.prepareMerge(merge -> merge.putRecord(joined), shard.index))
+            .record());
+
+    assertThat(writeItems(createConditional(INDEX))).containsExactly(503);
+    assertThat(writeItems(createItem(CREATE, "a", "{'n':2}"))).containsExactly(503);
   }
 
   @Test

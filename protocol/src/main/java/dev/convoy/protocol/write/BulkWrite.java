@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class BulkWrite {
   private static final int MAX_STEP_ITEMS = 10_000;
 
+  /** One shard's merge can end long before the last tail arrives. */
+  private static final Duration TAIL_RETRY_INTERVAL = Duration.ofSeconds(1);
+
   private final WriteHost host;
   private final CoordinatorState coordinator;
   private final Request request;
@@ -55,8 +58,8 @@ public final class BulkWrite {
    */
   private @Nullable ClusterState outdatedState;
 
-  /** The epoch in which this request waits for a tail, while it does. */
-  private OptionalLong tailWaitEpoch = OptionalLong.empty();
+  /** When the items that wait for a tail run again at the latest, while nothing else is left. */
+  private OptionalLong tailRetryNanos = OptionalLong.empty();
 
   /**
    * One request.
@@ -113,7 +116,7 @@ public final class BulkWrite {
   public void checkProgress() {
     if (operation != null) {
       operation.checkProgress();
-    } else if (tailWaitEpoch.isPresent()) {
+    } else if (tailRetryNanos.isPresent()) {
       checkTailWait();
     } else if (outdatedState != null && host.getNowNanos() - deadlineNanos >= 0) {
       failPendingItems(
@@ -127,11 +130,11 @@ public final class BulkWrite {
   private void checkTailWait() {
     ClusterInfo cluster = host.getState().cluster();
     if (host.getNowNanos() - deadlineNanos >= 0 || host.isWriteLeaseLost()) {
-      tailWaitEpoch = OptionalLong.empty();
+      tailRetryNanos = OptionalLong.empty();
       completeRequest();
-    } else if (cluster.getEpoch() != tailWaitEpoch.getAsLong()
+    } else if (host.getNowNanos() - tailRetryNanos.getAsLong() >= 0
         || !OutstandingTails.awaitsFormerLeader(cluster)) {
-      tailWaitEpoch = OptionalLong.empty();
+      tailRetryNanos = OptionalLong.empty();
       request.items.stream().filter(BulkWrite::awaitsTail).forEach(BulkItem::clearResult);
       firstPendingPosition = 0;
       startStep();
@@ -155,7 +158,7 @@ public final class BulkWrite {
     }
     if (firstPendingPosition == items.size()) {
       if (items.stream().anyMatch(BulkWrite::awaitsTail)) {
-        tailWaitEpoch = OptionalLong.of(host.getState().cluster().getEpoch());
+        tailRetryNanos = OptionalLong.of(host.getNowNanos() + TAIL_RETRY_INTERVAL.toNanos());
       } else {
         completeRequest();
       }

@@ -3,6 +3,9 @@ package dev.convoy.protocol.write;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.RemoteShard;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Leadership;
 
@@ -18,6 +21,16 @@ public final class OutstandingTails {
   public static boolean awaitsFormerLeader(ClusterInfo cluster) {
     return FeatureLevel.SAFETY_RULES.isActive(cluster)
         && !EpochProofs.listUnproven(cluster).isEmpty();
+  }
+
+  /**
+   * Returns whether a shard of a backing index has imported events whose duplicates are yet to be
+   * removed. The later copy of such an event may already be deleted.
+   */
+  static boolean mayRemoveEvents(ClusterInfo cluster, IndexInfo index, ShardPlacement shard) {
+    return FeatureLevel.SAFETY_RULES.isActive(cluster)
+        && Completeness.mayLackWrites(cluster, index)
+        && shard.getTailSourcesList().stream().anyMatch(RemoteShard::hasRecoveryStart);
   }
 
   public static boolean mayChangeDocuments(ClusterInfo cluster, IndexInfo index) {

@@ -13,6 +13,7 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.TimeRangeSet;
 import dev.convoy.protocol.controller.Generations;
 import java.io.IOException;
@@ -112,13 +113,18 @@ public final class WriteAdmission {
     }
     // A state with this term precedes the next term, so the next primary knows the rollover too.
     // An id that is absent here therefore stays absent, even if this primary has been deposed.
-    if (requireNonNull(state.shards().get(shardId)).getTerm() != term) {
+    ShardPlacement placement = requireNonNull(state.shards().get(shardId));
+    if (placement.getTerm() != term) {
       return RETRY;
     }
     // A coordinator of the first release mixes checks with writes. The writer answers those.
     if (checkCount > 0 && checkCount == write.items().size()) {
       areRangesReported |= isInternal;
-      return new Answer(checkIds(write.items(), index));
+      return new Answer(
+          checkIds(
+              write.items(),
+              index,
+              OutstandingTails.mayRemoveEvents(state.cluster(), index, placement)));
     }
     if (areRangesReported && FeatureLevel.BRANCHES.isActive(state.cluster())) {
       TimeRangeSet ranges = documents.findTimeRanges(write.items(), index);
@@ -137,7 +143,8 @@ public final class WriteAdmission {
             : index.toBuilder().setIncomplete(awaitsTail).build());
   }
 
-  private List<WriteResult> checkIds(List<WriteItem> checks, IndexInfo index) throws IOException {
+  private List<WriteResult> checkIds(
+      List<WriteItem> checks, IndexInfo index, boolean mayRemoveEvents) throws IOException {
     List<String> ids = checks.stream().map(check -> requireNonNull(check.id())).toList();
     List<@Nullable Document> found = documents.findDocuments(ids, index);
     List<WriteResult> results = new ArrayList<>(checks.size());
@@ -146,7 +153,9 @@ public final class WriteAdmission {
       results.add(
           document != null && matchesTimestamp(checks.get(i), document)
               ? new WriteResult.Failure(
-                  WriteErrors.createExistenceConflict(ids.get(i), document.version))
+                  mayRemoveEvents
+                      ? WriteErrors.createOutstandingTailError(ids.get(i))
+                      : WriteErrors.createExistenceConflict(ids.get(i), document.version))
               : WriteErrors.ROLLED_OVER);
     }
     return results;

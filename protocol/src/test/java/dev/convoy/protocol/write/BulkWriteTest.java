@@ -18,6 +18,7 @@ import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.TimeRangeSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ class BulkWriteTest implements WriteHost {
         createItem(INDEX, "orders", "b"));
     answerLastWrite(UNDECIDED);
     answerLastWrite(CREATED);
-    advanceTime(Duration.ofSeconds(1));
+    advanceTime(Duration.ofMillis(100));
     assertThat(listSentIds()).containsExactly("a", "b");
 
     setOutcome(EpochRecord.Outcome.PROVEN);
@@ -149,6 +150,27 @@ class BulkWriteTest implements WriteHost {
     startBulk(delete);
 
     assertThat(delete.hasFailedWith(ErrorCode.INDEX_NOT_FOUND)).isTrue();
+  }
+
+  @Test
+  void undecidedItemRunsAgainWhileAnotherTailIsOutstanding() {
+    startBulk(createItem(CREATE, "events", "a"));
+    answerLastWrite(UNDECIDED);
+
+    advanceTime(Duration.ofSeconds(1));
+
+    assertThat(listSentIds()).containsExactly("a", "a");
+  }
+
+  @Test
+  void importedEventIsNoConflictUntilItsDuplicatesAreRemoved() throws IOException {
+    setOutcome(EpochRecord.Outcome.PROVEN);
+    snapshot.getIndicesBuilder(1).setIncomplete(true);
+    snapshot.getShardsBuilder(1).addTailSourcesBuilder().setCluster("east").setRecoveryStart(0);
+    assertThat(WriteErrors.hasCode(checkStoredId(), ErrorCode.TAIL_OUTSTANDING)).isTrue();
+
+    snapshot.getShardsBuilder(1).clearTailSources();
+    assertThat(WriteErrors.hasCode(checkStoredId(), ErrorCode.VERSION_CONFLICT)).isTrue();
   }
 
   @Test
@@ -204,6 +226,28 @@ class BulkWriteTest implements WriteHost {
     var write = new ShardWrite(shardId, 1, RequestId.INTERNAL, ShardWrite.FIRST_ATTEMPT, List.of());
     var admission = new WriteAdmission(getState(), shardId, 1, null);
     return ((WriteAdmission.Validate) admission.admitWrite(getState(), write)).index();
+  }
+
+  private WriteResult checkStoredId() throws IOException {
+    var documents =
+        new WriteAdmission.Documents() {
+          @Override
+          public List<WriteAdmission.Document> findDocuments(List<String> ids, IndexInfo index) {
+            return List.of(new WriteAdmission.Document(1, OptionalLong.empty()));
+          }
+
+          @Override
+          public TimeRangeSet findTimeRanges(List<WriteItem> items, IndexInfo index) {
+            throw new UnsupportedOperationException();
+          }
+        };
+    var shardId = new ShardId(2, 0);
+    WriteItem check =
+        createItem(CREATE, "events", "a").getWrite().toIdCheck(WriteItem.ANY_TIMESTAMP);
+    var write =
+        new ShardWrite(shardId, 1, new RequestId(1, 1), ShardWrite.FIRST_ATTEMPT, List.of(check));
+    var admission = new WriteAdmission(getState(), shardId, 1, documents);
+    return ((WriteAdmission.Answer) admission.admitWrite(getState(), write)).results().getFirst();
   }
 
   private IndexInfo.Builder addIndex(long uuid, String name) {
