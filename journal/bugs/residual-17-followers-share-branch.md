@@ -1,0 +1,10 @@
+# residual-17: two followers can write under one branch, so a merge of their unfollowed copies drops writes
+
+Status: suspected
+
+- **Kind.** Lost data. Found by a model's reading of the fixed bugs, and not reproduced.
+- **Conditions.** Two followers get the same branch offset, which has a probability of 2^-20. Both write to an unfollowed copy of one index,
+  and the copies are merged.
+- **Cause.** `Branch.of` derives the offset from the cluster's first UUID. With equal offsets, each cluster's marks can cover the other's
+  records.
+- **Remains from** [catalog-2](catalog-2-unfollow-then-failover.md).

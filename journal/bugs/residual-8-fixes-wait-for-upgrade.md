@@ -1,13 +1,0 @@
-# residual-8: several fixes of lost writes and wrong answers take effect only once every node is upgraded
-
-Status: suspected
-
-- **Kind.** Lost data and wrong answers. Found by a model's reading of the fixed bugs, and not reproduced.
-- **Conditions.** The feature level is below 3, or a controller of an earlier release leads Raft.
-- **Cause.** Old nodes would misread the new messages and formats. Feature level 3 enables a follower's own branch
-  ([catalog-2](catalog-2-unfollow-then-failover.md)), the waits for a tail ([merge-8](merge-8-two-conditional-writes.md),
-  [merge-6](merge-6-delete-in-unknown-index.md), [history-5](history-5-create-after-deleted-event-lost.md)), tombstones of expiries
-  ([catalogcheck-6](catalogcheck-6-expired-index-returns-without-policy.md)), a point in time's pinned mappings
-  ([search-5](search-5-mapping-change-between-pages.md)), page numbers in scroll ids ([search-7](search-7-scroll-retry-skips-page.md)) and
-  aliases in queries on `_index` ([clients-9](clients-9-index-field-ignores-alias.md)). An old Raft leader grants no catalog leases
-  ([writes-1](writes-1-write-into-deleted-index.md)).
