@@ -10,5 +10,8 @@ Status: open
 - **Cause.** `EventCopy.supersedes` lets no tombstone supersede a copy in a later generation. It assumes that the deleted event was created
   before that copy, but a restored leader creates events in a generation that had been rolled over.
 - **Suggested fix, untested.** Apply the tombstone if its event was created after a boot that did not know the later generation.
+- **Why it is open.** A tombstone does not record when its event was created. The same two records result if the event was deleted and created
+  again after the snapshot, and the restored leader deletes the first one again. Applying the tombstone would then lose an acknowledged event,
+  as in history-9, which is worse. A fix needs the create's origin in `EventVersion`, which is a change of the stored format. It was not tried.
 - **Same mistake.** `DocumentChecker` expects no event here, so a seed with this history fails the simulator.
 - **Script.** `system-tests/cases/merge/mergecheck_3_deleted_replay_returns_after_restore.py`
