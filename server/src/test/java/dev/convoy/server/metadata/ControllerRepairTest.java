@@ -31,6 +31,10 @@ class ControllerRepairTest {
       Files.move(cluster.getDataDirectory(2), directory.resolve("discarded"));
       cluster.assignNewPort(2);
       InProcessCluster.register(cluster.start(2), 0);
+      // A leader that was just elected reports no follower, even one whose poll is incomplete.
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> cluster.getNode(2).getControllerAdministration().findLocalProblem() == null);
       waitForLeaderProblem(cluster, null);
       cluster.stop(0);
       assertCommits(cluster, 2);
