@@ -1,5 +1,5 @@
 # diskcheck-4: the previous release deletes the files of a copy that was set aside in place
-Status: open
+Status: fixed
 
 Found by a model tester of the disk fixes. Kind: lost data, a regression of the fix of [writes-12](writes-12-unwritable-copy-directory.md).
 Trigger: wrong permissions during an upgrade, and a return to the previous release.
@@ -18,14 +18,19 @@ which deletes the intact segment file. With either release alone, the shard gets
 
 `DamageDirectory.addCopy` left the files in `shards/` at every feature level. 034bf420 takes a copy that is listed under `damaged/` for obsolete.
 
-## Proposed fix
+## Fix
 
-Leave files in place only from `SAFETY_RULES` on.
+Files stay in place only from `SAFETY_RULES` on. Below that level the node retries the move, as 034bf420 does.
+
+## Cost
+
+Until an upgrade is complete, a copy whose directory cannot be written is replaced only after an operator has removed the cause.
 
 ## Same mistake
 
 None found.
 
-## Test
+## Tests
 
+`DamageDirectoryTest` and
 `system-tests/cases/journal/diskcheck_4_rollback_deletes_files_left_in_place.py`, with 034bf420 as `CONVOY_PREVIOUS`.

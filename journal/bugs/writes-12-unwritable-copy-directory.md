@@ -12,7 +12,7 @@ it. The boot treated a failed deletion of an obsolete copy as fatal.
 ## Fix
 
 If either step fails, the saved log alone goes under `damaged/`, and the files stay in place. A salvage reads them there, and a boot keeps
-them, until the damage is repaired.
+them, until the damage is repaired. That needs feature level 3; see [diskcheck-4](diskcheck-4-rollback-deletes-files-left-in-place.md).
 
 `ObsoleteFiles` deletes obsolete copies, downloads, scratch files and corrupt logs. After a failure it restores the owner's permissions
 and tries once more. What remains is the health problem `undeleted_files`, and keeps the shard's erasure pending.

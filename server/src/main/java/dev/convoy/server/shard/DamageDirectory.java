@@ -2,6 +2,8 @@ package dev.convoy.server.shard;
 
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RecoveredCopy;
 import dev.convoy.protocol.replication.SavedLog;
@@ -57,13 +59,19 @@ final class DamageDirectory {
   /**
    * Moves {@code source} here together with {@code records}. If {@code source} cannot be written or
    * moved, it stays in place and only the records are saved here. Atomic, and idempotent.
+   *
+   * @param cluster below {@code SAFETY_RULES} that case fails instead, because the node can return
+   *     to a release that deletes such files as obsolete
    */
-  void addCopy(Path source, RecoveredCopy records) throws IOException {
+  void addCopy(Path source, RecoveredCopy records, ClusterInfo cluster) throws IOException {
     Path target = resolveShard(records.getShardId()).resolve(source.getFileName());
     if (Files.notExists(target)) {
       try {
         moveWithSavedLog(source, records, target);
       } catch (IOException failure) {
+        if (!FeatureLevel.SAFETY_RULES.isActive(cluster)) {
+          throw failure;
+        }
         LOGGER.warn("the files of {} stay in place: {}", source, failure.toString());
         moveWithSavedLog(scratchDirectory.resolve(source.getFileName()), records, target);
       }

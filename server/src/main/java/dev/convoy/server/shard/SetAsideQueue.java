@@ -107,7 +107,10 @@ final class SetAsideQueue {
             logFailure);
         damage.recordUnknownLoss(List.of(request.shardId));
       }
-      damage.addCopy(context.directory.getCopyDirectory(request.shardId, request.copyId), records);
+      damage.addCopy(
+          context.directory.getCopyDirectory(request.shardId, request.copyId),
+          records,
+          context.metadata.getState().cluster());
       LostLog lostLog = damage.readLostLog(request.shardId);
       context.loop.execute(() -> request.callback.accept(lostLog));
     } catch (IOException | RuntimeException failure) {

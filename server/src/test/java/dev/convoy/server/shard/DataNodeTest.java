@@ -15,6 +15,7 @@ import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
@@ -177,6 +178,11 @@ class DataNodeTest {
   @Test
   void backupWhoseDirectoryCannotTakeTheSavedLogIsRebuilt(@TempDir Path directory)
       throws IOException {
+    metadata.applyDelta(
+        MetadataDelta.newBuilder()
+            .setCluster(
+                metadata.getState().cluster().toBuilder()
+                    .setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber())));
     List<DataNode> nodes = startShard(directory);
     LocalCopy primary = nodes.getFirst().findCopy(SHARD_ID);
     LocalCopy backup = nodes.getLast().findCopy(SHARD_ID);
