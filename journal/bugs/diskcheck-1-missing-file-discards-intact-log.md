@@ -21,18 +21,16 @@ copy are loaded.
 
 ## Fix
 
-The boot's first pass over the log counts the bytes of each copy. The copies whose files form no commit share the sixteenth of the heap.
+Counting each copy's own bytes left the same loss for a copy with many records, so the fix of pages-1 was undone, and the boot again replays every record.
 
 ## Cost
 
-None. The cost of pages-1 remains for a copy whose own records exceed that share, and the streaming replay that
-[pages-2](pages-2-lost-directory-replays-whole-log.md) needs would remove it.
+pages-1 is open again.
 
 ## Same mistake
 
 None found.
 
-## Tests
+## Test
 
-`ObsoleteLogTest.logReplacesAMissingFileBesideManyRecordsOfAnotherIndex` and
-`system-tests/cases/memory/diskcheck_1_missing_file_discards_intact_log.py`
+`ObsoleteLogTest.logReplacesAMissingFileBesideManyRecordsOfAnotherIndex`

@@ -1,7 +1,7 @@
 # pages-2: a small node that lost a copy's whole directory can run out of memory at every start
 Status: open
 
-Found by the model that fixed [pages-1](pages-1-lost-file-replays-whole-log.md). Kind: crash. Trigger: a disk fault or an operator's deletion.
+Found by the model that found [pages-1](pages-1-lost-file-replays-whole-log.md). Kind: crash. Trigger: a disk fault or an operator's deletion.
 
 ## Promise
 

@@ -20,8 +20,7 @@ public final class LogReplay {
    * Creates a replay of every copy that the log mentions. A deleted or replaced copy has no files,
    * so all its records count as unflushed, and they can exceed the heap.
    *
-   * @param loadsRecords selects copy ids. Of the other copies, only the ids and {@link
-   *     RecoveredCopy#getSkippedBytes} are valid.
+   * @param loadsRecords selects copy ids. Of the other copies, only the ids are valid.
    */
   public LogReplay(LongPredicate loadsRecords) {
     discoversCopies = true;
@@ -55,8 +54,6 @@ public final class LogReplay {
           RecoveredCopy copy = copiesById.get(copyId);
           if (copy != null && loadsRecords.test(copyId)) {
             copy.replayAppend(batch, committedEnd);
-          } else if (copy != null) {
-            copy.skippedBytes += batch.bytes().length;
           }
         }
         case LogWriter.RESET -> {

@@ -15,7 +15,6 @@ public final class RecoveredCopy {
 
   TermHistory history = TermHistory.EMPTY;
   long committedEnd;
-  long skippedBytes;
 
   /** False if the window must be written to the write-ahead log before it counts as durable. */
   boolean isLogged = true;
@@ -50,11 +49,6 @@ public final class RecoveredCopy {
 
   public long getEnd() {
     return window.getEnd();
-  }
-
-  /** Returns the size of the logged records that the replay did not load. */
-  public long getSkippedBytes() {
-    return skippedBytes;
   }
 
   /** Returns whether the log proves that the disk has lost committed operations of this copy. */

@@ -1,7 +1,6 @@
 package dev.convoy.server.shard;
 
 import dev.convoy.index.ShardIndex;
-import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.UnsupportedFormatException;
@@ -15,8 +14,6 @@ import dev.convoy.storage.wal.FileWriteAheadLog;
 import dev.convoy.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,8 +23,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,9 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskRecovery implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskRecovery.class);
-
-  /** Saving a log holds it four times, which may take a quarter of the heap. */
-  private static final int HEAP_BYTES_PER_SAVED_LOG_BYTE = 16;
 
   private final ShardContext context;
   private final DataDirectory directory;
@@ -75,7 +67,6 @@ final class DiskRecovery implements Closeable {
       flushedCopies.add(openCopy(location));
     }
     contents = replayLog();
-    limitSavedLogs();
   }
 
   /** Describes the flushed prefix in {@code index}, which reads the trailers of all its files. */
@@ -220,48 +211,6 @@ final class DiskRecovery implements Closeable {
       unreadableCopies.put(location.copyId(), failure.toString());
       return new RecoveredCopy(
           location.shardId(), location.copyId(), index == null ? 0 : index.getFlushedEnd(), 0);
-    }
-  }
-
-  /**
-   * Selects how much of the log is saved for each copy whose files form no commit. All of a copy's
-   * records can replace a missing file, but many of them are mostly flushed, and need not fit the
-   * heap. The flushed ones are then dropped, as the log itself could have done.
-   */
-  private void limitSavedLogs() {
-    Map<Long, Long> loggedBytesByCopyId =
-        Stream.concat(contents.copies().stream(), contents.scannedCopies().stream())
-            .collect(
-                Collectors.toMap(
-                    RecoveredCopy::getCopyId, RecoveredCopy::getSkippedBytes, Math::max));
-    long remainingBytes = context.budgets.heapBytes / HEAP_BYTES_PER_SAVED_LOG_BYTE;
-    for (int index = 0; index < flushedCopies.size(); index++) {
-      ShardId shardId = flushedCopies.get(index).getShardId();
-      long copyId = flushedCopies.get(index).getCopyId();
-      if (indicesByCopyId.containsKey(copyId)) {
-        continue;
-      }
-      long loggedBytes = loggedBytesByCopyId.getOrDefault(copyId, 0L);
-      if (loggedBytes <= remainingBytes) {
-        remainingBytes -= loggedBytes;
-      } else {
-        long end = findLastFileEnd(directory.getCopyDirectory(shardId, copyId));
-        flushedCopies.set(index, new RecoveredCopy(shardId, copyId, end, 0));
-      }
-    }
-  }
-
-  private static long findLastFileEnd(Path copyDirectory) {
-    try {
-      return Stream.of(FSDirectory.listAll(copyDirectory))
-          .map(SegmentName::parse)
-          .filter(Objects::nonNull)
-          .mapToLong(SegmentName::end)
-          .max()
-          .orElse(0);
-    } catch (IOException | UncheckedIOException failure) {
-      LOGGER.warn("cannot list the files in {}: {}", copyDirectory, failure.toString());
-      return 0;
     }
   }
 }

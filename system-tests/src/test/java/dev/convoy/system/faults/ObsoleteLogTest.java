@@ -3,7 +3,6 @@ package dev.convoy.system.faults;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.index.engine.segment.SegmentName;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
@@ -32,23 +31,6 @@ class ObsoleteLogTest {
     appendRecords(new ShardId(1, 0), 1);
 
     assertNodeStarts();
-  }
-
-  @Test
-  void nodeStartsWithMoreFlushedRecordsOfAMissingFileThanItsHeapHolds() throws IOException {
-    cluster.getClient("home").put("/damaged/_doc/1?refresh=true", Map.of());
-    cluster.getClient("home").post("/damaged/_flush", null);
-    Path file =
-        DiskFaults.listFiles(cluster.getDataDirectory("home-0").resolve("shards")).getFirst();
-    cluster.getClient("home").put("/parcels/_doc/1", Map.of());
-    cluster.getControl().kill("home-0");
-    Path directory = file.getParent();
-    Files.move(file, new SegmentName(1, HEAP_MEBIBYTES, 0).resolvePath(directory));
-    String[] shardAndCopyId = directory.getFileName().toString().split("\\.", 2);
-    appendRecords(ShardId.parse(shardAndCopyId[0]), Long.parseLong(shardAndCopyId[1]));
-
-    assertNodeStarts();
-    waitUntilAsserted(() -> assertThat(directory).doesNotExist());
   }
 
   @Test
