@@ -34,3 +34,6 @@ memory-3. `WriteForwarder.send` ignores `timeout` for a local primary. The 32 Mi
 ## Test
 
 `system-tests/cases/memory/memory_2_timed_out_writes_retained.py`
+
+It needs four nodes. With three, killing both backups also ends the controllers' majority, and the catalog lease then refuses the bulks before
+they reach the primary.

@@ -29,3 +29,12 @@ and another cluster leads, that generation keeps the policy with which it was cr
 
 The check also found two more cases, which are fixed. A generation of a replaced template stayed short if the newer template lost the
 merge to a third change. And the first step of a report lacked the unchanged policy that a changed setting names.
+
+## What `RetentionChecker` misses
+
+A model that did not write the checker read it, and found that it accepts these cases:
+
+- Any retention that was ever requested stays permitted, so a merge that undoes a user's extension can pass.
+- An index that once named a missing policy may have any retention afterwards.
+- Any change of a template exempts all of that cluster's indices from the check for replaced templates.
+- A refused rollover skips the check of generations.
