@@ -63,6 +63,8 @@ final class UnsearchableFieldTest {
         "{'multi_match':{'query':'yes','fields':['hold','re*'],'lenient':true}}",
         "{'multi_match':{'query':'yes','fields':['*old','request.i*']}}",
         "{'exists':{'field':'user.*'}}",
+        "{'query_string':{'query':'yes AND NOT tag:a','fields':['*old']}}",
+        "{'bool':{'must_not':{'multi_match':{'query':'no','fields':['ho*']}}}}",
         "{'query_string':{'query':'code:404 OR code:abc'}}",
         "{'query_string':{'query':'hold:yes OR code:9*','lenient':true}}",
         "{'query_string':{'query':'hold:* AND NOT hold:no'}}"
@@ -101,6 +103,12 @@ final class UnsearchableFieldTest {
           request.body | {'query_string':{'query':'NOT _exists_:request'}}
           request.body | {'multi_match':{'query':'yes','fields':['request.*']}}
           raw        | {'multi_match':{'query':'yes','fields':['raw.h*']}}
+          raw        | {'bool':{'must_not':{'exists':{'field':'*.id'}}}}
+          request.body | {'bool':{'must_not':{'multi_match':{'query':'a','fields':['req*.id']}}}}
+          request.body | {'bool':{'must_not':{'query_string':{'query':'a','fields':['req*.id']}}}}
+          request.body | {'query_string':{'query':'NOT req\\\\*.id:a'}}
+          request.body | {'query_string':{'query':'tag:a -(a^2 OR tag:b)^3','fields':['req*.id']}}
+          raw        | {'query_string':{'query':'NOT _exists_:\\\\*.id'}}
           reply.state | {'term':{'reply.state':'yes'}}
           reply.state | {'match':{'reply.state':'yes'}}
           reply.text | {'match':{'reply.text':'yes'}}

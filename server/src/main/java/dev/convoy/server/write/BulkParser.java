@@ -34,6 +34,11 @@ final class BulkParser {
   /** The number of the failed line whose source the current line may be, or 0. */
   private int sourcelessLineNumber;
 
+  /** The action that ends the previous line after other content, or null. */
+  private @Nullable BulkAction appendedAction;
+
+  private int previousLineNumber;
+
   /** The last unknown action name. A client that misspells one line usually repeats it. */
   private @Nullable String unknownName;
 
@@ -49,7 +54,7 @@ final class BulkParser {
     var parser = new BulkParser(body, defaultTarget);
     List<BulkItem> items = new ArrayList<>();
     parser.advanceLine();
-    while (parser.hasLine()) {
+    while (parser.hasLine() || parser.appendedAction != null) {
       if (items.size() == maxItemCount) {
         throw new ConvoyException(
             ErrorCode.CONTENT_TOO_LONG,
@@ -69,6 +74,9 @@ final class BulkParser {
   }
 
   private BulkItem readItem() {
+    if (appendedAction != null) {
+      return readAppendedItem(appendedAction);
+    }
     BulkAction action = parseAction();
     int actionLineNumber = lineNumber;
     int possibleActionLineNumber = sourcelessLineNumber;
@@ -79,6 +87,8 @@ final class BulkParser {
     int sourceLength = 0;
     if (!action.isWellFormed()) {
       unknownName = action.name != null ? action.name : unknownName;
+      // The next line already counts as a possible source.
+      appendedAction = takesSource ? null : appendedAction;
       skipRestOfMalformedItem();
     } else if (possibleActionLineNumber != 0 && (!takesSource || isAtAction())) {
       action.problem =
@@ -92,6 +102,25 @@ final class BulkParser {
     } else if (takesSource && action.problem == null) {
       action.problem = "no source line follows it";
     }
+    return createItem(action, actionLineNumber, sourceOffset, sourceLength);
+  }
+
+  /** Fails an action that lacks the line feed before it, together with its source. */
+  private BulkItem readAppendedItem(BulkAction action) {
+    int actionLineNumber = previousLineNumber;
+    action.problem = "an action follows other content; end each line with a line feed";
+    appendedAction = null;
+    boolean takesSource = action.type != WriteItem.Type.DELETE;
+    sourcelessLineNumber = takesSource ? actionLineNumber : 0;
+    if (takesSource && hasSourceLine(actionLineNumber)) {
+      sourcelessLineNumber = 0;
+      advanceLine();
+    }
+    return createItem(action, actionLineNumber, 0, 0);
+  }
+
+  private BulkItem createItem(
+      BulkAction action, int actionLineNumber, int sourceOffset, int sourceLength) {
     var write =
         new WriteItem(
             Objects.requireNonNullElse(action.type, WriteItem.Type.INDEX),
@@ -123,7 +152,7 @@ final class BulkParser {
    * object after the source is the next item, so that results keep the positions of their actions.
    */
   private void skipRestOfMalformedItem() {
-    while (hasLine() && !isAtAction()) {
+    while (hasLine() && appendedAction == null && !isAtAction()) {
       if (sourcelessLineNumber != 0) {
         sourcelessLineNumber = 0;
       } else if (body[lineStart] == '{' || parseAction().isWellFormed()) {
@@ -158,7 +187,32 @@ final class BulkParser {
     return lineStart < body.length;
   }
 
+  /** Returns the action that follows other content at the end of the current line, or null. */
+  private @Nullable BulkAction findAppendedAction() {
+    int last = skipWhitespaceBefore(lineEnd);
+    if (last <= lineStart || body[last] != '}' || body[skipWhitespaceBefore(last)] != '}') {
+      return null;
+    }
+    int start = scanner.findLastActionStart(lineStart + 1, lineEnd);
+    if (start < 0 || isWhitespace(body[skipWhitespaceBefore(start)])) {
+      return null;
+    }
+    BulkAction action = BulkAction.parse(body, start, lineEnd);
+    return action.isWellFormed() ? action : null;
+  }
+
+  /** Returns the index of the line's last byte before {@code end} that is no whitespace. */
+  private int skipWhitespaceBefore(int end) {
+    int index = end - 1;
+    while (index > lineStart && isWhitespace(body[index])) {
+      index--;
+    }
+    return index;
+  }
+
   private void advanceLine() {
+    appendedAction = findAppendedAction();
+    previousLineNumber = lineNumber;
     while (nextLineStart < body.length) {
       lineStart = nextLineStart;
       // Netty's search compares eight bytes at a time.

@@ -35,6 +35,25 @@ final class PlainActionScanner {
     return position == end ? action : null;
   }
 
+  /**
+   * Returns the last index at which the range starts like an action, or -1. An action that ends the
+   * range starts there, since its parameters hold no object.
+   */
+  int findLastActionStart(int lineStart, int lineEnd) {
+    end = lineEnd;
+    for (int start = lineEnd - 1; start >= lineStart; start--) {
+      position = start;
+      String name = body[start] == '{' && skipToken('{') ? readString() : null;
+      if (name != null
+          && BulkAction.TYPES_BY_NAME.containsKey(name)
+          && skipToken(':')
+          && skipToken('{')) {
+        return start;
+      }
+    }
+    return -1;
+  }
+
   private boolean readParameters(BulkAction action) {
     do {
       String name = readString();

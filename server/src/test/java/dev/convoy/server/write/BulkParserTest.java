@@ -124,6 +124,33 @@ class BulkParserTest {
     assertThat(items).hasSize(7).endsWith(EXPECTED.toArray(String[]::new));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'index':{}}~{'n':1}{'index':{}}~{'delete':{'_id':'kept'}}",
+        "{'index':{}}~{'n':1} { 'create' : {'_id':'{'} }~{'index':{'_id':'kept'}}",
+        "{'index':{}}~{'n':'cut{'index':{}}~{'delete':{'_id':'kept'}}",
+        "{'indx':{}}~{'n':1}{'index':{}}~{'delete':{'_id':'kept'}}",
+        "{'delete':{'_id':'1'}}{'index':{}}~{'delete':{'_id':'kept'}}",
+        "{'index':{}}~{'n':1}{'index':{}}~{'n':2}",
+        "{'index':{}}~{'n':1}{'delete':{'_id':'1'}}"
+      })
+  void failsAnActionThatLacksItsLineFeedAndRunsNoSourceOfIt(String lines) {
+    List<String> items = describeItems(expandLines(lines + "~{'delete':{'_id':'valid'}}") + BULK);
+
+    assertThat(items.get(1)).startsWith("400");
+    assertThat(items.get(2)).isEqualTo("DELETE default valid ");
+    assertThat(items.subList(3, items.size())).isEqualTo(EXPECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'a':{'index':{}}}", "{'index':{}}", "{'n':1}{'n':{}}", "{'n':"})
+  void runsADeleteAfterASourceWithoutAnAppendedAction(String source) {
+    assertThat(describeItems(expandLines("{'index':{}}~" + source + "~{'delete':{'_id':'1'}}")))
+        .hasSize(2)
+        .endsWith("DELETE default 1 ");
+  }
+
   @Test
   void runsADeleteAfterTheSourceOfAMalformedItem() {
     assertThat(describeItems(expandLines("{'indx':{}}~{}~{'delete':{'_id':'1'}}")))

@@ -37,14 +37,14 @@ public final class QueryCompiler {
   private final boolean compilesSuperset;
   private final TermQueries termQueries;
   private final TextQueries textQueries;
+  private final Negation negation = new Negation();
   private int clauseCount;
-  private boolean isNegated;
 
   private QueryCompiler(
       FieldLookup lookup, long nowMillis, QuerySize size, boolean compilesSuperset) {
     this.lookup = lookup;
     this.compilesSuperset = compilesSuperset;
-    this.termQueries = new TermQueries(lookup, new ValueParser(nowMillis), size);
+    this.termQueries = new TermQueries(lookup, new ValueParser(nowMillis), size, negation);
     this.textQueries = new TextQueries(termQueries);
   }
 
@@ -98,7 +98,7 @@ public final class QueryCompiler {
     if (!compilesSuperset) {
       throw rejection;
     }
-    return isNegated ? MatchNoDocsQuery.INSTANCE : MatchAllDocsQuery.INSTANCE;
+    return negation.isActive() ? MatchNoDocsQuery.INSTANCE : MatchAllDocsQuery.INSTANCE;
   }
 
   private Query dispatchClause(JsonNode clause, int depth) {
@@ -154,9 +154,9 @@ public final class QueryCompiler {
     boolean isPureNegative = true;
     for (Map.Entry<String, Occur> occurrence : OCCURRENCES.entrySet()) {
       for (JsonNode clause : Options.toList(options.get(occurrence.getKey()))) {
-        isNegated ^= occurrence.getValue() == Occur.MUST_NOT;
+        negation.toggleIf(occurrence.getValue() == Occur.MUST_NOT);
         Query compiled = compileClause(clause, depth + 1);
-        isNegated ^= occurrence.getValue() == Occur.MUST_NOT;
+        negation.toggleIf(occurrence.getValue() == Occur.MUST_NOT);
         builder.add(compiled, occurrence.getValue());
         isEmpty = false;
         isPureNegative &= occurrence.getValue() == Occur.MUST_NOT;

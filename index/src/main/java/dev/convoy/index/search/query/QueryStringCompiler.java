@@ -10,6 +10,7 @@ import dev.convoy.index.search.query.TextQueries.MatchMode;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -20,6 +21,7 @@ import org.apache.lucene.queryparser.classic.QueryParser;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
@@ -44,6 +46,14 @@ final class QueryStringCompiler extends QueryParser {
   private final boolean requestsLeniency;
   private final float tieBreaker;
   private final boolean analyzesPrefixes;
+  private final List<String> defaultPatterns;
+
+  /**
+   * The disabled object inside which a query misses values. The parser reports a {@code NOT} only
+   * after it has built the operand. See {@link Negation}.
+   */
+  private final IdentityHashMap<Query, String> disabledObjectsByQuery = new IdentityHashMap<>();
+
   private int leafCount;
 
   private QueryStringCompiler(Options options, TermQueries terms) {
@@ -55,6 +65,7 @@ final class QueryStringCompiler extends QueryParser {
     this.texts = new TextQueries(terms);
     this.requestsLeniency = options.getBoolean("lenient", false);
     this.defaultFields = texts.expandFields(patterns, requestsLeniency);
+    this.defaultPatterns = patterns;
     this.listsFields = !listed.isEmpty();
     this.searchesAllFields = patterns.contains("*");
     this.mode = MatchMode.parse(options, "default_operator", searchesAllFields);
@@ -106,7 +117,7 @@ final class QueryStringCompiler extends QueryParser {
   @Override
   protected @Nullable Query getFieldQuery(String field, String text, boolean quoted) {
     if (field.equals(EXISTS_FIELD)) {
-      return terms.createExists(text);
+      return createExists(text);
     }
     if (quoted) {
       return getFieldQuery(field, text, 0);
@@ -121,7 +132,7 @@ final class QueryStringCompiler extends QueryParser {
   @Override
   protected @Nullable Query getFieldQuery(String field, String text, int slop) {
     return field.equals(EXISTS_FIELD)
-        ? terms.createExists(text)
+        ? createExists(text)
         : combineFields(field, name -> texts.createMatch(name, text, mode.toPhrase(slop)));
   }
 
@@ -181,7 +192,38 @@ final class QueryStringCompiler extends QueryParser {
     if (clauses.stream().allMatch(BooleanClause::isProhibited)) {
       builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
     }
-    return builder.build();
+    Query query = builder.build();
+    for (BooleanClause clause : clauses) {
+      Query operand = clause.query();
+      while (operand instanceof BoostQuery boosted
+          && !disabledObjectsByQuery.containsKey(operand)) {
+        operand = boosted.getQuery();
+      }
+      String objectName = disabledObjectsByQuery.get(operand);
+      if (objectName != null && clause.isProhibited()) {
+        throw new NotIndexedException(objectName);
+      } else if (objectName != null) {
+        disabledObjectsByQuery.put(query, objectName);
+      }
+    }
+    return query;
+  }
+
+  private Query createExists(String pattern) {
+    Query query = terms.createExists(pattern);
+    recordDisabledObject(query, pattern);
+    return query;
+  }
+
+  private void recordDisabledObject(Query query, String pattern) {
+    String objectName = terms.negation().checkPattern(terms.lookup().getMapping(), pattern);
+    if (objectName != null) {
+      disabledObjectsByQuery.put(query, objectName);
+      // The parser moves the clauses of several adjacent terms into the enclosing query.
+      if (query instanceof BooleanQuery bool) {
+        bool.forEach(clause -> disabledObjectsByQuery.put(clause.query(), objectName));
+      }
+    }
   }
 
   private static ConvoyException createSyntaxError(String text, ParseException error) {
@@ -245,7 +287,14 @@ final class QueryStringCompiler extends QueryParser {
     if (leafCount > SearchLimits.MAX_CLAUSE_COUNT) {
       throw QueryCompiler.createClauseLimitError();
     }
-    return TextQueries.combineFields(boosts, tieBreaker, factory);
+    Query query = TextQueries.combineFields(boosts, tieBreaker, factory);
+    for (String boostedPattern : field.equals(DEFAULT_FIELD) ? defaultPatterns : List.of(field)) {
+      String pattern = boostedPattern.split("\\^", 2)[0];
+      if (query != null && !TextQueries.standsForSearchableFields(pattern, requestsLeniency)) {
+        recordDisabledObject(query, pattern);
+      }
+    }
+    return query;
   }
 
   /** Unlike a pattern, a bound on a keyword takes the analyzer that the query names. */

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Queries on values that are not analyzed. An unmapped field matches nothing. */
-record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
+record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size, Negation negation) {
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
 
@@ -52,7 +52,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
 
   /** Returns an instance that applies the {@code time_zone} and {@code format} options. */
   TermQueries withDateOptions(Options options) {
-    return new TermQueries(lookup, new ValueParser(parser.nowMillis(), options), size);
+    return new TermQueries(lookup, new ValueParser(parser.nowMillis(), options), size, negation);
   }
 
   Query compileTerm(JsonNode body) {
@@ -213,6 +213,7 @@ record TermQueries(FieldLookup lookup, ValueParser parser, QuerySize size) {
       if (!disabledNames.isEmpty()) {
         throw new NotIndexedException(disabledNames.getFirst());
       }
+      negation.checkPattern(lookup.getMapping(), pattern);
     }
     for (String name : isLeaf ? List.of(pattern) : lookup.getMapping().listFieldNames()) {
       if (selectsField(pattern, name)) {

@@ -143,6 +143,7 @@ record TextQueries(TermQueries terms) {
         // A query on one of these names is refused.
         TermQueries.listDisabledObjects(terms.lookup().getMapping(), pattern)
             .forEach(name -> boosts.put(name, boost));
+        terms.negation().checkPattern(terms.lookup().getMapping(), pattern);
       }
     }
     return boosts;
@@ -167,7 +168,7 @@ record TextQueries(TermQueries terms) {
                 || !standsForSearchableFields(pattern, requestsLeniency)));
   }
 
-  private static boolean standsForSearchableFields(String pattern, boolean requestsLeniency) {
+  static boolean standsForSearchableFields(String pattern, boolean requestsLeniency) {
     return requestsLeniency || pattern.equals("*");
   }
 
