@@ -1,8 +1,8 @@
 # journal-7: retention can delete early around the upgrade
 
-Status: suspected
+Status: fixed
 
-Found by a model tester at commit 034bf420, by reading, and not reproduced. Kind: lost data. Trigger: several faults.
+Found by a model tester at commit 034bf420, by reading. Its test reproduces it. Kind: lost data. Trigger: several faults.
 
 ## Promises
 
@@ -17,11 +17,19 @@ release also stays in the ages after the upgrade.
 
 The old code, and IndexAges, which converts differences of stored wall-clock times.
 
-## Proposed fix, untested
+## Fix
 
-None for the old binary, though upgraded controllers could take the Raft leadership. For the second case, start the retention of old indices
-at the upgrade, which keeps them for up to one more period.
+The retention of an index that has only wall-clock times starts at the upgrade, or when a follower first mirrors it. A jump cannot be told
+from a period without creations, so no smaller rule is sound. Clusters that 034bf420 has upgraded already store the time of their upgrade.
 
-## Same mistake
+What a controller of the first release deletes while it still leads is that release's behaviour, which no later code can change.
+docs/lifecycle.md states it.
 
-None found.
+## Cost
+
+Indices of the first release are kept for up to one more retention period, which can double the stored data once.
+
+## Test
+
+`RetentionTest.clockJumpBetweenTwoCreationsOfTheFirstReleaseAddsNoAge`. Two tests there required that stored wall-clock ages count, and
+now require the later deletion.

@@ -4,15 +4,13 @@ import dev.convoy.model.RunningTime;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.WallTimeBound;
 
 /**
  * Records when an index was created and rolled over, and converts those times between the running
  * clocks of two clusters. No function makes retention start before the real time.
  *
- * <p>The first release stores only wall-clock times. For retention, these are compared only with
- * each other: the difference between one of them and a clock that is read later may be that clock's
- * error.
+ * <p>The first release stores only wall-clock times. Retention counts none of them, since the
+ * difference of any two may be a jump of the clock.
  */
 final class IndexAges {
   /** Conversions differ by their delay in transit, which alone must not rewrite an index. */
@@ -44,9 +42,7 @@ final class IndexAges {
     if (hasRunningTime || !cluster.hasWallTimeBound()) {
       return startMillis;
     }
-    WallTimeBound bound = cluster.getWallTimeBound();
-    return Math.max(
-        startMillis, bound.getRunningMillis() - computeWallAgeMillis(index, bound.getWallMillis()));
+    return Math.max(startMillis, cluster.getWallTimeBound().getRunningMillis());
   }
 
   /**
@@ -158,18 +154,11 @@ final class IndexAges {
   private static long computeMinAgeMillis(
       Transaction transaction, ClusterInfo source, IndexInfo remote) {
     IndexInfo local = transaction.getState().indices().get(remote.getUuid());
-    long ageMillis;
-    if (local == null) {
-      // At this level, a cluster's own mark is the wall-clock time of its newest index.
-      ageMillis =
-          computeWallAgeMillis(
-              remote, source.getCatalog().getSeenVersionsOrDefault(source.getUuid(), 0));
-    } else if (local.getRolledOverMillis() == remote.getRolledOverMillis()) {
-      ageMillis =
-          transaction.getRunningMillis() - getRetentionStartMillis(transaction.getCluster(), local);
-    } else {
-      ageMillis = 0;
+    if (local == null || local.getRolledOverMillis() != remote.getRolledOverMillis()) {
+      return 0;
     }
+    long ageMillis =
+        transaction.getRunningMillis() - getRetentionStartMillis(transaction.getCluster(), local);
     return Math.clamp(
         ageMillis,
         0,
@@ -178,12 +167,6 @@ final class IndexAges {
 
   private static long computeStoredAgeMillis(ClusterInfo cluster, IndexInfo index) {
     return Math.max(0, RunningTime.getMillis(cluster) - getRetentionStartMillis(cluster, index));
-  }
-
-  private static long computeWallAgeMillis(IndexInfo index, long wallMillis) {
-    long startMillis =
-        RunningTime.isRolledOver(index) ? index.getRolledOverMillis() : index.getCreatedMillis();
-    return Math.max(0, wallMillis - startMillis);
   }
 
   /** Neither time of the event precedes the real one, so either is safe. */

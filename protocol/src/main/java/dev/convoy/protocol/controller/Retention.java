@@ -5,6 +5,8 @@ import dev.convoy.model.RunningTime;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.failover.CatalogLeases;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -14,10 +16,15 @@ import java.util.stream.Stream;
 public final class Retention {
   private static final int MAX_DELETIONS_PER_TICK = 200;
 
+  /** An isolated voter takes events after a rollover, until its catalog lease has ended. */
+  private static final long MIN_GENERATION_AGE_MILLIS =
+      TimeUnit.NANOSECONDS.toMillis(CatalogLeases.DURATION_NANOS) + 1_000;
+
   private final DeadlineQueue<Long> deadlines = new DeadlineQueue<>();
   private LifecyclePolicies policies;
   private long pausedPolicyCount;
   private UnfencedLeaders unfencedLeaders;
+  private boolean isCatalogRepaired;
 
   Retention(ClusterState state) {
     policies = new LifecyclePolicies(state);
@@ -58,6 +65,10 @@ public final class Retention {
   void deleteExpiredIndices(Transaction transaction) {
     if (transaction.isCatalogBlocked()) {
       return;
+    }
+    if (!isCatalogRepaired) {
+      LocalPolicyRepair.restoreRetention(transaction);
+      isCatalogRepaired = true;
     }
     long nowMillis = transaction.getRunningMillis();
     var currentPolicies = new LifecyclePolicies(transaction.getState());
@@ -124,6 +135,9 @@ public final class Retention {
     return awaitsRollover
         ? DeadlineQueue.NEVER
         : DeadlineQueue.computeDeadline(
-            IndexAges.getRetentionStartMillis(state.cluster(), index), policy.retentionMillis());
+            IndexAges.getRetentionStartMillis(state.cluster(), index),
+            Math.max(
+                policy.retentionMillis(),
+                index.getStream().isEmpty() ? 0 : MIN_GENERATION_AGE_MILLIS));
   }
 }

@@ -64,7 +64,7 @@ final class RunningClock {
    * Sets the clock of a new cluster, or of one that a controller of the first release has led since
    * the time was stored. That release counts ages on the wall clock, so the clock continues from
    * there. A wall clock far beyond the newest index event is either wrong or shows downtime, and
-   * then the clock continues from that event. Retention continues from that event in either case.
+   * then the clock continues from that event. Retention starts anew in either case.
    */
   private static void initializeStoredTime(Transaction transaction) {
     ClusterInfo cluster = transaction.getCluster();
@@ -106,8 +106,8 @@ final class RunningClock {
   }
 
   /**
-   * Makes retention count from the present for the newest of {@code indices}. Followed and local
-   * indices were dated by different clocks, so the earlier of their newest times applies.
+   * Makes retention count from the present for {@code indices}. Followed and local indices were
+   * dated by different clocks, so the earlier of their newest times applies.
    */
   private static void storeWallTimeBound(Transaction transaction, List<IndexInfo> indices) {
     if (indices.isEmpty()) {

@@ -4,6 +4,7 @@ import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCata
 import static dev.convoy.protocol.controller.IndexSettings.LIFECYCLE_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Resource;
 import java.time.Duration;
 import java.util.List;
@@ -372,6 +373,35 @@ class RetentionGuardTest extends TwoClusterTestCase {
 
     assertThat(listHours(east, "events-home")).containsOnly(SHORT);
     assertThat(listHours(east, "events-new")).containsExactly(LONG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upgradeRestoresThePolicyOfLocalGenerations(boolean isPromoted) {
+    putStreamPolicy(home, "policy", SHORT);
+    putStreamTemplate(home, "events", "events-*", "policy");
+    home.createStreams(1);
+    east.follow(home, "events-*");
+    // The last release moved only the existing indices to the copy, and left the template.
+    putStreamPolicy(east, "policy-local-7", LONG);
+    putStreamTemplate(east, "local", "audit", "policy");
+    east.create("audit");
+    east.rollOver("audit");
+    if (isPromoted) {
+      east.promote(2);
+    }
+    east.update(
+        transaction ->
+            transaction.updateCluster(
+                cluster -> cluster.setFeatureLevel(FeatureLevel.BRANCHES.getNumber())));
+    east.getState();
+
+    east.restartController();
+    east.advance(Duration.ZERO);
+    east.rollOver("audit");
+
+    assertThat(listHours(east, "audit")).containsOnly(LONG);
+    assertThat(listHours(east, "events-0")).containsOnly(SHORT);
   }
 
   private void putPlainPolicies() {

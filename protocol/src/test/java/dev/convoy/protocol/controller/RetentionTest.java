@@ -13,6 +13,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.failover.CatalogLeases;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -83,9 +84,8 @@ class RetentionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,40", "1,40", "2,40", "72,40", "-72,60"})
-  void indexOfTheFirstReleaseKeepsItsStoredAgeAndNoClockAddsToIt(
-      int offsetHours, int expectedRemainingHours) {
+  @ValueSource(ints = {0, 1, 2, 72, -72})
+  void retentionOfAnIndexOfTheFirstReleaseStartsAtTheUpgrade(int offsetHours) {
     home.rollOver("events-0");
     home.advance(Duration.ofHours(20));
     home.rollOver("events-0");
@@ -93,7 +93,36 @@ class RetentionTest {
     restartWithOffset(Duration.ofHours(offsetHours));
     home.advance(Duration.ofHours(10));
     restartWithOffset(Duration.ZERO);
-    assertDeletedAfter(home, FIRST, Duration.ofHours(expectedRemainingHours - 10));
+    assertDeletedAfter(home, FIRST, Duration.ofHours(50));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clockJumpBetweenTwoCreationsOfTheFirstReleaseAddsNoAge(boolean isMirrored) {
+    updateCluster(home, ClusterInfo.Builder::clearFeatureLevel);
+    home.rollOver("events-0");
+    home.shiftWallClock(Duration.ofHours(50));
+    home.rollOver("events-0");
+    convertToFirstRelease(home);
+    ControllerFixture cluster = isMirrored ? createFollower(Duration.ofHours(50)) : home;
+
+    if (isMirrored) {
+      cluster.follow(home, "*");
+      promoteAndResumeRetention(cluster);
+    } else {
+      restartWithOffset(Duration.ZERO);
+    }
+
+    assertDeletedAfter(cluster, FIRST, Duration.ofHours(60));
+  }
+
+  @Test
+  void generationOutlastsTheCatalogLeaseOfAnIsolatedVoter() {
+    putPolicy(home, "policy", ROLLOVER, formatDeletePhase("0s"));
+
+    home.rollOver("events-0");
+
+    assertDeletedAfter(home, FIRST, Duration.ofNanos(CatalogLeases.DURATION_NANOS).plusSeconds(1));
   }
 
   @Test
@@ -119,7 +148,7 @@ class RetentionTest {
 
   @ParameterizedTest
   @CsvSource({"0,false", "1,false", "72,false", "87600,false", "1,true", "72,true"})
-  void followerWithAFastClockKeepsTheAgesOfALeaderOfTheFirstRelease(
+  void followerWithAFastClockAddsNoAgeToAnIndexOfTheFirstRelease(
       int offsetHours, boolean restartsAtFirstLevel) {
     updateCluster(home, ClusterInfo.Builder::clearFeatureLevel);
     home.rollOver("events-0");
@@ -134,7 +163,7 @@ class RetentionTest {
       east.restartController();
     }
     promoteAndResumeRetention(east);
-    assertDeletedAfter(east, FIRST, Duration.ofHours(30));
+    assertDeletedAfter(east, FIRST, Duration.ofHours(50));
   }
 
   @ParameterizedTest
