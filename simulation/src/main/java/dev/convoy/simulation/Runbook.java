@@ -46,15 +46,22 @@ final class Runbook {
         && leader.getState().indices().isEmpty()) {
       operator.createIndices(leader);
     }
-    // Only an epoch whose leader has another UUID by now can never be proven.
-    if (EpochProofs.listUnproven(leaderInfo).stream()
-        .anyMatch(
-            epoch ->
-                !epoch.getLeaderUuid().isEmpty()
-                    && !epoch
-                        .getLeaderUuid()
-                        .equals(
-                            world.getRegion(epoch.getLeader()).getState().cluster().getUuid()))) {
+    // Only an epoch whose leader has another UUID by now can never be proven. Below the feature
+    // level BRANCHES, the indices name that UUID.
+    if (leader.getState().indices().values().stream()
+            .anyMatch(index -> !World.REGION_NAMES.containsAll(index.getIncompleteClustersList()))
+        || EpochProofs.listUnproven(leaderInfo).stream()
+            .anyMatch(
+                epoch ->
+                    !epoch.getLeaderUuid().isEmpty()
+                        && !epoch
+                            .getLeaderUuid()
+                            .equals(
+                                world
+                                    .getRegion(epoch.getLeader())
+                                    .getState()
+                                    .cluster()
+                                    .getUuid()))) {
       acceptLoss(world);
     }
   }

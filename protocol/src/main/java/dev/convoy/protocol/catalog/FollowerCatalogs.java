@@ -69,6 +69,8 @@ public final class FollowerCatalogs {
   /** Completes the waits that have ended and requests reports. Call it in every batch. */
   public synchronized void tick(Transaction transaction, long nowNanos) {
     ClusterInfo cluster = transaction.getCluster();
+    transaction.setMirrorPredicate(
+        (follower, origin) -> hasMirrored(transaction.getCluster(), follower, origin));
     waiters.removeIf(waiter -> completeWaiter(cluster, waiter, nowNanos));
     if (!Leadership.isLeader(cluster)) {
       return;
@@ -79,6 +81,16 @@ public final class FollowerCatalogs {
         requestReport(transaction, poll.reader(), nowNanos);
       }
     }
+  }
+
+  /** Returns whether {@code follower} holds {@code origin}, and nothing that the leader lacks. */
+  private synchronized boolean hasMirrored(
+      ClusterInfo leader, String follower, IndexOrigin origin) {
+    CatalogPoll poll = latestPolls.get(follower);
+    return poll != null
+        && poll.request().getEpoch() == leader.getEpoch()
+        && !poll.revealsTail(leader)
+        && CatalogMarks.covers(poll.request().getSeenVersionsMap(), origin);
   }
 
   private void requestReport(Transaction transaction, String follower, long nowNanos) {

@@ -6,6 +6,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.BootInfo;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,9 +62,10 @@ public final class Boots {
   /** Takes a boot that a member, the object store or an operator knows as evidence of a restore. */
   public static void checkBoot(Transaction transaction, BootStamp stamp) {
     ClusterInfo cluster = transaction.getCluster();
-    if (FeatureLevel.BRANCHES.isActive(cluster)
-        && isForgotten(cluster.getUuid(), cluster.getBoot(), stamp)) {
+    if (isForgotten(cluster.getUuid(), cluster.getBoot(), stamp)) {
       markRestored(transaction);
+    } else if (stamp.hasLeaderRecord()) {
+      LeaderRecords.applyRecord(transaction, stamp);
     }
   }
 
@@ -76,7 +78,16 @@ public final class Boots {
     String uuid = ShardId.formatUuid(transaction.getRandom().nextLong());
     transaction.updateCluster(
         cluster -> cluster.setUuid(uuid).getBootBuilder().setOriginalUuid(getOriginalUuid(before)));
-    if (Leadership.isLeader(before)) {
+    Revocations.setMayLackRevocation(transaction, true);
+    if (Leadership.isLeader(before) && !FeatureLevel.BRANCHES.isActive(before)) {
+      // This level has neither packed epochs nor their proofs.
+      Leadership.resign(transaction, before.getEpoch() + 1);
+      for (IndexInfo index : transaction.getState().indices().values()) {
+        List<String> holders =
+            Lists.computeUnion(index.getIncompleteClustersList(), List.of(before.getUuid()));
+        transaction.putIndex(TailSources.setIncomplete(index.toBuilder(), holders).build());
+      }
+    } else if (Leadership.isLeader(before)) {
       // The lowest higher value, so that the next promotion skips no number.
       long epoch = before.getEpoch();
       Leadership.resign(transaction, Epochs.isPacked(epoch) ? epoch + 1 : Epochs.pack(epoch, 0));

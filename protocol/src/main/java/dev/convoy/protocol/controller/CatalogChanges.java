@@ -23,7 +23,10 @@ import java.util.stream.Stream;
  * leaders can be merged. A record whose value is absent is a tombstone.
  */
 public final class CatalogChanges {
-  /** Bounds the tombstones of a name that is deleted and created again without end. */
+  /**
+   * Bounds the tombstones of a name that is deleted and created again without end. It does not
+   * apply to those that some member has yet to mirror.
+   */
   static final int MAX_DELETED_UUIDS_PER_NAME = 64;
 
   /** Precedes every change, and no mark covers it. */
@@ -125,6 +128,24 @@ public final class CatalogChanges {
           transaction,
           CatalogChange.newBuilder().setKey(ChangeKeys.forDeletion(index)).setIsExpiry(true));
       dropOldUuids(transaction, Names.getOriginalName(index.getName()));
+    }
+  }
+
+  /**
+   * Returns whether index {@code uuid} was created below {@link FeatureLevel#BRANCHES} and is known
+   * to be deleted. The tokens of that level have no origin that the marks could cover.
+   */
+  public static boolean isInitialIndexDeleted(ClusterState state, long uuid) {
+    return state.changes().containsKey(ChangeKeys.forInitialDeletion(uuid));
+  }
+
+  /** The record has no origin, so it is mirrored but never merged, and deletes no copy. */
+  static void recordInitialDeletion(Transaction transaction, IndexInfo index) {
+    if (index.getOrigin().getIncarnation() == 0 && !IndexAdoption.isOffered(index)) {
+      transaction.putChange(
+          CatalogChange.newBuilder()
+              .setKey(ChangeKeys.forInitialDeletion(index.getUuid()))
+              .build());
     }
   }
 
@@ -253,7 +274,16 @@ public final class CatalogChanges {
                 Comparator.comparing(
                     key -> getOrigin(state, key), CatalogMarks.ORIGIN_ORDER.reversed()))
             .skip(MAX_DELETED_UUIDS_PER_NAME)
+            .filter(key -> isHeldByAllMembers(transaction, getOrigin(state, key)))
             .toList());
+  }
+
+  /** Until then, a member may hold the deleted index under a recovered name. */
+  private static boolean isHeldByAllMembers(Transaction transaction, IndexOrigin origin) {
+    ClusterInfo cluster = transaction.getCluster();
+    return !Completeness.mayLackWrites(cluster)
+        && Members.listAll(cluster).stream()
+            .allMatch(member -> transaction.isMirroredBy(member, origin));
   }
 
   private static boolean changesMapping(ClusterState before, MetadataDelta step) {

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
@@ -66,10 +67,20 @@ public final class CatalogMarks {
     catalog.putSeenVersions(key, Math.max(version, catalog.getSeenVersionsOrDefault(key, 0)));
   }
 
+  /**
+   * Call it at a boot below {@link FeatureLevel#BRANCHES}. Later changes get a mark of their own,
+   * since the earlier one would pass the versions that a restore has made this cluster forget.
+   */
+  public static void beginInitialMark(Transaction transaction) {
+    String key = ShardId.formatUuid(transaction.getRandom().nextLong());
+    transaction.updateCluster(cluster -> cluster.getLeadershipBuilder().setInitialMarkKey(key));
+  }
+
   /** Returns the origin that precedes every change of the current branch of {@code cluster}. */
   static IndexOrigin getBranchStart(ClusterInfo cluster) {
+    String initialKey = cluster.getLeadership().getInitialMarkKey();
     return IndexOrigin.newBuilder()
-        .setClusterUuid(cluster.getUuid())
+        .setClusterUuid(initialKey.isEmpty() ? cluster.getUuid() : initialKey)
         .setEpoch(cluster.getEpoch())
         .setIncarnation(FeatureLevel.BRANCHES.isActive(cluster) ? cluster.getIncarnation() : 0)
         .build();
@@ -84,12 +95,14 @@ public final class CatalogMarks {
       return start;
     }
     String key = formatKey(start);
-    long nextVersion = cluster.getCatalog().getSeenVersionsOrDefault(key, 0) + 1;
-    // Without incarnations, only the wall clock keeps a restored cluster from reusing a version.
+    Map<String, Long> marks = cluster.getCatalog().getSeenVersionsMap();
+    // Without incarnations, versions alone order the changes of an epoch, also across its marks.
     long version =
         start.getIncarnation() == 0
-            ? Math.max(transaction.getNowMillis(), nextVersion)
-            : nextVersion;
+            ? marks.values().stream()
+                .map(mark -> mark + 1)
+                .reduce(transaction.getNowMillis(), Math::max)
+            : marks.getOrDefault(key, 0L) + 1;
     transaction.updateCluster(updated -> raiseMark(updated.getCatalogBuilder(), key, version));
     return start.toBuilder().setVersion(version).build();
   }

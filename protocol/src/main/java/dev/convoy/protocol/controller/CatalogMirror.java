@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.CatalogInfo;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.ShardPlacement;
@@ -100,6 +102,7 @@ public final class CatalogMirror {
             .toList());
     boolean skippedIndex =
         updatedIndices.keySet().stream().anyMatch(uuid -> findFollowedIndex(uuid) == null);
+    List<IndexOrigin> forgottenOrigins = listForgottenOrigins();
     transaction.updateCluster(
         cluster -> {
           cluster.getFailoverBuilder().clearFormerLeaders();
@@ -119,6 +122,10 @@ public final class CatalogMirror {
               .clearMergedPartialMarks()
               .clearSeenVersions()
               .putAllSeenVersions(leader.getCatalog().getSeenVersionsMap());
+          forgottenOrigins.forEach(
+              origin ->
+                  CatalogMarks.raiseMark(
+                      catalog, CatalogMarks.formatKey(origin), origin.getVersion()));
         });
     Completeness.copyFromLeader(transaction, leader);
   }
@@ -164,10 +171,35 @@ public final class CatalogMirror {
    * listed in this epoch was deleted.
    */
   private boolean wasKnownToLeader(IndexInfo index) {
-    return index.getFollow().getListedEpoch() == leader.getEpoch()
+    return (index.getFollow().getListedEpoch() == leader.getEpoch() && !isForgotten(index))
         || PendingDeletions.findTombstone(transaction.getState(), index).isPresent()
         || (CatalogMarks.covers(leader.getCatalog().getSeenVersionsMap(), index.getOrigin())
             && !leader.getCatalog().getPartial());
+  }
+
+  /**
+   * Returns whether the leader created {@code index} and was restored to before that. From {@link
+   * FeatureLevel#BRANCHES} on, it would have refused the poll.
+   */
+  private boolean isForgotten(IndexInfo index) {
+    IndexOrigin origin = index.getOrigin();
+    return index.hasFollow()
+        && origin.getIncarnation() == 0
+        && origin.getEpoch() == leader.getEpoch()
+        && !CatalogMarks.covers(leader.getCatalog().getSeenVersionsMap(), origin);
+  }
+
+  /** Their marks stay, so that the leader requests this catalog once polls carry marks. */
+  private List<IndexOrigin> listForgottenOrigins() {
+    ClusterState state = transaction.getState();
+    Map<String, Long> marks = state.cluster().getCatalog().getSeenVersionsMap();
+    return CatalogMarks.coversReader(leader.getCatalog(), state.cluster().getName(), marks)
+        ? List.of()
+        : state.indices().values().stream()
+            .filter(this::isForgotten)
+            .map(IndexInfo::getOrigin)
+            .filter(origin -> CatalogMarks.covers(marks, origin))
+            .toList();
   }
 
   private void updateExistingIndex(IndexInfo remote) {

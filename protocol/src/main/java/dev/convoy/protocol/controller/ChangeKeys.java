@@ -62,6 +62,11 @@ final class ChangeKeys {
         Type.DELETION, Names.getOriginalName(index.getName()), Long.toString(index.getUuid()));
   }
 
+  /** No name starts with an underscore, so no index or stream has this key as its tombstone. */
+  static String forInitialDeletion(long indexUuid) {
+    return formatKey(Type.DELETION, "_initial", Long.toString(indexUuid));
+  }
+
   static Parts parse(String key) {
     String[] parts = key.split("/", 3);
     return new Parts(Type.valueOf(parts[0]), parts[1], parts[2]);

@@ -82,6 +82,7 @@ public final class Completeness {
 
   /** Call it in the transaction that applies the catalog of {@code leader} on a follower. */
   public static void copyFromLeader(Transaction transaction, ClusterInfo leader) {
+    Revocations.copyFromLeader(transaction, leader);
     Incarnations.observeIncarnation(transaction, leader.getIncarnation());
     if (!isTracked(leader)) {
       return;
@@ -132,6 +133,7 @@ public final class Completeness {
 
   /** On the leader, ends the doubt about its catalog once every member has reported. */
   public static void verifyCatalog(Transaction transaction) {
+    Revocations.verifyCredentials(transaction);
     ClusterInfo current = transaction.getCluster();
     if (mayLackCatalogChange(current)
         && MemberReports.haveAllReported(current, current.getLeadership().getBaseRound())) {
@@ -156,6 +158,7 @@ public final class Completeness {
     if (!isTracked(transaction.getCluster())) {
       return;
     }
+    LeaderRecords.endWait(transaction);
     EpochProofs.recordCurrent(transaction, before.getUuid());
     Members.addUnseenMembers(transaction);
     MemberReports.restartAll(transaction);
@@ -173,6 +176,8 @@ public final class Completeness {
 
   /** Stops waiting for writes and catalog changes. Those that arrive later are still merged. */
   static void acceptLoss(Transaction transaction) {
+    Revocations.setMayLackRevocation(transaction, false);
+    LeaderRecords.endWait(transaction);
     if (isTracked(transaction.getCluster())) {
       EpochProofs.acceptLoss(transaction);
       MemberReports.acceptLoss(transaction);

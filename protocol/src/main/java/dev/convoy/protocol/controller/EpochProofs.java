@@ -68,9 +68,14 @@ public final class EpochProofs {
   /** Adds another cluster's records. An own epoch that is unknown here is evidence of a restore. */
   public static void mergeRecords(Transaction transaction, List<EpochRecord> records) {
     if (!records.isEmpty() && !Completeness.isTracked(transaction.getCluster())) {
-      // Only a leader that has raised the feature level makes records. This cluster missed that.
+      // Only a leader that has raised the feature level makes records. This cluster missed that,
+      // or has forgotten it if it was that leader.
       Upgrades.raiseLevel(transaction, FeatureLevel.BRANCHES.getNumber());
       Completeness.trackLineage(transaction);
+      String uuid = transaction.getCluster().getUuid();
+      if (records.stream().anyMatch(record -> record.getLeaderUuid().equals(uuid))) {
+        Boots.markRestored(transaction);
+      }
     }
     ClusterInfo cluster = transaction.getCluster();
     List<EpochRecord> known = cluster.getLeadership().getEpochsList();

@@ -17,7 +17,16 @@ public final class Incarnations {
 
   private static final long MAX_CLOCK_SECONDS = (1L << 33) - (1L << 30);
 
+  /** Incarnations that begin within one second get ahead of a correct clock. */
+  private static final long MAX_LEAD_SECONDS = 60;
+
   private Incarnations() {}
+
+  /** Returns whether the wall clock is behind what it showed when an earlier incarnation began. */
+  static boolean isAheadOfClock(Transaction transaction) {
+    return (transaction.getCluster().getIncarnation() >>> ID_BITS)
+        > TimeUnit.MILLISECONDS.toSeconds(transaction.getNowMillis()) + MAX_LEAD_SECONDS;
+  }
 
   /**
    * Begins an incarnation above the current one and {@code lowerBound}. Its number is at least the

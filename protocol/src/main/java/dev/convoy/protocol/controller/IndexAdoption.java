@@ -262,7 +262,29 @@ final class IndexAdoption {
   private boolean isKnown(IndexInfo remote) {
     CatalogInfo catalog = transaction.getCluster().getCatalog();
     return !catalog.getPartial()
-        && CatalogMarks.covers(catalog.getSeenVersionsMap(), remote.getOrigin());
+        && CatalogMarks.covers(catalog.getSeenVersionsMap(), remote.getOrigin())
+        && !mayMarkHavePassed(remote.getOrigin());
+  }
+
+  /**
+   * Returns whether the first release, running on a restored backup, may have raised this cluster's
+   * mark past {@code origin}. A member that has seen the end of that feature level holds the mark's
+   * last value before the restore. An index up to that value shows how far the backup reached.
+   */
+  private boolean mayMarkHavePassed(IndexOrigin origin) {
+    ClusterInfo cluster = transaction.getCluster();
+    CatalogInfo remote = source.cluster().getCatalog();
+    String key = CatalogMarks.formatKey(origin);
+    long finalMark = remote.getSeenVersionsOrDefault(key, 0);
+    return key.equals(cluster.getBoot().getOriginalUuid())
+        && remote.getLatestBranch().getIncarnation() != 0
+        && cluster.getCatalog().getSeenVersionsOrDefault(key, 0) > finalMark
+        && transaction.getState().indices().values().stream()
+            .map(IndexInfo::getOrigin)
+            .filter(
+                known ->
+                    known.getVersion() > origin.getVersion() && known.getVersion() <= finalMark)
+            .noneMatch(known -> CatalogMarks.formatKey(known).equals(key));
   }
 
   /** Returns whether the member created {@code remote} before it joined, and no leader lists it. */

@@ -68,9 +68,13 @@ public final class Leadership {
     return cluster.getFailover().getVotedEpoch() > cluster.getEpoch();
   }
 
-  /** Returns whether a member may hold a grant that this cluster made before its boot. */
+  /**
+   * Returns whether a member may hold a grant that this cluster made before its boot, or an
+   * incarnation above the current one.
+   */
   public static boolean isWaitingAfterBoot(ClusterInfo cluster) {
-    return Boots.isWaiting(cluster) && !Members.listGrantors(cluster).isEmpty();
+    return (Boots.isWaiting(cluster) || cluster.getBoot().getIsUnconfirmed())
+        && !Members.listGrantors(cluster).isEmpty();
   }
 
   /** Stops acknowledging and granting below {@code epoch}, as a vote for no cluster would. */

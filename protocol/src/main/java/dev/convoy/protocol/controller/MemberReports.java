@@ -101,6 +101,7 @@ public final class MemberReports {
   public static void onChangesMerged(Transaction transaction, ClusterInfo source) {
     if (Members.getMember(transaction.getCluster(), source.getName()).getChangesUnmerged()) {
       Members.updateMember(transaction, source.getName(), Member.Builder::clearChangesUnmerged);
+      Revocations.inheritFromMember(transaction, source);
     }
   }
 

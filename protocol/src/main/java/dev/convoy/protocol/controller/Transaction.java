@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
@@ -46,6 +47,7 @@ public final class Transaction {
   private long runningMillis;
   private boolean leaseHeld = true;
   private boolean isMerging;
+  private BiPredicate<String, IndexOrigin> isMirrored = (_, _) -> false;
 
   Transaction(ClusterState state, MappingMerger mappingMerger, RandomGenerator random) {
     this.committedState = state;
@@ -94,6 +96,17 @@ public final class Transaction {
     if (!cluster.equals(getCluster())) {
       applyStep(MetadataDelta.newBuilder().setCluster(cluster));
     }
+  }
+
+  /**
+   * {@code predicate} tells whether a follower is known to have mirrored the change of an origin.
+   */
+  public void setMirrorPredicate(BiPredicate<String, IndexOrigin> predicate) {
+    isMirrored = predicate;
+  }
+
+  boolean isMirroredBy(String follower, IndexOrigin origin) {
+    return isMirrored.test(follower, origin);
   }
 
   void setLeaseHeld(boolean held) {
@@ -232,6 +245,7 @@ public final class Transaction {
       samples.remove(ShardId.fromKey(shard.getKey()));
     }
     applyStep(step);
+    CatalogChanges.recordInitialDeletion(this, index);
     removeOwnedChanges(ChangeKeys.forSetting(index.getUuid(), ""));
     removeOwnedChanges(ChangeKeys.forAlias("", index.getName()));
     if (!Following.isReadOnly(getCluster(), index)) {

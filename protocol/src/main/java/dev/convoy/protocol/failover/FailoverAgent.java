@@ -8,9 +8,11 @@ import dev.convoy.model.proto.FailoverInfo;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.Grant;
 import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.EpochProofs;
+import dev.convoy.protocol.controller.LeaderRecords;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.Members;
 import dev.convoy.protocol.controller.RoleChanges;
@@ -51,6 +53,9 @@ public final class FailoverAgent {
     Completeness.trackLineage(transaction);
     if (isBoot && FeatureLevel.BRANCHES.isActive(transaction.getCluster())) {
       Boots.beginBoot(transaction, transaction.getPendingVersion() == 1);
+      LeaderRecords.beginCheck(transaction);
+    } else if (isBoot) {
+      CatalogMarks.beginInitialMark(transaction);
     }
     startNanos = nowNanos;
     ownGrant = new OwnGrant(transaction.getCluster(), nowNanos);
@@ -231,6 +236,7 @@ public final class FailoverAgent {
   }
 
   private void renewAuthority(Transaction transaction, long nowNanos) {
+    LeaderRecords.confirmByMembers(transaction, peers::hasAnsweredLastRequest);
     WriteLease previous = leases.getHeldLease();
     leases.renewLease(transaction, ownGrant, nowNanos);
     if (!leases.getHeldLease().equals(previous)) {

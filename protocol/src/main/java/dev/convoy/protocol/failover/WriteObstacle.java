@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 public enum WriteObstacle {
   NO_CONTROLLER("no controller leader has answered this node recently"),
   FOLLOWER("this cluster is a follower"),
-  BOOT_WAIT("this cluster has booted, and waits until its earlier leases have expired"),
+  BOOT_WAIT(
+      "this cluster has booted, and waits until its earlier leases have expired and its object store or its followers have answered"),
   HANDOVER("this cluster has stopped writes for a successor"),
   NO_LEASE("no majority of the failover group grants the write lease"),
   NEW_EPOCH("this cluster was promoted, and waits until each of its nodes knows that"),

@@ -11,9 +11,11 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.protocol.controller.CatalogChanges;
 import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.EpochProofs;
+import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +93,7 @@ public record MinCheckpoint(CheckpointToken token) {
           && !namesCurrentLeader(state.cluster(), shardId)
           && (catalog.stalenessNanos() > requestAgeNanos
               || !coversIndexOrigins(state.cluster())
+              || mayHaveLostInitialIndex(state, shardId)
               || !wouldList(state.cluster(), catalog, shardId))) {
         return true;
       }
@@ -213,6 +216,17 @@ public record MinCheckpoint(CheckpointToken token) {
                 origin.getVersion() == 0
                     ? origin.getIncarnation() == cluster.getIncarnation()
                     : CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), origin));
+  }
+
+  /**
+   * A token of version 1 has no origins, so only a record of the deletion tells its absent index
+   * from a lost one. A follower that skips indices has no record of those.
+   */
+  private boolean mayHaveLostInitialIndex(ClusterState state, ShardId shardId) {
+    ClusterInfo cluster = state.cluster();
+    return getOwnMarks(shardId).isEmpty()
+        && !CatalogChanges.isInitialIndexDeleted(state, shardId.indexUuid())
+        && (Leadership.isLeader(cluster) || !Following.skipsIndices(cluster.getCatalog()));
   }
 
   private HighWaterMarks getOwnMarks(ShardId shardId) {

@@ -299,6 +299,24 @@ class CatalogMergeTest {
   }
 
   @Test
+  void tombstoneOfAUuidStaysUntilEveryMemberHasMirroredIt() {
+    home.update(Completeness::trackLineage);
+    home.update(transaction -> Members.updateMember(transaction, "east", member -> member));
+    String key = ChangeKeys.forDeletion(home.getIndex("orders"));
+    exchangeCatalogs(home, east);
+
+    for (int round = 0; round <= CatalogChanges.MAX_DELETED_UUIDS_PER_NAME; round++) {
+      home.deleteIndex("orders");
+      home.create("orders");
+    }
+    assertThat(home.getState().changes()).containsKey(key);
+
+    exchangeCatalogs(home, east);
+    home.deleteIndex("orders");
+    assertThat(home.getState().changes()).doesNotContainKey(key);
+  }
+
+  @Test
   void promotedMemberChecksAPendingDeletionAgain() {
     home.deleteIndex("orders");
     west.follow(home, "*");

@@ -3,16 +3,20 @@ package dev.convoy.protocol.failover;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.FailoverMessage;
+import dev.convoy.model.proto.LeaderRecord;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.ControllerFixture;
 import dev.convoy.protocol.controller.Following;
+import dev.convoy.protocol.controller.Incarnations;
+import dev.convoy.protocol.controller.LeaderRecords;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.controller.MemberReports;
 import dev.convoy.protocol.controller.Members;
@@ -115,6 +119,76 @@ class MembershipWithoutGroupTest {
     runSeconds(1);
 
     assertThat(Members.listGrantors(east.getInfo())).containsExactly("home");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"follower", "store", "accept_loss"})
+  void bootedLeaderAcknowledgesOnlyAboveEveryForgottenIncarnation(String confirmer) {
+    var home = new Cluster("home", "east");
+    Cluster east = startFollower("east");
+    runSeconds(5);
+    home.submitRecord(LeaderRecords.createRecord(home.getInfo()));
+    long forgotten = home.getInfo().getIncarnation() + (1L << 40);
+    east.commit(transaction -> Incarnations.observeIncarnation(transaction, forgotten));
+    clusters.remove("east");
+
+    home.boot();
+    runSeconds(20);
+    assertThat(home.getInfo()).matches(Leadership::isFenced);
+
+    switch (confirmer) {
+      case "follower" -> clusters.put("east", east);
+      case "store" ->
+          home.submitRecord(
+              LeaderRecords.createRecord(home.getInfo()).toBuilder()
+                  .setIncarnation(forgotten)
+                  .build());
+      default -> home.acceptLoss();
+    }
+    runSeconds(2);
+    assertThat(Leadership.isFenced(home.getInfo())).isFalse();
+    assertThat(home.getInfo().getIncarnation() > forgotten)
+        .isEqualTo(!confirmer.equals("accept_loss"));
+  }
+
+  @Test
+  void leaderAwaitsAFollowerThatOnlyItsStoreRemembers() {
+    var home = new Cluster("home");
+    home.boot();
+
+    home.submitRecord(
+        LeaderRecords.createRecord(home.getInfo()).toBuilder().addMembers("east").build());
+    runSeconds(10);
+    assertThat(home.isIncomplete()).isTrue();
+
+    home.acceptLoss();
+    assertThat(home.isIncomplete()).isFalse();
+  }
+
+  @Test
+  void emptyFormerSuccessorJoinsAnotherClusterOnceItsMembersAreGivenUp() {
+    var _ = new Cluster("home", "east");
+    var west = new Cluster("west", "east");
+    var east = new Cluster("east", "home");
+    east.putPattern("home");
+    runSeconds(5);
+    clusters.remove("home");
+    east.commit(transaction -> Leadership.promote(transaction, 2, Leadership.Handover.NONE));
+    east.fixture.execute(
+        Command.newBuilder()
+            .setUpdateClusterSettings(
+                SettingsChange.newBuilder().putUpdated("cluster.remote.west.seeds", "west:9300")));
+    assertThatThrownBy(() -> east.putPattern("west")).hasMessageContaining("[home] share");
+
+    east.fixture.execute(
+        Command.newBuilder()
+            .setUpdateClusterSettings(
+                SettingsChange.newBuilder().addRemoved("cluster.remote.home.seeds")));
+    east.acceptLoss();
+    east.putPattern("west");
+    runSeconds(20);
+
+    assertFollows(east, west);
   }
 
   @Test
@@ -268,6 +342,11 @@ class MembershipWithoutGroupTest {
           fixture
               .getController()
               .compute(0, transaction -> new FailoverAgent(transaction, true, nowNanos));
+    }
+
+    void submitRecord(LeaderRecord record) {
+      BootStamp stamp = Boots.createStamp(getInfo().getUuid(), getInfo().getBoot());
+      fixture.execute(Command.newBuilder().setCheckBoot(stamp.toBuilder().setLeaderRecord(record)));
     }
 
     void putPattern(String leader) {

@@ -1,9 +1,14 @@
 package dev.convoy.server.rest;
 
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.Upgrades;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -63,19 +68,25 @@ public final class FailoverEndpoints {
         _ ->
             CatalogEndpoints.submitCommands(
                 metadata, List.of(Command.newBuilder().setAcceptLoss(true))));
-    router.add(
-        "POST",
-        "/_failover/mark_restored",
-        Privilege.ADMIN,
-        Set.of(),
-        _ ->
-            CatalogEndpoints.submitCommands(
-                metadata,
-                List.of(
-                    Command.newBuilder()
-                        .setCheckBoot(
-                            Boots.createRestoreEvidence(
-                                metadata.getState().cluster().getUuid())))));
+    router.add("POST", "/_failover/mark_restored", Privilege.ADMIN, Set.of(), _ -> markRestored());
+  }
+
+  private CompletableFuture<RestResponse> markRestored() {
+    ClusterState state = metadata.getState();
+    for (NodeInfo node : state.nodes().values()) {
+      // Such a node would not know that the cluster's disks and objects keep the former UUID.
+      if (node.getAlive() && Upgrades.getSupportedLevel(node) < FeatureLevel.BRANCHES.getNumber()) {
+        throw new ConvoyException(
+            ErrorCode.CATALOG_NOT_READY,
+            "node [%s] last registered with the first release: upgrade or stop it, and retry"
+                .formatted(node.getName()));
+      }
+    }
+    return CatalogEndpoints.submitCommands(
+        metadata,
+        List.of(
+            Command.newBuilder()
+                .setCheckBoot(Boots.createRestoreEvidence(state.cluster().getUuid()))));
   }
 
   private static List<String> parseGroup(RestRequest request) {

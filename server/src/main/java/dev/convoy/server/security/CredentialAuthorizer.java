@@ -8,6 +8,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.Revocations;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.Grants;
 import dev.convoy.server.http.Privilege;
@@ -86,6 +87,12 @@ final class CredentialAuthorizer implements Authorizer {
           ErrorCode.CREDENTIALS_NOT_LOADED, "this node has not joined its cluster yet");
     }
     Resource resource = state.findResource(Resource.Kind.CREDENTIAL, name);
+    if (Revocations.mayBeOutdated(state.cluster(), resource)) {
+      throw new ConvoyException(
+          ErrorCode.CREDENTIALS_NOT_LOADED,
+          "a restored cluster may lack revocations: API keys work again once the other clusters have"
+              + " reported, or after POST /_failover/accept_loss with the admin secret");
+    }
     return resource == null ? null : parsedCredentials.get(resource);
   }
 

@@ -52,6 +52,7 @@ final class StoreMaintenance implements MetadataService.Listener {
       ObjectCommitStore store,
       MonitoredStore localStore,
       BootMarker bootMarker,
+      LeaderMarker leaderMarker,
       ShardService shards,
       LongSupplier nanoClock) {
     this.control = control;
@@ -65,6 +66,7 @@ final class StoreMaintenance implements MetadataService.Listener {
         List.of(
             new RetriedTask(this::probeStore, Duration.ofSeconds(4)),
             new RetriedTask(bootMarker::recordBoot, Duration.ofSeconds(4)),
+            new RetriedTask(leaderMarker::updateRecord, Duration.ofSeconds(4)),
             new RetriedTask(this::repairDamagedShards, Duration.ofSeconds(10)),
             new RetriedTask(this::sweepDeletedShards, SWEEP_INTERVAL),
             new RetriedTask(this::collectUnpinnedCommits, SWEEP_INTERVAL));

@@ -107,6 +107,7 @@ public final class StoreModule implements Closeable {
               commitStore,
               localStore,
               new BootMarker(metadata, localStore),
+              new LeaderMarker(metadata, localStore),
               shards,
               System::nanoTime);
       metadata.addListener(maintenance);

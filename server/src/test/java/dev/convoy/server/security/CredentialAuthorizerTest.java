@@ -69,6 +69,18 @@ class CredentialAuthorizerTest {
   }
 
   @Test
+  void restoredClusterAcceptsOnlyTheAdminSecret() {
+    storeKey(GRANTS, Credential.NO_EXPIRATION);
+    MetadataDelta.Builder restore = MetadataDelta.newBuilder().setVersion(2);
+    restore.getClusterBuilder().getBootBuilder().setMayLackRevocation(true);
+    state = state.apply(restore.build());
+
+    assertThat(getErrorStatus(header, Privilege.READ)).isEqualTo(503);
+    assertThat(authorizeRequest("ApiKey " + adminKey.encode(), Privilege.ADMIN, "/"))
+        .accepts("own");
+  }
+
+  @Test
   void limitsEachPrivilegeToItsPatterns() {
     storeKey(GRANTS, Credential.NO_EXPIRATION);
     assertThat(authorizeRequest(header, Privilege.WRITE, "/_bulk"))

@@ -48,6 +48,7 @@ class StoreMaintenanceTest {
             commitStore,
             new MonitoredStore("home", region.store, () -> nowNanos),
             new BootMarker(metadata, region.store),
+            new LeaderMarker(metadata, region.store),
             TestRegion.createStub(ShardService.class, Map.of()),
             () -> nowNanos);
     applyDelta(

@@ -1,0 +1,101 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.BootStamp;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.LeaderRecord;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Recovers after a boot the incarnation and the members that a restored leader may have forgotten.
+ * Its object store keeps them in a {@link LeaderRecord}.
+ *
+ * <p>Only the wall clock orders a new incarnation after forgotten ones, whose deletions would
+ * otherwise outrank its writes. A leader therefore acknowledges nothing until the store or every
+ * member has told it the highest one. In a group, the grants of a majority do that.
+ */
+public final class LeaderRecords {
+
+  private LeaderRecords() {}
+
+  /** Returns whether {@code cluster} maintains and checks its record. */
+  public static boolean isMaintained(ClusterInfo cluster) {
+    return FeatureLevel.SAFETY_RULES.isActive(cluster)
+        && Completeness.isTracked(cluster)
+        && Leadership.isLeader(cluster);
+  }
+
+  public static LeaderRecord createRecord(ClusterInfo cluster) {
+    return LeaderRecord.newBuilder()
+        .setLineage(cluster.getCatalog().getLineage())
+        .setIncarnation(cluster.getIncarnation())
+        .addAllMembers(Members.listAll(cluster).stream().sorted().toList())
+        .build();
+  }
+
+  /**
+   * Call it after {@link Boots#beginBoot}. Without a store, a leader waits for its members only if
+   * its clock is visibly behind, since one dark follower would stop its writes at every restart.
+   */
+  public static void beginCheck(Transaction transaction) {
+    ClusterInfo current = transaction.getCluster();
+    if (!isMaintained(current) || current.getBoot().getFirst()) {
+      return;
+    }
+    boolean mustWait =
+        !Leadership.hasGroup(current)
+            && (current.getLeadership().getHasLeaderRecord()
+                || Incarnations.isAheadOfClock(transaction));
+    transaction.updateCluster(
+        cluster -> cluster.getBootBuilder().setAwaitsLeaderRecord(true).setIsUnconfirmed(mustWait));
+  }
+
+  /** On the leader, ends the wait once every grantor that is not excluded has answered. */
+  public static void confirmByMembers(Transaction transaction, Predicate<String> hasAnswered) {
+    ClusterInfo cluster = transaction.getCluster();
+    if (cluster.getBoot().getIsUnconfirmed()
+        && Members.listGrantors(cluster).stream()
+            .allMatch(hasAnswered.or(member -> MemberReports.isExcluded(cluster, member)))) {
+      endWait(transaction);
+    }
+  }
+
+  static void endWait(Transaction transaction) {
+    if (transaction.getCluster().getBoot().getIsUnconfirmed()) {
+      transaction.updateCluster(cluster -> cluster.getBootBuilder().clearIsUnconfirmed());
+    }
+  }
+
+  /** Applies the record that a node has read during the boot {@code stamp}. */
+  static void applyRecord(Transaction transaction, BootStamp stamp) {
+    ClusterInfo current = transaction.getCluster();
+    if (!isMaintained(current) || stamp.getId() != Boots.getId(current.getBoot())) {
+      return;
+    }
+    LeaderRecord record = stamp.getLeaderRecord();
+    if (record.getLineage().equals(current.getCatalog().getLineage())) {
+      Incarnations.observeIncarnation(transaction, record.getIncarnation());
+      if (current.getBoot().getAwaitsLeaderRecord()) {
+        addForgottenMembers(transaction, record.getMembersList());
+      }
+    }
+    endWait(transaction);
+    transaction.updateCluster(
+        cluster -> {
+          cluster.getBootBuilder().clearAwaitsLeaderRecord();
+          cluster.getLeadershipBuilder().setHasLeaderRecord(true);
+        });
+  }
+
+  /** Such a member may hold writes that the backup lacks, or may have been promoted. */
+  private static void addForgottenMembers(Transaction transaction, List<String> names) {
+    List<String> known = Members.listAll(transaction.getCluster());
+    List<String> forgotten = names.stream().filter(name -> !known.contains(name)).toList();
+    if (!forgotten.isEmpty()) {
+      forgotten.forEach(name -> Members.updateMember(transaction, name, member -> member));
+      MemberReports.restartAll(transaction);
+      Completeness.markCatalogUnverified(transaction);
+    }
+  }
+}
