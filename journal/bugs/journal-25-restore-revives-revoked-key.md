@@ -1,32 +1,15 @@
 # journal-25: a revoked key works again after a restore
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: security. Trigger: operator action.
-
-## Promises
-
-- With security on, requests need a valid, unexpired, unrevoked credential, and nodes mutual TLS 1.3.
-- In a group, changes to templates, policies, settings, aliases and keys, and a user's deletions of streams and indices, are acknowledged once a majority of clusters holds them, or get 503 after 18 s.
-
-## How it shows
-
-In a group, revoke a key (200), restore home, and send `mark_restored` before it reaches the others, as the runbook advises. Expected: 401
-or 503. Actual: 39 of 39 searches in 20 s got 200.
-
-## Cause
-
-Authentication reads the local catalog and ignores that it is unconfirmed since the boot, or known to be restored.
-
-## Proposed fix, untested
-
-Possible. After a known restore, answer 503 to catalog keys until a majority's changes are merged or the loss is accepted; the admin secret
-must keep working. Covering undetected restores means doing so after every boot, which stops reads on a region that boots alone.
-
-## Same mistake
-
-A restored follower.
-
-## Test
-
-`system-tests/cases/journal/journal_25_restore_revives_revoked_key.py`
+- **Found by** a model tester of the admitted limits, at 034bf420.
+- **How it showed.** In a group, a key was revoked (200). Home was restored and got `mark_restored` before it reached the others. 39 of 39 searches with
+  the key got 200.
+- **Cause.** Authentication read the local catalog, although the cluster knew that it had lost part of it.
+- **Fix.** A cluster that learns of its restore answers 503 to API keys (`Revocations`). A leader does so until it has merged the changes of every member
+  that is not excluded, and a follower until it has mirrored a leader that has no such doubt. `accept_loss` ends the wait. The admin secret keeps working.
+- **Same mistake.** A restored follower. A new leader relied on one member's changes for what a majority had acknowledged; if that member was restored,
+  it now waits for the others too. restore-2 has the restores that nobody detects.
+- **Cost.** After a restore, clients with keys get 503 for as long as a member is dark and its loss is not accepted.
+- **Test.** `RevocationsTest`, `CredentialAuthorizerTest.restoredClusterAcceptsOnlyTheAdminSecret`, and
+  `system-tests/cases/journal/journal_25_restore_revives_revoked_key.py`.

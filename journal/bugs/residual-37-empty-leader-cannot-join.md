@@ -1,10 +1,9 @@
 # residual-37: after a failover, a leader without indices cannot join another cluster while it shares its lineage
 
-Status: suspected
+Status: dismissed
 
-- **Kind.** Outage. Found by a model's reading of the fixed bugs, and not reproduced.
-- **Conditions.** A leader past epoch 1 has no index, and another cluster is known to share its lineage. An auto-follow pattern gets 400,
-  and in a new group it keeps leading.
-- **Cause.** `Leadership.mayJoin` cannot tell it from the survivor of a forced promotion, which must keep its lineage when the group is put
-  again.
-- **Remains from** [catalog-11](catalog-11-follower-cannot-follow-again.md).
+- **Found by** a model's reading of the fix of [catalog-11](catalog-11-follower-cannot-follow-again.md).
+- **Suspicion.** A leader past epoch 1 that has no index cannot join another cluster while a member shares its lineage.
+- **Evidence.** It is the documented refusal for any leader with followers: a 400 that names them. Such a leader holds the templates, policies, credentials
+  and tombstones that its members rely on, with or without indices. It joins once those members have left, or once their seeds are removed and
+  `accept_loss` is called. `MembershipWithoutGroupTest.emptyFormerSuccessorJoinsAnotherClusterOnceItsMembersAreGivenUp` shows both the refusal and the join.

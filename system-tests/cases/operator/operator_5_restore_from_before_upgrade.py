@@ -6,9 +6,10 @@ Upgrade both, and wait for feature level 2. Restore home from the backup while i
 `mark_restored` as the runbook says. Create an index on home, and heal the link.
 Expected: east keeps the 200 events, of which it holds the only copy.
 Actual: east deletes the index.
---control takes the backup and writes the events after the upgrade.
+--control takes the backup and writes the events after the upgrade. --last-release starts on $CONVOY_LAST_RELEASE instead.
 """
 import os
+import sys
 
 from _operations import IS_CONTROL, get_count, get_feature_level, run_case, store_events
 
@@ -16,7 +17,8 @@ from common import count_documents, log_message, send_request, wait_until
 
 
 def run_steps(deployment):
-    cluster = deployment.start_local_cluster(2, 1, os.environ["CONVOY_PREVIOUS"])
+    release, old_level = ("CONVOY_LAST_RELEASE", 2) if "--last-release" in sys.argv else ("CONVOY_PREVIOUS", 1)
+    cluster = deployment.start_local_cluster(2, 1, os.environ[release])
     home, east = cluster.get_port("home"), cluster.get_port("east")
     store_events(home, "before", range(10))
     wait_until(lambda: get_count(east, "before") == 10, 30, "east follows the index before")
@@ -32,7 +34,7 @@ def run_steps(deployment):
         back_up_and_write()
     cluster.run_command("down")
     cluster.run_command("up")
-    wait_until(lambda: all((get_feature_level(port) or 0) > 1 for port in (home, east)), 60, "the feature level rises")
+    wait_until(lambda: all((get_feature_level(port) or 0) > old_level for port in (home, east)), 60, "the feature level rises")
     if IS_CONTROL:
         back_up_and_write()
     wait_until(lambda: get_count(east, "after") == 200, 30, "east serves the index after")
