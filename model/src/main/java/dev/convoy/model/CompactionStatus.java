@@ -10,6 +10,8 @@ package dev.convoy.model;
  * @param lastGarbageEnd the end of the last segment or tail, compacted ones included, that replaced
  *     or deleted a document, or 0. No reset lies between that operation and this end.
  * @param tombstoneCount an upper bound on the number of tombstones
+ * @param emptyOperationCount the operations from {@code historyStart} on that add no document, such
+ *     as no-op updates and deletes
  */
 public record CompactionStatus(
     long historyStart,
@@ -17,4 +19,5 @@ public record CompactionStatus(
     long liveCount,
     long garbageCount,
     long lastGarbageEnd,
-    long tombstoneCount) {}
+    long tombstoneCount,
+    long emptyOperationCount) {}

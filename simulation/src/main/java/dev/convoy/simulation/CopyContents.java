@@ -36,7 +36,8 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
         /* liveCount= */ 0,
         history.garbageCount - history.getPrefix(sealed.end()).garbageCount,
         /* lastGarbageEnd= */ 0,
-        history.tombstoneCount - history.getPrefix(sealed.purgeEnd()).tombstoneCount);
+        history.tombstoneCount - history.getPrefix(sealed.purgeEnd()).tombstoneCount,
+        /* emptyOperationCount= */ 0);
   }
 
   /**

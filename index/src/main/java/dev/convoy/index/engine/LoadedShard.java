@@ -370,13 +370,15 @@ final class LoadedShard {
       end += each.getHistory().getOperationCount();
       lastGarbageEnd = each.hasReplacedDocuments() ? end : lastGarbageEnd;
     }
+    long emptyOperationCount = end - prefix.getEnd() - putCount;
     return new CompactionStatus(
         prefix.getEnd(),
         getLastResetEnd(),
         computeStatistics().documentCount(),
         tail.getDeletions().countRange(0, Long.MAX_VALUE),
         lastGarbageEnd,
-        prefix.summary.tombstoneCount() + end - prefix.getEnd() - putCount);
+        prefix.summary.tombstoneCount() + emptyOperationCount,
+        emptyOperationCount);
   }
 
   private List<Tail> listTails() {

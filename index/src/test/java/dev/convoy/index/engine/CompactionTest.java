@@ -140,7 +140,7 @@ class CompactionTest {
         }
         int tombstoneCount = purgeEnd == 0 ? ids.size() : 0;
         assertThat(engine.getCompactionStatus())
-            .isEqualTo(new CompactionStatus(end, end, 0, 0, garbageEnd + 1, tombstoneCount));
+            .isEqualTo(new CompactionStatus(end, end, 0, 0, garbageEnd + 1, tombstoneCount, 0));
         assertThat(describeRecords(engine)).hasSize(tombstoneCount);
       }
       assertThat(directory.resolve("copy").toFile().listFiles())

@@ -180,7 +180,11 @@ public final class CompactionPlanner {
   private static long computeDueMillis(
       IndexInfo index, ShardPlacement placement, Copy copy, boolean canPurge) {
     CompactionStatus status = copy.status;
-    if (status.garbageCount() >= Math.max(MIN_GARBAGE_COUNT, status.liveCount() / 2)) {
+    // A compaction rewrites the tombstones of the sealed prefix too.
+    long retainedCount =
+        status.liveCount() + status.tombstoneCount() - status.emptyOperationCount();
+    if (status.garbageCount() >= Math.max(MIN_GARBAGE_COUNT, status.liveCount() / 2)
+        || status.emptyOperationCount() >= Math.max(MIN_GARBAGE_COUNT, retainedCount / 2)) {
       return Long.MIN_VALUE;
     }
     long dueMillis = DeadlineQueue.NEVER;

@@ -38,6 +38,8 @@ class CompactionPlannerTest {
   private HistoryDemand demand = new HistoryDemand(true, NOBODY, NOBODY);
   private long historyStart;
   private long lastResetEnd = END;
+  private long sealedTombstoneCount;
+  private long emptyOperationCount;
 
   @BeforeEach
   void createIndex() {
@@ -48,12 +50,13 @@ class CompactionPlannerTest {
   @Test
   void onlyLargeGarbageWellAboveTheLiveCountStallsWrites() {
     assertThat(
-            CompactionPlanner.isFallingBehind(new CompactionStatus(0, 0, 100_000, 150_000, 0, 0)))
+            CompactionPlanner.isFallingBehind(
+                new CompactionStatus(0, 0, 100_000, 150_000, 0, 0, 0)))
         .isTrue();
     assertThat(
             List.of(
-                new CompactionStatus(0, 0, 100_000, 149_999, 0, 0),
-                new CompactionStatus(0, 0, 10, 99_999, 0, 0)))
+                new CompactionStatus(0, 0, 100_000, 149_999, 0, 0, 0),
+                new CompactionStatus(0, 0, 10, 99_999, 0, 0, 0)))
         .noneMatch(CompactionPlanner::isFallingBehind);
   }
 
@@ -90,6 +93,18 @@ class CompactionPlannerTest {
   }
 
   @Test
+  void operationsThatAddNoDocumentMakeACompactionDue() {
+    historyStart = END;
+    placement.setCollectedStart(END).getCommitBuilder().setEnd(END).setHistoryStart(END);
+    sealedTombstoneCount = 10_000;
+
+    emptyOperationCount = 4_999;
+    assertThat(selectStep("a")).isEqualTo(CompactionPlanner.IDLE);
+    emptyOperationCount = 5_000;
+    assertThat(selectStep("a")).isInstanceOf(CompactionStep.LogReset.class);
+  }
+
+  @Test
   void backupTakesTheStoredFilesAndNeverCompacts() {
     placement.getCommitBuilder().setEnd(END);
     assertThat(selectStep("b")).isEqualTo(CompactionPlanner.IDLE);
@@ -114,7 +129,15 @@ class CompactionPlannerTest {
         RecordBatch.ofRecord(0, (int) lastResetEnd, 1, 1, RequestId.INTERNAL, new ByteWriter(0))
             .openCursor();
     record.next();
-    var status = new CompactionStatus(historyStart, lastResetEnd, 0, 0, 0, 0);
+    var status =
+        new CompactionStatus(
+            historyStart,
+            lastResetEnd,
+            0,
+            0,
+            0,
+            sealedTombstoneCount + emptyOperationCount,
+            emptyOperationCount);
     var copy =
         new CompactionPlanner.Copy(
             SHARD_ID, status, LogLineage.EMPTY.addRecord(record), () -> demand);

@@ -132,7 +132,12 @@ final class HttpExchange implements RequestContext {
   @Override
   public void reserveJsonTree(byte[] json) {
     boolean isSearch = hasPrivilege(Privilege.READ) || hasPrivilege(Privilege.WRITE);
-    treeMemory.reserve(JsonTreeSize.estimateBytes(json) * (isSearch ? 1 : CATALOG_TREE_COPIES));
+    reserveTreeBytes(JsonTreeSize.estimateBytes(json) * (isSearch ? 1 : CATALOG_TREE_COPIES));
+  }
+
+  @Override
+  public void reserveTreeBytes(long byteCount) {
+    treeMemory.reserve(byteCount);
   }
 
   /** Buffers a part of the body. Discards it if the request was refused or needs no credential. */

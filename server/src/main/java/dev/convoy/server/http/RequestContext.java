@@ -18,6 +18,9 @@ public interface RequestContext {
 
         @Override
         public void reserveJsonTree(byte[] json) {}
+
+        @Override
+        public void reserveTreeBytes(long byteCount) {}
       };
 
   /** Returns whether the client of a read has disconnected. Other requests are never cancelled. */
@@ -40,4 +43,7 @@ public interface RequestContext {
 
   /** Reserves the heap for parsing {@code json} into a tree, or throws a 429. */
   void reserveJsonTree(byte[] json);
+
+  /** Reserves {@code byteCount} more for objects that the handler builds, or throws a 429. */
+  void reserveTreeBytes(long byteCount);
 }

@@ -7,6 +7,7 @@ import dev.convoy.index.search.common.Options;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.Wildcards;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.server.http.RestRequest;
@@ -30,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** {@code _field_caps}: the types of fields across indices, from the catalog. */
 record FieldCapabilitiesEndpoint(MetadataService metadata) {
+  private static final int FIELD_BYTES = 200;
   private static final Capability UNMAPPED = new Capability("unmapped", false, false);
   private static final Map<String, Capability> METADATA_FIELDS =
       Map.of(
@@ -48,6 +50,17 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
   private record IndexGroup(List<String> indexNames, Map<String, Capability> capabilities) {
     Capability getCapability(String fieldName) {
       return capabilities.getOrDefault(fieldName, UNMAPPED);
+    }
+
+    long estimateBytes() {
+      long byteCount = 0;
+      for (Map.Entry<String, Capability> field : capabilities.entrySet()) {
+        JsonNode meta = field.getValue().meta;
+        byteCount += FIELD_BYTES + 2L * field.getKey().length();
+        byteCount +=
+            meta.isEmpty() ? 0 : JsonTreeSize.estimateBytes(Json.MAPPER.writeValueAsBytes(meta));
+      }
+      return byteCount;
     }
   }
 
@@ -71,24 +84,41 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
           .add(index.getName());
     }
     List<IndexGroup> groups = new ArrayList<>();
-    Set<String> fieldNames = new TreeSet<>();
+    Map<String, List<IndexGroup>> groupsByField = new TreeMap<>();
     indicesByMapping.forEach(
         (mappingJson, indexNames) -> {
-          if (request.context().isCancelled()) {
-            throw new ConvoyException(
-                ErrorCode.SEARCH_CANCELLED, "the client closed the connection");
+          checkCancellation(request);
+          var group =
+              new IndexGroup(indexNames, listCapabilities(Mapping.parse(mappingJson), patterns));
+          request.context().reserveTreeBytes(group.estimateBytes());
+          groups.add(group);
+          for (String name : group.capabilities.keySet()) {
+            groupsByField.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(group);
           }
-          groups.add(
-              new IndexGroup(indexNames, listCapabilities(Mapping.parse(mappingJson), patterns)));
-          fieldNames.addAll(groups.getLast().capabilities.keySet());
         });
-    ObjectNode response = Json.MAPPER.createObjectNode();
-    addIndexNames(response, "indices", groups);
-    ObjectNode fields = response.putObject("fields");
+
     boolean includesUnmapped = request.getBoolean("include_unmapped", false);
-    fieldNames.forEach(
-        name -> describeField(fields.putObject(name), name, groups, includesUnmapped));
-    return RestResponse.ofJson(response);
+    return RestResponse.generateJson(
+        request,
+        json -> {
+          json.writeStartObject();
+          json.writePOJOProperty("indices", listIndexNames(groups));
+          json.writeObjectPropertyStart("fields");
+          groupsByField.forEach(
+              (name, mappedGroups) -> {
+                checkCancellation(request);
+                json.writePOJOProperty(
+                    name, describeField(name, includesUnmapped ? groups : mappedGroups));
+              });
+          json.writeEndObject();
+          json.writeEndObject();
+        });
+  }
+
+  private static void checkCancellation(RestRequest request) {
+    if (request.context().isCancelled()) {
+      throw new ConvoyException(ErrorCode.SEARCH_CANCELLED, "the client closed the connection");
+    }
   }
 
   private static Map<String, Capability> listCapabilities(Mapping mapping, List<String> patterns) {
@@ -115,15 +145,12 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
     return capabilities;
   }
 
-  private static void describeField(
-      ObjectNode output, String name, List<IndexGroup> groups, boolean includesUnmapped) {
+  private static ObjectNode describeField(String name, List<IndexGroup> groups) {
+    ObjectNode output = Json.MAPPER.createObjectNode();
     Map<String, List<IndexGroup>> groupsByType =
         new TreeMap<>(
             groups.stream()
                 .collect(Collectors.groupingBy(group -> group.getCapability(name).type)));
-    if (!includesUnmapped) {
-      groupsByType.remove(UNMAPPED.type);
-    }
     groupsByType.forEach(
         (type, typeGroups) -> {
           ObjectNode entry = output.putObject(type).put("type", type);
@@ -135,6 +162,7 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
             addIndexNames(entry, "indices", typeGroups);
           }
         });
+    return output;
   }
 
   /** Lists the distinct values of each key of the definitions' {@code meta} parameters. */
@@ -162,9 +190,10 @@ record FieldCapabilitiesEndpoint(MetadataService metadata) {
   }
 
   private static void addIndexNames(ObjectNode parent, String property, List<IndexGroup> groups) {
-    groups.stream()
-        .flatMap(group -> group.indexNames.stream())
-        .sorted()
-        .forEach(parent.putArray(property)::add);
+    listIndexNames(groups).forEach(parent.putArray(property)::add);
+  }
+
+  private static List<String> listIndexNames(List<IndexGroup> groups) {
+    return groups.stream().flatMap(group -> group.indexNames.stream()).sorted().toList();
   }
 }

@@ -75,6 +75,7 @@ public final class Aggregations {
       boolean typedKeys,
       JsonOutput output) {
     Bucket root = createBucket(budget);
+    output.limitGrowth(budget);
     var context = new RenderContext(output, fields, budget, typedKeys);
     shardResults.forEach(result -> root.mergeFrom(new ByteReader(result), context));
     root.renderChildren(context);
