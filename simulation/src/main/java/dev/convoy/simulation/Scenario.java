@@ -111,6 +111,7 @@ record Scenario(
             random.nextInt(20, 400),
             random.nextInt(400),
             random.nextInt(1000, 4000),
+            2000,
             random.nextInt(50));
     long faultIntervalNanos = scheduler.sampleNanos(100 * MILLISECOND, 2 * SECOND);
     double faultShare = random.nextDouble(0.2, 0.8);

@@ -11,6 +11,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.CopyStatus;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -201,6 +202,11 @@ final class SimulatedCopy implements CopyHost {
   @Override
   public void acknowledgeWrites(long committedEnd) {
     requireNonNull(writer).primary.acknowledgeUpTo(committedEnd);
+  }
+
+  @Override
+  public void onCommitStalled(Duration delay) {
+    requireNonNull(writer).primary.acknowledgements.onCommitStalled(delay);
   }
 
   @Override

@@ -55,7 +55,7 @@ final class SimulatedPrimary
   /** Handles a coordinator's write. */
   void submitWrite(ShardWrite write, Consumer<ShardWriteResponse> responder) {
     SimulatedRecord plan = writer.startRecord();
-    if (plan == null || retryDetector.isOvertakenByRetry(write)) {
+    if (plan == null || acknowledgements.isStalled() || retryDetector.isOvertakenByRetry(write)) {
       responder.accept(new ShardWriteResponse.Retry(false));
       return;
     }

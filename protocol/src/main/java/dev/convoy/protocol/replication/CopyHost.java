@@ -2,6 +2,7 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,12 @@ public interface CopyHost {
 
   /** Between {@link #startWrites} and {@link #stopWrites}: a majority has fsynced up to here. */
   void acknowledgeWrites(long committedEnd);
+
+  /**
+   * Repeats at each tick before the next {@link #acknowledgeWrites}: records have waited for {@code
+   * delay}, and more of them would only fill the heap.
+   */
+  void onCommitStalled(Duration delay);
 
   /** Deletes this copy's data: it was replaced, or the placement no longer lists it. */
   void delete();

@@ -180,8 +180,7 @@ final class CopyIntake {
       return SourceTarget.findInCluster(
           node.state, copy.getPlacement(), node.nodeName, preferOwnZone);
     }
-    boolean hasCapacity = copy.log.getWindow().getByteCount() <= node.settings.maxBufferedBytes();
-    return copy.findActivePrimary() != null && !copy.isHandoverPending() && hasCapacity
+    return node.windowMemory.mayPull(copy, node.host.getNanoTime()) && !copy.isHandoverPending()
         ? SourceTarget.findUpstream(copy.getIndex(), copy.getPlacement())
         : null;
   }

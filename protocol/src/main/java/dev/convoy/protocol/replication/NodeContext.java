@@ -16,6 +16,7 @@ final class NodeContext {
   final LogWriter logWriter;
   final Confirmations confirmations;
   final DamagedShards damagedShards;
+  final WindowMemory windowMemory;
   final CopyActivity activity = new CopyActivity();
   final Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   final Map<String, ReceiverSession> receiverSessions = new LinkedHashMap<>();
@@ -38,6 +39,7 @@ final class NodeContext {
     this.logWriter = new LogWriter(host);
     this.confirmations = new Confirmations(host);
     this.damagedShards = new DamagedShards(host);
+    this.windowMemory = new WindowMemory(settings);
     // A restored cluster repeats its boot ids, while its peers may still know the earlier sessions.
     this.lastSessionId = (bootId << Integer.SIZE) + (host.getWallTimeMillis() & Integer.MAX_VALUE);
   }

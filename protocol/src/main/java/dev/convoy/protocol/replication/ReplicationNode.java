@@ -185,6 +185,7 @@ public final class ReplicationNode {
       }
     }
     node.confirmations.completeRequests();
+    node.windowMemory.measureWindows(node.activity.activeCopies);
     List<ShardReport> reports = new ArrayList<>();
 
     if (hasWriteLease) {
@@ -199,6 +200,11 @@ public final class ReplicationNode {
     for (ReceiverSession session : node.receiverSessions.values()) {
       session.sendProbe(nowNanos);
     }
+  }
+
+  /** Returns whether so many records fail to commit that the host must refuse all writes. */
+  public boolean isWindowMemoryExhausted() {
+    return node.windowMemory.isExhausted();
   }
 
   /** Lists the copies that had a recent event, or whose host is not {@link CopyHost#isIdle}. */

@@ -7,6 +7,7 @@ package dev.convoy.protocol.replication;
  * @param chunkBytes the target size of a frame and of a history read
  * @param retainedBytes applied history that a copy keeps in memory for a lagging subscriber
  * @param maxBufferedBytes unapplied history beyond which a follower primary stops pulling
+ * @param nodeBufferedBytes the limit of {@link WindowMemory}, for all copies together
  * @param maxReplayOperations a copy further than this behind the stored commit, and by more than
  *     half of its own size, downloads the commit instead of replaying history
  */
@@ -15,7 +16,12 @@ public record ReplicationSettings(
     int chunkBytes,
     int retainedBytes,
     int maxBufferedBytes,
+    long nodeBufferedBytes,
     long maxReplayOperations) {
-  public static final ReplicationSettings DEFAULT =
-      new ReplicationSettings(16 << 20, 512 << 10, 1 << 20, 64 << 20, 1_000_000);
+  public static final ReplicationSettings DEFAULT = createDefault(128 << 20);
+
+  public static ReplicationSettings createDefault(long nodeBufferedBytes) {
+    return new ReplicationSettings(
+        16 << 20, 512 << 10, 1 << 20, 64 << 20, nodeBufferedBytes, 1_000_000);
+  }
 }

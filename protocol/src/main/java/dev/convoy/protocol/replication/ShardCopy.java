@@ -280,7 +280,11 @@ final class ShardCopy {
 
   /** Visits an active copy. This is no event, so it does not keep the copy active. */
   void tick(long nowNanos, boolean hasWriteLease, boolean maintenance, List<ShardReport> reports) {
-    log.evictAppliedRecords(feeds, node.settings.retainedBytes());
+    log.evictAppliedRecords(feeds, node.windowMemory.getRetainedBytes());
+    log.countTick();
+    if (writable && log.isStalled()) {
+      host.onCommitStalled(log.getCommitDelay());
+    }
 
     if (role instanceof Primary primary) {
       primary.advanceHandover(maintenance);

@@ -2,6 +2,7 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ final class ShardLog {
   /** The host checks its memory budget between batches, so a replayed log must not be one batch. */
   static final int MAX_DELIVERY_BYTES = 64 << 10;
 
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+
   private final ShardId shardId;
   private final CopyHost host;
   private final LogWriter writer;
@@ -27,6 +30,8 @@ final class ShardLog {
   private long deliveredEnd;
   // Distinguishes a pending fsync of truncated records from one of their replacements.
   private int resetCount;
+  // Counts ticks and not time, so that a pause of this process is no stall.
+  private long ticksWithoutCommit;
 
   ShardLog(RecoveredCopy recovered, CopyHost host, LogWriter writer) {
     this.shardId = recovered.getShardId();
@@ -74,6 +79,19 @@ final class ShardLog {
     return durableEnd;
   }
 
+  void countTick() {
+    ticksWithoutCommit = committedEnd < getEnd() ? ticksWithoutCommit + 1 : 0;
+  }
+
+  /** Returns for how long records have waited without any of them committing. */
+  Duration getCommitDelay() {
+    return ReplicationNode.TICK_INTERVAL.multipliedBy(ticksWithoutCommit);
+  }
+
+  boolean isStalled() {
+    return getCommitDelay().compareTo(STALL_TIMEOUT) >= 0;
+  }
+
   LogSummary summarize(boolean abstaining, @Nullable LostLog lostLog) {
     return new LogSummary(
         history.limitTo(getEnd()),
@@ -115,6 +133,7 @@ final class ShardLog {
       return false;
     }
     committedEnd = end;
+    ticksWithoutCommit = 0;
     deliverCommitted();
     return true;
   }

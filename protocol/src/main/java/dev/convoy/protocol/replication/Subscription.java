@@ -103,7 +103,7 @@ final class Subscription {
     }
     copy.append(new RecordBatch(copy.log.getEnd(), operationCount, records));
     onCommit(committedOffset);
-    if (isFollower() && copy.log.getWindow().getByteCount() > node.settings.maxBufferedBytes()) {
+    if (isFollower() && !node.windowMemory.mayPull(copy, node.host.getNanoTime())) {
       copy.intake.closeSubscription();
     }
   }

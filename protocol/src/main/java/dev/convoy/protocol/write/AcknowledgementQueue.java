@@ -4,6 +4,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.WriteResult;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -14,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  * thread that runs the replication protocol.
  */
 public final class AcknowledgementQueue {
+  /** Longer than a failover of the backups, because a coordinator's retry must search the log. */
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
+
   private final Host host;
   private final Deque<Entry> entries = new ArrayDeque<>(1);
   private long committedEnd;
   private boolean stopped;
+  private volatile boolean isStalled;
 
   /** What the queue needs from its node. */
   public interface Host {
@@ -54,11 +59,37 @@ public final class AcknowledgementQueue {
       host.appendRecord(entry.record);
     }
     entries.add(entry);
-    acknowledgeUpTo(committedEnd);
+    answerCommittedEntries();
   }
 
   public void acknowledgeUpTo(long newCommittedEnd) {
     committedEnd = newCommittedEnd;
+    isStalled = false;
+    answerCommittedEntries();
+  }
+
+  /**
+   * Nothing has committed for {@code delay}. An entry holds its request in memory, so it is
+   * answered in the end, although its record stays in the log and may still commit.
+   */
+  public void onCommitStalled(Duration delay) {
+    isStalled = true;
+    if (delay.compareTo(ANSWER_TIMEOUT) >= 0) {
+      abandonEntries();
+    }
+  }
+
+  /** Returns whether new writes must wait at their coordinators. Thread-safe. */
+  public boolean isStalled() {
+    return isStalled;
+  }
+
+  public void stop() {
+    stopped = true;
+    abandonEntries();
+  }
+
+  private void answerCommittedEntries() {
     while (!entries.isEmpty() && entries.getFirst().answer.committedEnd() <= committedEnd) {
       Entry entry = entries.removeFirst();
       if (requiresConfirmation(entry)) {
@@ -69,8 +100,7 @@ public final class AcknowledgementQueue {
     }
   }
 
-  public void stop() {
-    stopped = true;
+  private void abandonEntries() {
     while (!entries.isEmpty()) {
       sendAnswer(entries.removeFirst(), false);
     }

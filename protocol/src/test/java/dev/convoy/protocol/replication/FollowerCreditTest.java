@@ -23,8 +23,10 @@ class FollowerCreditTest {
   private static final int RECORDS_PER_SHARD = 200;
   private static final int RECORD_BYTES = 1000;
   private static final int WINDOW_BYTES = 32_000;
+  private static final int NODE_BUFFERED_BYTES = 3 * WINDOW_BYTES;
   private static final ReplicationSettings SETTINGS =
-      new ReplicationSettings(WINDOW_BYTES, 4000, Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
+      new ReplicationSettings(
+          WINDOW_BYTES, 4000, Integer.MAX_VALUE, Integer.MAX_VALUE, NODE_BUFFERED_BYTES, 0);
 
   private final TestNetwork network = new TestNetwork(SETTINGS);
   private final TestNetwork.TestNode leader = network.addNode("leader");
@@ -75,6 +77,18 @@ class FollowerCreditTest {
     network.advanceTime(Duration.ofSeconds(19));
 
     assertThat(primary.measureCheckpointBytes()).isBetween(2 * WINDOW_BYTES, WINDOW_BYTES * 5 / 2);
+  }
+
+  @Test
+  void stalledShardsStopPullingAtTheLimitOfTheNodeAndThenCatchUp() {
+    network.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(primary.measureCheckpointBytes()).isLessThan(2 * NODE_BUFFERED_BYTES);
+
+    backup.isDiskStalled = false;
+    network.advanceTime(Duration.ofSeconds(30));
+
+    assertThat(backup.appliedCount).isEqualTo(SHARD_COUNT * RECORDS_PER_SHARD);
   }
 
   @ParameterizedTest

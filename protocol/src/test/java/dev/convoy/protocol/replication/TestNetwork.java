@@ -72,6 +72,7 @@ final class TestNetwork {
     long stagedEnd;
     long stagedEpoch;
     int appliedCount;
+    long appliedEnd;
     long flushedEnd;
 
     /** The status of the copy that was created last. */
@@ -174,7 +175,8 @@ final class TestNetwork {
     private Object handleCall(Method method, Object[] arguments, CopyStatus status) {
       return switch (method.getName()) {
         case "getNanoTime" -> nowNanos;
-        case "getWallTimeMillis", "getCopyId", "getAppliedEnd" -> 0L;
+        case "getWallTimeMillis", "getCopyId" -> 0L;
+        case "getAppliedEnd" -> appliedEnd;
         case "getFlushedEnd" -> flushedEnd;
         case "hasWriteLease" -> true;
         case "isCongested", "isIdle" -> false;
@@ -209,7 +211,13 @@ final class TestNetwork {
           ReplicationNode receiver = nodes.get((String) arguments[0]).replication;
           yield deliveries.add(() -> receiver.onFrame(sender, (byte[]) arguments[2]));
         }
-        case "report", "close", "setAside", "stopWrites", "startWrites", "acknowledgeWrites" ->
+        case "report",
+            "close",
+            "setAside",
+            "stopWrites",
+            "startWrites",
+            "acknowledgeWrites",
+            "onCommitStalled" ->
             null;
         default -> throw new UnsupportedOperationException(method.getName());
       };

@@ -8,6 +8,7 @@ import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.CopyStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -115,6 +116,11 @@ final class CopyHostAdapter implements CopyHost {
   @Override
   public void acknowledgeWrites(long committedEnd) {
     Objects.requireNonNull(copy.getWrites()).acknowledge(committedEnd);
+  }
+
+  @Override
+  public void onCommitStalled(Duration delay) {
+    Objects.requireNonNull(copy.getWrites()).onCommitStalled(delay);
   }
 
   @Override

@@ -15,6 +15,8 @@ final class MemoryAccounting {
   /** Measured at each tick, and raised by each apply in between. */
   private final AtomicLong tailBytes = new AtomicLong();
 
+  private volatile boolean isWindowMemoryExhausted;
+
   MemoryAccounting(HeapBudgets budgets) {
     this.budgets = budgets;
   }
@@ -31,6 +33,10 @@ final class MemoryAccounting {
     tailBytes.set(byteCount);
   }
 
+  void setWindowMemoryExhausted(boolean isExhausted) {
+    isWindowMemoryExhausted = isExhausted;
+  }
+
   /** Returns whether replication should slow down. */
   boolean isCongested() {
     return queuedBytes.get() > Math.min(MAX_UNTHROTTLED_QUEUE_BYTES, budgets.recordQueueBytes / 2)
@@ -39,7 +45,9 @@ final class MemoryAccounting {
 
   /** Returns whether client writes are refused. Catching up is throttled before that happens. */
   boolean isOverloaded() {
-    return queuedBytes.get() > budgets.recordQueueBytes || areTailsFull();
+    return queuedBytes.get() > budgets.recordQueueBytes
+        || areTailsFull()
+        || isWindowMemoryExhausted;
   }
 
   /** While this holds, committed records stay encoded, which takes a fraction of the heap. */

@@ -141,6 +141,10 @@ final class PrimaryWrites {
     acknowledgements.acknowledgeUpTo(committedEnd);
   }
 
+  void onCommitStalled(Duration delay) {
+    acknowledgements.onCommitStalled(delay);
+  }
+
   void stop() {
     stopped = true;
     acknowledgements.stop();
@@ -149,7 +153,7 @@ final class PrimaryWrites {
   private void submit(Submission submission) {
     ShardWrite write = submission.write;
     Consumer<ShardWriteResponse> responder = submission.responder;
-    if (write.term() != term || !context.metadata.hasWriteLease()) {
+    if (write.term() != term || !context.metadata.hasWriteLease() || acknowledgements.isStalled()) {
       responder.accept(new ShardWriteResponse.Retry(false));
       return;
     }

@@ -54,7 +54,10 @@ final class ReplicationDriver {
     var host = new NodeReplicationHost(context, log, setAsideQueue, monitor);
     context.protocol.startReplication(
         new ReplicationNode(
-            context.nodeName, bootRecord.sessionId(), ReplicationSettings.DEFAULT, host),
+            context.nodeName,
+            bootRecord.sessionId(),
+            ReplicationSettings.createDefault(context.budgets.recordQueueBytes),
+            host),
         bootRecord.sessionId());
   }
 
@@ -103,6 +106,8 @@ final class ReplicationDriver {
       catalogFreshAtNanos = freshAtNanos;
     }
     context.protocol.getReplication().tick();
+    context.memory.setWindowMemoryExhausted(
+        context.protocol.getReplication().isWindowMemoryExhausted());
     context.packing.removeIdleChannels(System.nanoTime());
     flushScheduler.tick();
     log.tick();

@@ -7,8 +7,10 @@ import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Both ends of {@link Action#SHARD_WRITE}. Writes for this node skip the codec. */
@@ -35,7 +37,13 @@ public final class WriteForwarder implements PrimarySender {
   public CompletableFuture<List<ShardWriteResponse>> send(
       NodeInfo node, List<ShardWrite> writes, Duration timeout) {
     if (node.getName().equals(nodeName)) {
-      return CompletableFuture.completedFuture(writes).thenCompose(localWriter);
+      // Until this future completes, a waiting primary keeps the whole request reachable.
+      return CompletableFuture.completedFuture(writes)
+          .thenCompose(localWriter)
+          .completeOnTimeout(
+              Collections.nCopies(writes.size(), new ShardWriteResponse.Retry(true)),
+              timeout.toNanos(),
+              TimeUnit.NANOSECONDS);
     }
     byte[] payload = ShardWriteCodec.encodeRequest(writes);
     return transport
