@@ -1,6 +1,6 @@
 # memory-10: `_field_caps` over many differently mapped indices runs out of memory
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: crash. Trigger: plain use.
 
@@ -19,14 +19,18 @@ OutOfMemoryError. Without `include_unmapped`, over 1,600 indices, there was no a
 `FieldCapabilitiesEndpoint.handle` keeps a map per mapping, builds the response as a tree and serializes it with `RestResponse.ofJson`. It
 reserves nothing. `describeField` visits every mapping for every field, without a check for cancellation or a deadline.
 
-## Proposed fix, untested
+## Fix
 
-Reserve the maps in a request budget, write with `RestResponse.generateJson`, and check for cancellation per field. Trap: streaming alone
-leaves the maps unaccounted.
+The endpoint reserves each mapping's capabilities in `parsed_bodies`, visits only the mappings that have a field, and streams the response into a
+reserved buffer. It checks for cancellation per field.
 
 ## Same mistake
 
-memory-11; see the leads for other callers of `ofJson`.
+memory-11. The other callers of `ofJson` build responses of a fixed size, or of a size proportional to the shards or resources that they have reserved for.
+
+## Cost
+
+A request for about 500,000 fields of distinct mappings per GiB of heap gets 429.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # memory-11: rendering an aggregation runs out of memory
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: crash. Trigger: plain use.
 
@@ -19,15 +19,17 @@ request of 20 KB. Actual: OutOfMemoryError.
 `JsonOutput` grows its `ByteWriter` without a reservation. `RenderContext.startResult` reserves for the aggregation's name only, and
 `startBucket` for nothing, so formatted keys are free.
 
-## Proposed fix, untested
+## Fix
 
-Let `JsonOutput` reserve before it grows, as `ResponseBuffer` does. Traps: count both arrays during a copy, and do not count hits twice. A
-limit on the format's length does not cover the locations below.
+While aggregations are rendered, `JsonOutput` reserves in the search's budget before its buffer grows.
 
 ## Same mistake
 
-`RangeAggregation` repeats each `key` under every parent bucket; `FieldSource.renderMetric` and `renderText` format dates for the other
-aggregations.
+Range keys and formatted metrics go through the same buffer.
+
+## Cost
+
+A response counts up to four times its length, since outgrown arrays are not released.
 
 ## Test
 

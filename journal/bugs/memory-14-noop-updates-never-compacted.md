@@ -1,6 +1,6 @@
 # memory-14: no-op updates grow a shard without bound
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: plain use.
 
@@ -14,15 +14,21 @@ With `detect_noop: false` the same updates are compacted away.
 `PrimaryWriter.planUpdate` logs each no-op with its paths. `LoadedShard.computeCompactionStatus` counts only replaced and deleted documents
 as garbage, so `CompactionPlanner.computeDueMillis` never finds a plain index due.
 
-## Proposed fix, untested
+## Fix
 
-Count the operations since the compaction point that add no document, and add them to the garbage trigger. Traps: keep them out of
-`garbageCount`, which `_erasure` reports, and exclude the reset itself and kept tombstones, or compactions repeat forever.
+`CompactionStatus.emptyOperationCount` counts the operations since the compaction point that add no document. A compaction is due when they reach half
+of the documents and sealed tombstones, and at least 1,000. In the script the shard returns to 3 KB.
 
 ## Same mistake
 
-A delete of a missing document is logged and replaces nothing.
+Deletes of missing documents count too. One tombstone per distinct id stays, as journal-29 describes.
+
+## Cost
+
+None measured.
 
 ## Test
 
 `system-tests/cases/memory/memory_14_noop_updates_never_compacted.py`
+
+`CompactionPlannerTest.operationsThatAddNoDocumentMakeACompactionDue` covers the rule.

@@ -1,6 +1,6 @@
 # memory-2: a primary without a majority retains the bodies of timed-out writes and runs out of memory
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: crash. Trigger: ordinary fault.
 
@@ -21,15 +21,21 @@ for each. Actual: OutOfMemoryError at about the 34th bulk, while the `requests` 
 body, through the future of `DataNode.write`. The coordinator times out and releases its reservation, but nothing removes the entry.
 `PrimaryWrites.MAX_UNCOMMITTED_BYTES` counts only encoded record bytes, per shard.
 
-## Proposed fix, untested
+## Fix
 
-Give entries a deadline, answer `Retry(record != null)` when it passes, and drop the responder and results. Traps: the record stays in the
-log and may commit, so the answer must mean "possibly stored", never 429. Keep its bytes in `uncommittedBytes` until it commits; today the
-responder subtracts them. Entries without a record also wait in the queue and count nothing.
+A log is stalled once records have waited for 2 s without any commit. Its primary then tells coordinators to keep new writes and retry.
+After 10 s it answers the waiting ones with "possibly logged", so they end as 503 and never as 429. A coordinator also times out its call to
+a local primary, which until then kept the request reachable.
+
+Answering at 2 s was rejected: the retry must search the log, which can fail, and an ordinary slow fsync should cost only time.
 
 ## Same mistake
 
-memory-3. `WriteForwarder.send` ignores `timeout` for a local primary. The 32 MiB of uncommitted records per shard have no limit per node.
+memory-3 is fixed with it. The uncommitted records of all shards together are limited by `WindowMemory` (memory-5).
+
+## Cost
+
+While a shard is stalled, its coordinators send each waiting write again every 100 ms, as during an election.
 
 ## Test
 
@@ -37,3 +43,5 @@ memory-3. `WriteForwarder.send` ignores `timeout` for a local primary. The 32 Mi
 
 It needs four nodes. With three, killing both backups also ends the controllers' majority, and the catalog lease then refuses the bulks before
 they reach the primary.
+
+`AcknowledgementQueueTest` covers the answers.

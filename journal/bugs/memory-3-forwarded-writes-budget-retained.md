@@ -1,6 +1,6 @@
 # memory-3: timed-out writes fill `forwarded_writes`, so healthy shards on that node answer 429
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: ordinary fault.
 
@@ -20,16 +20,20 @@ all 40 s of the check, and `forwarded_writes` holds 107,333,294 of 107,374,180 b
 As memory-2. `WriteForwarder.handleRequest` releases its reservation only when the local write completes, and the `AcknowledgementQueue`
 never answers.
 
-## Proposed fix, untested
+## Fix
 
-That of memory-2. Trap: releasing the reservation on a timer, while the entry still references the payload, turns the 429 into a crash. The
-deadline must be short or come from the sender, or clients that keep retrying still fill the budget; a primary whose oldest entry is overdue
-should answer new writes `Retry(false)` at once.
+That of [memory-2](memory-2-timed-out-writes-retained.md): a stalled primary takes no more writes after 2 s, and answers the others after 10 s.
 
 ## Same mistake
 
 None found.
 
+## Cost
+
+Writes that arrive in the first 2 s of a stall can hold `forwarded_writes` for up to 10 s.
+
 ## Test
 
 `system-tests/cases/memory/memory_3_forwarded_writes_budget_retained.py`
+
+`AcknowledgementQueueTest` covers the answers.

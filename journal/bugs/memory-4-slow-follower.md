@@ -1,6 +1,6 @@
 # memory-4: a slow follower makes the leader's node run out of memory
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: crash. Trigger: ordinary fault.
 
@@ -20,15 +20,20 @@ lags. Actual: the leader's node exits with OutOfMemoryError after about 1,000 bu
 `ShardLog.evictAppliedRecords` keeps up to `ReplicationSettings.retainedBytes` (1 MiB) of applied records for a lagging feed. The limit is
 per shard, and `MemoryAccounting` does not count these bytes.
 
-## Proposed fix, untested
+## Fix
 
-Count the retained bytes per node, with a share in `HeapBudgets`, and evict to the applied end above it. `Feed.sendNext` already falls back
-to a history read. Trap: never evict records that are not applied.
+`WindowMemory` adds up the log windows of a node at each tick. Above 4% of the heap, no copy keeps applied records, and feeds read them from the index.
 
 ## Same mistake
 
-Feeds of slow backups and search replicas use the same code; memory-5.
+The limit holds for the feeds of backups and search replicas too.
+
+## Cost
+
+A lagging subscriber causes more reads of the history.
 
 ## Test
 
 `system-tests/cases/memory/memory_4_slow_follower.py`
+
+The script depends on timing. `WindowMemoryTest.appliedRecordsAreNotKeptForASlowFollower` does not.

@@ -1,6 +1,6 @@
 # memory-5: a follower's primaries without a majority keep pulling until the node runs out of memory
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: crash. Trigger: ordinary fault.
 
@@ -20,15 +20,22 @@ s (one run).
 `Subscription.onAppend` and `CopyIntake.findTarget` stop only at `maxBufferedBytes`, 64 MiB per shard, which no budget counts.
 `ShardLog.writeCheckpoint` copies all these records again for each log segment.
 
-## Proposed fix, untested
+## Fix
 
-Limit the uncommitted window bytes per node, and test that in `onAppend` and `findTarget`. Traps: stop only the shards that hold uncommitted
-records, so that healthy ones keep following, and leave room for the checkpoint's copies.
+`WindowMemory` adds up the windows of the logs in which nothing has committed for 2 s. Above 4% of the heap, a follower's primary pulls only
+if it commits and a majority has just confirmed it. Above twice that, none pulls and the node refuses writes with 429, because a majority with hung
+disks still confirms.
 
 ## Same mistake
 
-memory-4; `PrimaryWrites.MAX_UNCOMMITTED_BYTES` on a leader.
+The same limit covers a leader's uncommitted records.
+
+## Cost
+
+Above the second limit, healthy shards on that node wait for the stalled ones.
 
 ## Test
 
 `system-tests/cases/memory/memory_5_follower_without_majority.py`
+
+`FollowerCreditTest.stalledShardsStopPullingAtTheLimitOfTheNodeAndThenCatchUp` and `WindowMemoryTest` cover the limits.
