@@ -26,7 +26,7 @@ reserved buffer. It checks for cancellation per field.
 
 ## Same mistake
 
-memory-11. The other callers of `ofJson` build responses of a fixed size, or of a size proportional to the shards or resources that they have reserved for.
+memory-11. The other callers of `ofJson` were not all measured; their responses grow with the number of indices or resources, and not with a product of two counts.
 
 ## Cost
 
