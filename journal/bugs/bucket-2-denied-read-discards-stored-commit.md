@@ -27,7 +27,7 @@ key. Discard a commit only if the download that has just failed found an object 
 
 ## Same mistake
 
-- With tail sources, `restoreOrDiscardCommit` discards the commit after any failed download, even if those clusters are gone.
+- With tail sources, any failed download discards the commit: [bucket-7](bucket-7-store-outage-discards-stored-commit.md).
 - `Rebuild.salvageCopy` and `Primary.isBlockedByStoredCommit` also take a report for proof.
 - [bucket-4](bucket-4-denied-manifest-unpins-commit.md) has the same cause.
 
