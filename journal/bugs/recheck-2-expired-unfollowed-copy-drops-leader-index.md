@@ -1,6 +1,6 @@
 # recheck-2: the expiry of an unfollowed copy on a promoted follower deletes the former leader's copy
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fixes for local indices. It is a regression: 034bf420 passes the script.
 - **Kind.** Lost data. Trigger: `unfollow`, a failover without a group, and retention on the new leader before the former one returns.
@@ -9,6 +9,7 @@ Status: open
   promoted, a user puts that local policy again to resume it, and east's copy expires. When home returns, its `orders` is deleted in both regions.
 - **Cause.** `CatalogChanges.recordExpiry` leaves a tombstone for the UUID, which both copies share. `ChangeMerger` honors `is_expiry`, but
   `PendingDeletions.findTombstone` does not. So `IndexAdoption.selectForAdoption` declines home's copy, and `CatalogMirror.wasKnownToLeader` removes it.
-- **Suggested fix, untested.** Let a tombstone of `recordExpiry` only keep indices apart in `IndexMerges.isMergeable`, or leave none that
-  declines an adoption if the index has `was_local`.
 - **Script.** `system-tests/cases/catalog/recheck_2_expired_unfollowed_copy_drops_leader_index.py`
+- **Fix.** The tombstone of an expiry has the `min_epoch` of [recheck-1](recheck-1-local-deletion-drops-leader-index.md). An unfollowed copy enters the
+  catalog at the promotion, so its tombstone spares the former leader's copy, which is adopted.
+- **Test.** `LocalIndexTest.expiryOfAnUnfollowedCopySparesTheFormerLeadersCopy`.

@@ -42,9 +42,17 @@ public record Branch(long epoch, long incarnation) implements Comparable<Branch>
     if (cluster.getIncarnation() == 0 || !FeatureLevel.SAFETY_RULES.isActive(cluster)) {
       return cluster.getIncarnation();
     }
+    return cluster.getIncarnation() + getLocalOffset(cluster) + cluster.getLocalIncarnationShift();
+  }
+
+  /** Returns the offset of {@link #getLocalIncarnation} without the cluster's shift. */
+  public static int getLocalOffset(ClusterInfo cluster) {
     String originalUuid = cluster.getBoot().getOriginalUuid();
-    String uuid = originalUuid.isEmpty() ? cluster.getUuid() : originalUuid;
-    return cluster.getIncarnation() + 1 + Math.floorMod(uuid.hashCode(), LOCAL_OFFSET_COUNT);
+    return computeLocalOffset(originalUuid.isEmpty() ? cluster.getUuid() : originalUuid);
+  }
+
+  public static int computeLocalOffset(String firstUuid) {
+    return 1 + Math.floorMod(firstUuid.hashCode(), LOCAL_OFFSET_COUNT);
   }
 
   /**

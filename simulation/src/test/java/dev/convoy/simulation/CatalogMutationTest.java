@@ -43,7 +43,7 @@ class CatalogMutationTest extends MutationTestCase {
         new Mutation(
             "a member's deletion of a stream has no effect",
             "controller.ChangeMerger",
-            "PendingDeletions.markTarget(transaction, key.owner(), change.getOrigin());",
+            "PendingDeletions.markTarget(transaction, key.owner(), change);",
             ""),
         new Mutation(
             "an unknown generation of a deleted stream is adopted",

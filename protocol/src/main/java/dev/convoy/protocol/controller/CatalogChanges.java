@@ -9,7 +9,9 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.Resource;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,10 +58,14 @@ public final class CatalogChanges {
       return Optional.empty();
     }
     IndexOrigin origin = transaction.createOrigin();
+    Map<String, Long> minEpochsByKey = computeMinEpochs(before, transaction.getState(), steps);
     boolean needsMajority = false;
     for (String key : keys) {
       if (!isAliasOfAbsentTarget(transaction.getState(), key)) {
-        transaction.putChange(createChange(before, transaction.getState(), key, origin));
+        transaction.putChange(
+            createChange(before, transaction.getState(), key, origin).toBuilder()
+                .setMinEpoch(minEpochsByKey.getOrDefault(key, 0L))
+                .build());
         // A new stream or index joins its aliases as a part of its creation.
         needsMajority |= !isAliasOfAbsentTarget(before, key);
       }
@@ -126,7 +132,10 @@ public final class CatalogChanges {
             || !CatalogMarks.covers(catalog.getSeenVersionsMap(), index.getOrigin()))) {
       recordOwnChange(
           transaction,
-          CatalogChange.newBuilder().setKey(ChangeKeys.forDeletion(index)).setIsExpiry(true));
+          CatalogChange.newBuilder()
+              .setKey(ChangeKeys.forDeletion(index))
+              .setIsExpiry(true)
+              .setMinEpoch(getMinEpoch(transaction.getState(), index)));
       dropOldUuids(transaction, Names.getOriginalName(index.getName()));
     }
   }
@@ -220,7 +229,7 @@ public final class CatalogChanges {
   }
 
   /** What a follower changes is local, and has no record. */
-  private static void recordOwnChange(Transaction transaction, CatalogChange.Builder change) {
+  static void recordOwnChange(Transaction transaction, CatalogChange.Builder change) {
     ClusterInfo cluster = transaction.getCluster();
     if (FeatureLevel.BRANCHES.isActive(cluster) && Leadership.isLeader(cluster)) {
       transaction.putChange(change.setOrigin(transaction.createOrigin()).build());
@@ -247,22 +256,64 @@ public final class CatalogChanges {
     for (long uuid : step.getRemovedIndicesList()) {
       IndexInfo index = before.indices().get(uuid);
       if (index != null) {
-        // One tombstone covers all generations of a deleted stream.
-        String name =
-            after.streams().containsKey(index.getStream())
-                ? index.getName()
-                : ClusterState.getAccessName(index);
-        keys.add(ChangeKeys.forDeletion(name));
-        // Another leader may have renamed it at an adoption. Several indices can get one recovered
-        // name, whereas streams of one name are merged.
-        String recoveredName = Names.formatRecoveredName(name, index.getOrigin());
-        if (name.equals(index.getName())) {
-          keys.add(ChangeKeys.forDeletion(index));
-        } else if (!Names.isUsed(after, recoveredName)) {
-          keys.add(ChangeKeys.forDeletion(recoveredName));
-        }
+        keys.addAll(listTombstoneKeys(after, index));
       }
     }
+  }
+
+  private static List<String> listTombstoneKeys(ClusterState after, IndexInfo index) {
+    List<String> keys = new ArrayList<>();
+    // One tombstone covers all generations of a deleted stream.
+    String name =
+        after.streams().containsKey(index.getStream())
+            ? index.getName()
+            : ClusterState.getAccessName(index);
+    keys.add(ChangeKeys.forDeletion(name));
+    // Another leader may have renamed it at an adoption. Several indices can get one recovered
+    // name, whereas streams of one name are merged.
+    String recoveredName = Names.formatRecoveredName(name, index.getOrigin());
+    if (name.equals(index.getName())) {
+      keys.add(ChangeKeys.forDeletion(index));
+    } else if (!Names.isUsed(after, recoveredName)) {
+      keys.add(ChangeKeys.forDeletion(recoveredName));
+    }
+    return keys;
+  }
+
+  /** Returns the {@code min_epoch} of each tombstone that {@code steps} leave. */
+  private static Map<String, Long> computeMinEpochs(
+      ClusterState before, ClusterState after, List<MetadataDelta> steps) {
+    Map<String, Long> minEpochsByKey = new HashMap<>();
+    steps.stream()
+        .flatMap(step -> step.getRemovedIndicesList().stream())
+        .flatMap(uuid -> Stream.ofNullable(before.indices().get(uuid)))
+        .forEach(
+            index -> {
+              for (String key : listTombstoneKeys(after, index)) {
+                minEpochsByKey.merge(key, getMinEpoch(before, index), Math::min);
+              }
+            });
+    // The new tombstone also stands for the one that it replaces, if no epoch lies between them.
+    minEpochsByKey.replaceAll(
+        (key, minEpoch) -> {
+          CatalogChange replaced = getChange(before, key);
+          return replaced.getOrigin().getEpoch() < minEpoch
+              ? minEpoch
+              : Math.min(minEpoch, replaced.getMinEpoch());
+        });
+    return minEpochsByKey;
+  }
+
+  /**
+   * Returns the first epoch to which the deletion of {@code index} applies. Before the index
+   * entered the catalog, its name or UUID may have meant data that this cluster did not follow.
+   */
+  private static long getMinEpoch(ClusterState state, IndexInfo index) {
+    return state.cluster().getCatalog().getPartial()
+            || index.getWasLocal()
+            || index.getCreatedOutsideCatalog()
+        ? PendingDeletions.getFirstOrigin(index).getEpoch()
+        : 0;
   }
 
   private static void dropOldUuids(Transaction transaction, String name) {

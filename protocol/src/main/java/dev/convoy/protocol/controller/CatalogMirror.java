@@ -16,6 +16,7 @@ import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +38,7 @@ public final class CatalogMirror {
   private final ClusterInfo leader;
   private final Predicate<String> isSelected;
   private final Map<Long, IndexInfo> updatedIndices = new LinkedHashMap<>();
+  private final Map<String, StreamInfo> updatedStreams = new HashMap<>();
   private final Set<ShardId> updatedShards = new HashSet<>();
   private final Set<String> streamsToPrune = new LinkedHashSet<>();
 
@@ -49,6 +51,7 @@ public final class CatalogMirror {
             ? _ -> true
             : AutoFollowPattern.createMatcher(transaction.getState());
     update.getIndicesList().forEach(index -> updatedIndices.put(index.getUuid(), index));
+    update.getStreamsList().forEach(stream -> updatedStreams.put(stream.getName(), stream));
     update.getShardsList().forEach(shard -> updatedShards.add(ShardId.fromKey(shard.getKey())));
   }
 
@@ -173,6 +176,7 @@ public final class CatalogMirror {
   private boolean wasKnownToLeader(IndexInfo index) {
     return (index.getFollow().getListedEpoch() == leader.getEpoch() && !isForgotten(index))
         || PendingDeletions.findTombstone(transaction.getState(), index).isPresent()
+        || ExpiredGenerations.wasKnown(updatedStreams.get(index.getStream()), index)
         || (CatalogMarks.covers(leader.getCatalog().getSeenVersionsMap(), index.getOrigin())
             && !leader.getCatalog().getPartial());
   }

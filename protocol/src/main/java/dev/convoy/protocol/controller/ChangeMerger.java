@@ -39,11 +39,14 @@ final class ChangeMerger {
       }
       if (isLaterThan(change, change.getKey()) && copyValue(change, original)) {
         transaction.putChange(change);
+      } else if (isSparedByOwnTombstone(change)) {
+        copyValue(change, original);
       }
     }
     indicesWithNewPolicy.forEach(
         remote -> MergedRetention.protectNamedPolicy(transaction, source, remote));
     restoreComponents(before);
+    DisplacedTemplates.recordTemplates(transaction, before, sourceMarks);
     if (!listRetentionResources(before).equals(listRetentionResources(transaction.getState()))) {
       MergedRetention.protectOwnIndices(transaction, before, source);
       Streams.applyMergedTemplates(transaction, before);
@@ -56,6 +59,14 @@ final class ChangeMerger {
         > 0;
   }
 
+  /** Returns whether {@code change} is a new tombstone of epochs that the later one here spares. */
+  private boolean isSparedByOwnTombstone(CatalogChange change) {
+    ClusterState state = transaction.getState();
+    return change.getMinEpoch() < CatalogChanges.getChange(state, change.getKey()).getMinEpoch()
+        && !CatalogMarks.covers(
+            state.cluster().getCatalog().getSeenVersionsMap(), change.getOrigin());
+  }
+
   /** {@code original} is {@code change} under the source's key. */
   private boolean copyValue(CatalogChange change, CatalogChange original) {
     ChangeKeys.Parts key = ChangeKeys.parse(change.getKey());
@@ -66,9 +77,9 @@ final class ChangeMerger {
           yield true;
         }
         if (key.isDeletionByUuid()) {
-          PendingDeletions.markUuid(transaction, key.getIndexUuid(), change.getOrigin());
+          PendingDeletions.markUuid(transaction, key.getIndexUuid(), change);
         } else {
-          PendingDeletions.markTarget(transaction, key.owner(), change.getOrigin());
+          PendingDeletions.markTarget(transaction, key.owner(), change);
         }
         yield true;
       }
@@ -154,7 +165,7 @@ final class ChangeMerger {
       return true;
     }
     boolean hasUnknownDocuments =
-        IndexMerges.isUnfollowedCopy(local, remote)
+        UnfollowedCopies.hasUnknownCopy(local, remote)
             || local.getMergedUuidsList().stream()
                 .anyMatch(uuid -> !remote.getMergedUuidsList().contains(uuid));
     if (!change.getExtendsRetention() && !hasUnknownDocuments) {

@@ -267,6 +267,7 @@ public final class Following {
           index.toBuilder()
               .clearFollow()
               .setWasLocal(true)
+              .addUnfollowIds(transaction.getRandom().nextLong())
               .clearMergedUuids()
               .clearPendingDeletion()
               .clearIncomplete()

@@ -21,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,13 +80,14 @@ final class IndexAdoption {
             replaced.getEpoch() == created.getEpoch()
                 ? replaced
                 : created.toBuilder().setVersion(created.getVersion() + 1).build();
-        transaction.putChange(
+        CatalogChange change =
             CatalogChange.newBuilder()
                 .setKey(ChangeKeys.forDeletion(index))
                 .setOrigin(tombstone)
                 .setIsExpiry(true)
-                .build());
-        PendingDeletions.markTarget(transaction, index.getName(), tombstone);
+                .build();
+        transaction.putChange(change);
+        PendingDeletions.markTarget(transaction, index.getName(), change);
       }
     }
   }
@@ -155,11 +158,12 @@ final class IndexAdoption {
    */
   private void mergeUnfollowedCopy(IndexInfo remote) {
     IndexInfo local = transaction.getIndex(remote.getUuid());
-    boolean isUnfollowedByMember = IndexMerges.isUnfollowedCopy(remote, local);
-    if (isUnfollowedByMember || IndexMerges.isUnfollowedCopy(local, remote)) {
+    boolean isUnfollowedByMember = UnfollowedCopies.hasUnknownCopy(remote, local);
+    if (isUnfollowedByMember || UnfollowedCopies.hasUnknownCopy(local, remote)) {
       new RetentionGuard(transaction, source)
           .extendPolicy(remote.getUuid(), LifecyclePolicies.getPolicyName(remote.getSettingsMap()));
     }
+    UnfollowedCopies.mergeEntries(transaction, source.cluster(), remote);
     if (isUnfollowedByMember) {
       transaction.putIndex(
           transaction.getIndex(local.getUuid()).toBuilder()
@@ -226,6 +230,7 @@ final class IndexAdoption {
    */
   private boolean mayHaveBeenDeclined(IndexInfo remote) {
     return PendingDeletions.findTombstone(transaction.getState(), remote).isPresent()
+        || transaction.getState().changes().containsKey(ChangeKeys.forDeletion(remote))
         || Names.isRecoveredName(ClusterState.getAccessName(remote));
   }
 
@@ -238,7 +243,9 @@ final class IndexAdoption {
     if (tombstone.isEmpty()) {
       // A renamed generation may have no tombstone, so only its pending deletion asks for another
       // check.
-      return isKnown(remote) && !remote.hasPendingDeletion()
+      StreamInfo stream = transaction.getState().streams().get(remote.getStream());
+      return (isKnown(remote) || ExpiredGenerations.wasKnown(stream, remote))
+              && !remote.hasPendingDeletion()
           ? Optional.empty()
           : Optional.of(PendingDeletions.clearChecks(remote));
     }
@@ -300,12 +307,21 @@ final class IndexAdoption {
       addIndex(IndexRenames.recordRename(transaction, index, remote), remote, target);
       transaction.putIndex(target.toBuilder().addMergedUuids(remote.getUuid()).build());
       mergeMapping(target.getUuid(), remote);
+      mergeInitialSettings(target, remote);
       IndexAges.mergeAges(transaction, target.getUuid(), source.cluster(), remote);
     } else {
       index.setName(IndexRenames.selectFreeName(transaction.getState(), remote.getName(), remote));
       addIndex(IndexRenames.recordRename(transaction, index, remote), remote, null);
       Aliases.addAdoptedTarget(transaction, index.getName(), remote.getName());
     }
+  }
+
+  /** The settings of a creating request have no change record. Where both have one, ours stays. */
+  private void mergeInitialSettings(IndexInfo target, IndexInfo remote) {
+    Set<String> keys = new TreeSet<>(remote.getSettingsMap().keySet());
+    keys.removeAll(LocalSettings.getCatalogSettings(target).keySet());
+    keys.remove(IndexSettings.LIFECYCLE_NAME);
+    UnfollowedCopies.addUnrecordedSettings(transaction, target.getUuid(), remote, keys);
   }
 
   /** A hidden index keeps its target, unless only that one is about to be deleted. */
@@ -399,6 +415,7 @@ final class IndexAdoption {
             .clearFollow()
             .clearMergedInto()
             .clearMergedUuids()
+            .clearOwnSettingKeys()
             .clearMergePending();
     if (isOffered(remote)) {
       // It enters the catalog now, after every existing tombstone of its name.

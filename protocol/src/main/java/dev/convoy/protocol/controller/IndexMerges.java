@@ -38,12 +38,6 @@ final class IndexMerges {
         && PendingDeletions.findTombstone(state, adopted).isEmpty();
   }
 
-  /** Returns whether only {@code copy}, of two entries of one index, has been unfollowed. */
-  static boolean isUnfollowedCopy(IndexInfo copy, IndexInfo other) {
-    return (copy.getWasLocal() && !other.getWasLocal())
-        || (copy.getCreatedOutsideCatalog() && !other.getCreatedOutsideCatalog());
-  }
-
   /** Returns index {@code uuid} or, if that is hidden, its target. Returns null if it is absent. */
   static @Nullable IndexInfo findVisibleIndex(ClusterState state, long uuid) {
     IndexInfo index = state.indices().get(uuid);

@@ -101,6 +101,7 @@ final class Indices {
         .setShardCount(shardCount == null ? defaultShardCount : Integer.parseInt(shardCount))
         .putAllSettings(settings)
         .setMappingVersion(1)
+        .setTemplateUnverified(Completeness.mayLackCatalogChange(transaction.getCluster()))
         .setUsesLocalIncarnations(FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster()))
         .setOrigin(transaction.createOrigin());
   }
@@ -199,7 +200,11 @@ final class Indices {
     for (long uuid : skipDeletedIndices(transaction, request.getIndexUuidsList())) {
       IndexInfo index =
           isLocalChange ? transaction.getIndex(uuid) : getWritableIndex(transaction, uuid);
-      replace(transaction, index, LocalSettings.update(transaction, index, change));
+      IndexInfo updated = LocalSettings.update(transaction, index, change);
+      replace(
+          transaction,
+          index,
+          UnfollowedCopies.addOwnSettings(transaction.getCluster(), updated, keys));
       if (change.containsUpdated(IndexSettings.LIFECYCLE_NAME)) {
         policies.checkIndex(transaction.getIndex(uuid));
       }

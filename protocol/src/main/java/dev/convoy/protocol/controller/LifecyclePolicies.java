@@ -8,6 +8,9 @@ import dev.convoy.model.proto.Resource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class LifecyclePolicies {
   private final ClusterState state;
   private final Map<String, LifecyclePolicy> parsedPolicies = new HashMap<>();
+  private final Map<String, Predicate<String>> confirmedPoliciesByTarget = new HashMap<>();
 
   public LifecyclePolicies(ClusterState state) {
     this.state = state;
@@ -39,21 +43,69 @@ public final class LifecyclePolicies {
     return index.getStream().isEmpty() ? findConflict(name, false, "index", index.getName()) : null;
   }
 
-  /** Returns the number of policies whose delete phase is paused. */
+  /** Returns the number of policies whose delete phase is paused, for some or all indices. */
   public long countPausedPolicies() {
+    if (!Completeness.mayLackCatalogChange(state.cluster())) {
+      return 0;
+    }
+    Set<String> pausedNames =
+        state.indicesByName().values().stream()
+            .filter(this::awaitsTemplate)
+            .map(index -> getPolicyName(index.getSettingsMap()))
+            .collect(Collectors.toSet());
     return state.listResources(Resource.Kind.LIFECYCLE_POLICY).stream()
-        .filter(policy -> isPaused(policy.getName()) && getPolicy(policy.getName()).hasDelete())
+        .map(Resource::getName)
+        .filter(
+            name ->
+                pausedNames.contains(name) || isUnverified(Resource.Kind.LIFECYCLE_POLICY, name))
+        .filter(name -> getPolicy(name).hasDelete())
         .count();
   }
 
-  /** Returns whether another cluster may hold a newer version, which could keep data longer. */
-  boolean isPaused(String name) {
-    Resource policy = state.findResource(Resource.Kind.LIFECYCLE_POLICY, name);
-    return policy != null
+  /** Returns whether another cluster may hold a change that would keep {@code index} longer. */
+  boolean isPaused(IndexInfo index) {
+    return isUnverified(Resource.Kind.LIFECYCLE_POLICY, getPolicyName(index.getSettingsMap()))
+        || awaitsTemplate(index);
+  }
+
+  /**
+   * Returns whether {@code index} may have its policy from a replaced template. A user confirms the
+   * policy by naming it for the index, or by putting a template that names it.
+   */
+  private boolean awaitsTemplate(IndexInfo index) {
+    if (!index.getTemplateUnverified()
+        || !Completeness.mayLackCatalogChange(state.cluster())
+        || RetentionGuard.hasUsersPolicy(state, index)) {
+      return false;
+    }
+    return confirmedPoliciesByTarget
+        .computeIfAbsent(ClusterState.getAccessName(index), this::createConfirmationTest)
+        .negate()
+        .test(getPolicyName(index.getSettingsMap()));
+  }
+
+  /** Selects the policy names that the template of {@code target} leaves in no doubt. */
+  private Predicate<String> createConfirmationTest(String target) {
+    IndexTemplate template = IndexTemplate.findMatching(state, target);
+    if (template == null) {
+      return _ -> true;
+    }
+    boolean isConfirmed =
+        !isUnverified(Resource.Kind.INDEX_TEMPLATE, template.name())
+            && template.componentNames().stream()
+                .noneMatch(name -> isUnverified(Resource.Kind.COMPONENT_TEMPLATE, name));
+    String policyName = template.findPolicyName(state);
+    return name -> isConfirmed && name.equals(policyName);
+  }
+
+  /** Returns whether another cluster may hold a newer version of the resource. */
+  private boolean isUnverified(Resource.Kind kind, String name) {
+    Resource resource = state.findResource(kind, name);
+    return resource != null
         && Completeness.mayLackCatalogChange(state.cluster())
         && Completeness.mayLackCatalogChangeAfter(
             state.cluster(),
-            CatalogChanges.getOrigin(state, ChangeKeys.forResource(policy)).getIncarnation());
+            CatalogChanges.getOrigin(state, ChangeKeys.forResource(resource)).getIncarnation());
   }
 
   /** Returns {@link LifecyclePolicy#NONE} if {@code index} names no policy or a missing one. */

@@ -1,11 +1,13 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The other clusters of this cluster's lineage, and the boot in which each was last seen. */
 public final class Members {
@@ -143,6 +145,37 @@ public final class Members {
       if (!listed.containsKey(name) && !name.equals(leader.getName()) && !hasSeeds(cluster, name)) {
         removeMember(transaction, name);
       }
+    }
+    avoidSharedBranch(transaction, listed);
+  }
+
+  /**
+   * Moves this follower's own branch if another member has its offset. The later of two such
+   * members learns of the other with its first catalog, and their names order them if both do.
+   */
+  private static void avoidSharedBranch(Transaction transaction, Map<String, Member> members) {
+    ClusterInfo cluster = transaction.getCluster();
+    List<String> collidingNames =
+        members.entrySet().stream()
+            .filter(member -> !member.getKey().equals(cluster.getName()))
+            .filter(
+                member ->
+                    Stream.of(
+                            member.getValue().getFirstUuid(),
+                            member.getValue().getBoot().getClusterUuid())
+                        .anyMatch(
+                            uuid ->
+                                Branch.computeLocalOffset(uuid) == Branch.getLocalOffset(cluster)))
+            .map(Map.Entry::getKey)
+            .toList();
+    int shift =
+        1
+            + (int)
+                collidingNames.stream()
+                    .filter(name -> name.compareTo(cluster.getName()) < 0)
+                    .count();
+    if (!collidingNames.isEmpty() && shift > cluster.getLocalIncarnationShift()) {
+      transaction.updateCluster(updated -> updated.setLocalIncarnationShift(shift));
     }
   }
 

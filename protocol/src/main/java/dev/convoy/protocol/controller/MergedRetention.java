@@ -133,6 +133,8 @@ final class MergedRetention {
         .applyGuard(guard);
     guard.extendToCurrentTemplates(
         source.indicesByName().values().stream().filter(isAdopted).toList());
+    DisplacedTemplates.recordTemplates(transaction, source, marks);
+    DisplacedTemplates.extendGenerations(transaction, before, source);
     extendToUnseenTemplates(transaction, source, before, isAdopted);
     extendToUnseenTemplates(
         transaction, before, source, index -> !source.indices().containsKey(index.getUuid()));

@@ -37,8 +37,9 @@ public final class PendingDeletions {
             ChangeKeys.forDeletion(index),
             ChangeKeys.forDeletion(index.getName()),
             ChangeKeys.forDeletion(ClusterState.getAccessName(index)))
-        .map(key -> CatalogChanges.getOrigin(state, key))
-        .filter(origin -> precedes(index, origin))
+        .map(key -> CatalogChanges.getChange(state, key))
+        .filter(tombstone -> appliesTo(tombstone, index))
+        .map(CatalogChange::getOrigin)
         .max(CatalogMarks.ORIGIN_ORDER);
   }
 
@@ -46,14 +47,15 @@ public final class PendingDeletions {
    * Starts the deletion of what precedes {@code tombstone} in the stream or index {@code name}. An
    * index stays if a later one is merged into it, because that one's writes may be in any member.
    */
-  static void markTarget(Transaction transaction, String name, IndexOrigin tombstone) {
+  static void markTarget(Transaction transaction, String name, CatalogChange change) {
+    IndexOrigin tombstone = change.getOrigin();
     StreamInfo stream = transaction.getState().streams().get(name);
     Stream<IndexInfo> indices =
         stream == null
             ? Stream.ofNullable(transaction.getState().indicesByName().get(name))
             : stream.getIndexUuidsList().stream().map(transaction::getIndex);
     indices
-        .filter(index -> precedes(index, tombstone))
+        .filter(index -> appliesTo(change, index))
         .filter(
             index ->
                 CatalogMarks.ORIGIN_ORDER.compare(index.getPendingDeletion().getOrigin(), tombstone)
@@ -61,12 +63,12 @@ public final class PendingDeletions {
         .filter(
             index ->
                 index.getMergedUuidsList().stream()
-                    .allMatch(uuid -> precedes(transaction.getIndex(uuid), tombstone)))
+                    .allMatch(uuid -> appliesTo(change, transaction.getIndex(uuid))))
         .forEach(index -> markIndex(transaction, index, tombstone));
   }
 
   /** Starts the deletion of index {@code uuid}, which may have another name here. */
-  static void markUuid(Transaction transaction, long uuid, IndexOrigin tombstone) {
+  static void markUuid(Transaction transaction, long uuid, CatalogChange tombstone) {
     IndexInfo index = transaction.getState().indices().get(uuid);
     if (index != null && ClusterState.isVisible(index)) {
       markTarget(transaction, index.getName(), tombstone);
@@ -184,8 +186,10 @@ public final class PendingDeletions {
         && !DeletionHolders.awaitsTail(transaction, index);
   }
 
-  private static boolean precedes(IndexInfo index, IndexOrigin tombstone) {
-    return CatalogMarks.ORIGIN_ORDER.compare(getFirstOrigin(index), tombstone) < 0;
+  private static boolean appliesTo(CatalogChange tombstone, IndexInfo index) {
+    IndexOrigin origin = getFirstOrigin(index);
+    return origin.getEpoch() >= tombstone.getMinEpoch()
+        && CatalogMarks.ORIGIN_ORDER.compare(origin, tombstone.getOrigin()) < 0;
   }
 
   static IndexOrigin getFirstOrigin(IndexInfo index) {

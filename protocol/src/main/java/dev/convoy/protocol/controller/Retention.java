@@ -22,7 +22,7 @@ public final class Retention {
 
   private final DeadlineQueue<Long> deadlines = new DeadlineQueue<>();
   private LifecyclePolicies policies;
-  private long pausedPolicyCount;
+  private long unverifiedSince;
   private UnfencedLeaders unfencedLeaders;
   private boolean isCatalogRepaired;
 
@@ -48,13 +48,13 @@ public final class Retention {
 
   /** Call it with every delta and the state after it. */
   void trackChanges(ClusterState state, MetadataDelta delta) {
-    var current = new LifecyclePolicies(state);
     if (Stream.concat(delta.getResourcesList().stream(), delta.getRemovedResourcesList().stream())
             .anyMatch(resource -> resource.getKind() == Resource.Kind.LIFECYCLE_POLICY)
+        || (unverifiedSince != 0 && delta.getChangesCount() > 0)
         || (delta.hasCluster()
-            && (current.countPausedPolicies() != pausedPolicyCount
+            && (state.cluster().getLeadership().getCatalogUnverifiedSince() != unverifiedSince
                 || !UnfencedLeaders.of(state.cluster()).equals(unfencedLeaders)))) {
-      policies = current;
+      policies = new LifecyclePolicies(state);
       unfencedLeaders = UnfencedLeaders.of(state.cluster());
       updateAllDeadlines(state);
     }
@@ -95,12 +95,14 @@ public final class Retention {
       index
           .getMergedUuidsList()
           .forEach(uuid -> CatalogChanges.recordExpiry(transaction, transaction.getIndex(uuid)));
+    } else {
+      ExpiredGenerations.recordExpiry(transaction, index);
     }
     Indices.remove(transaction, index);
   }
 
   private void updateAllDeadlines(ClusterState state) {
-    pausedPolicyCount = policies.countPausedPolicies();
+    unverifiedSince = state.cluster().getLeadership().getCatalogUnverifiedSince();
     state.indices().keySet().forEach(uuid -> updateDeadline(state, uuid));
   }
 
@@ -126,7 +128,7 @@ public final class Retention {
         || index.getMergedInto() != 0
         || Streams.isWriteIndex(state, index)
         || UnfencedLeaders.of(state.cluster()).mayWriteTo(state, index)
-        || policies.isPaused(LifecyclePolicies.getPolicyName(index.getSettingsMap()))) {
+        || policies.isPaused(index)) {
       return DeadlineQueue.NEVER;
     }
     LifecyclePolicy policy = policies.getPolicy(index);

@@ -113,6 +113,7 @@ public final class RoleChanges {
       updated.setOrigin(transaction.createOrigin()).clearStreamOrigin().setWasLocal(true);
       updated.setCreatedOutsideCatalog(FeatureLevel.BRANCHES.isActive(cluster));
     }
+    UnfollowedCopies.recordOwnSettings(transaction, updated);
     IndexMerges.endJoinIfVisible(updated);
     List<String> formerLeaders =
         Lists.computeUnion(

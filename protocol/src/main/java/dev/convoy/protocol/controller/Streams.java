@@ -126,7 +126,13 @@ public final class Streams {
     IndexInfo created = index.setStream(stream.getName()).setPlacementGroup(group).build();
     Indices.add(transaction, created, previous);
     if (previous != null) {
-      transaction.putIndex(IndexAges.markRolledOver(transaction, previous.toBuilder()).build());
+      IndexInfo.Builder rolledOver = IndexAges.markRolledOver(transaction, previous.toBuilder());
+      // A leader that has booted kept writing to the generation that it had.
+      if (created.getTemplateUnverified()
+          && previous.getOrigin().getEpoch() == created.getOrigin().getEpoch()) {
+        rolledOver.setTemplateUnverified(true);
+      }
+      transaction.putIndex(rolledOver.build());
     }
     transaction.putStream(updated.addIndexUuids(created.getUuid()).build());
     return Generations.recordWindow(transaction, stream.getName());

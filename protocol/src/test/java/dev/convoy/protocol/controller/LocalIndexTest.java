@@ -8,6 +8,7 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.Unfollow;
 import dev.convoy.protocol.failover.FailoverAgent;
@@ -269,6 +270,186 @@ class LocalIndexTest extends TwoClusterTestCase {
     east.promote(4);
 
     assertThat(east.getState().indices().get(targetUuid).getMergedUuidsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"local", "unfollowed", "created"})
+  void deletionAfterAPromotionSparesTheFormerLeadersIndexOfThatName(String history) {
+    home.create("orders");
+    long uuid = home.getIndex("orders").getUuid();
+    east.follow(home, history.equals("unfollowed") ? "*" : "events-*");
+    if (history.equals("unfollowed")) {
+      unfollowOrders(east);
+    } else if (history.equals("local")) {
+      east.create("orders");
+    }
+    east.promote(2);
+    east.create("orders");
+
+    east.deleteIndex("orders");
+    exchangeCatalogs(east, home);
+
+    assertThat(List.of(home, east))
+        .allSatisfy(
+            cluster -> {
+              assertThat(cluster.getIndex("orders").getUuid()).isEqualTo(uuid);
+              assertThat(cluster.getIndex("orders").hasPendingDeletion()).isFalse();
+            });
+  }
+
+  @Test
+  void deletionOfALocalGenerationSparesTheFormerLeadersGenerationOfThatName() {
+    home.putStreamTemplate("{}");
+    east.follow(home, "other-*");
+    home.create("events-0");
+    long uuid = home.getIndex(".ds-events-0-000001").getUuid();
+    east.create("events-0");
+    String localName = east.listBackingIndices("events-0").getFirst();
+    east.promote(2);
+    east.deleteIndex(localName);
+
+    home.promote(3);
+    exchangeCatalogs(home, east);
+
+    assertThat(localName).isEqualTo(".ds-events-0-000001");
+    assertThat(home.getState().indices().get(uuid).hasPendingDeletion()).isFalse();
+  }
+
+  @Test
+  void expiryOfAnUnfollowedCopySparesTheFormerLeadersCopy() {
+    home.create("orders");
+    east.follow(home, "*");
+    unfollowOrders(east);
+    east.promote(2);
+
+    east.update(transaction -> Retention.removeExpiredIndex(transaction, east.getIndex("orders")));
+    exchangeCatalogs(east, home);
+
+    assertThat(home.getIndex("orders")).isNotNull();
+    assertThat(east.getIndex("orders")).isNotNull();
+  }
+
+  @Test
+  void unfollowOfAFormerlyLocalIndexKeepsTheLongerPolicy() {
+    putPolicy(home, "short", 1);
+    putPolicy(home, "long", 100);
+    east.follow(home, "events-*");
+    createIndex(east, "orders", IndexSettings.LIFECYCLE_NAME, "long");
+    promoteEastAndMerge();
+    east.reportTailRecovered("orders", "home");
+    exchangeCatalogs(east, home);
+    unfollowOrders(home);
+    home.putIndexSetting("orders", IndexSettings.LIFECYCLE_NAME, "short");
+
+    home.promote(3);
+    exchangeCatalogs(home, east);
+
+    assertThat(home.getIndex("orders").getSettingsMap())
+        .containsEntry(IndexSettings.LIFECYCLE_NAME, "long");
+    assertThat(home.getIndex("orders").getSeparateUntil().getEpoch()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeKeepsTheSettingsOfAnUnfollowedCopy(boolean isHomePromotedAgain) {
+    home.create("orders");
+    east.follow(home, "*");
+    unfollowOrders(east);
+    home.putIndexSetting("orders", IndexSettings.FIELD_LIMIT, "50");
+    home.putIndexSetting("orders", IndexSettings.DEPTH_LIMIT, "5");
+    east.putIndexSetting("orders", IndexSettings.FIELD_LIMIT, "60");
+    east.promote(2);
+    if (isHomePromotedAgain) {
+      home.promote(3);
+    }
+
+    exchangeCatalogs(isHomePromotedAgain ? home : east, isHomePromotedAgain ? east : home);
+
+    assertThat(home.getIndex("orders").getSettingsMap())
+        .containsEntry(IndexSettings.FIELD_LIMIT, "60")
+        .containsEntry(IndexSettings.DEPTH_LIMIT, "5");
+  }
+
+  @Test
+  void mergeKeepsTheSettingsOfBothCreatingRequests() {
+    east.follow(home, "*");
+    createIndex(home, "orders", IndexSettings.FIELD_LIMIT, "5000");
+    east.promote(2);
+    createIndex(east, "orders", IndexSettings.DEPTH_LIMIT, "30");
+
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getIndex("orders").getSettingsMap())
+        .containsEntry(IndexSettings.FIELD_LIMIT, "5000")
+        .containsEntry(IndexSettings.DEPTH_LIMIT, "30");
+  }
+
+  @Test
+  void offeredCopyStaysSeparateForEveryBranchOfItsCluster() {
+    home.create("orders");
+    east.follow(home, "*");
+    unfollowOrders(east);
+    Branch localBranch = getBranch(east);
+    east.update(
+        transaction ->
+            transaction.updateCluster(
+                info ->
+                    info.getFailoverBuilder()
+                        .addAllGroup(List.of("home", "east", "west"))
+                        .setGroupConfirmed(true)));
+
+    exchangeCatalogs(home, east);
+
+    IndexOrigin end = east.getIndex("orders").getSeparateUntil();
+    assertThat(new Branch(end.getEpoch(), end.getIncarnation()))
+        .isGreaterThan(localBranch)
+        .isLessThanOrEqualTo(getBranch(home));
+  }
+
+  @Test
+  void followersWithOneOffsetWriteInDifferentBranches() {
+    var west = new ControllerFixture("west", 3, "home");
+    // These strings have one hash code.
+    east.update(transaction -> transaction.updateCluster(info -> info.setUuid("Aa")));
+    west.update(transaction -> transaction.updateCluster(info -> info.setUuid("BB")));
+    home.update(Completeness::trackLineage);
+    home.update(
+        transaction ->
+            Members.updateMember(transaction, "east", member -> member.setFirstUuid("Aa")));
+    east.follow(home, "*");
+    west.follow(home, "*");
+    assertThat(getBranch(west)).isNotEqualTo(getBranch(east));
+
+    home.update(
+        transaction ->
+            Members.updateMember(transaction, "west", member -> member.setFirstUuid("BB")));
+    east.mirror(home);
+    west.mirror(home);
+
+    assertThat(getBranch(west)).isNotEqualTo(getBranch(east));
+  }
+
+  @Test
+  void partialLeaderDoesNotAdoptAnExpiredGeneration() {
+    var west = new ControllerFixture("west", 3, "home", "east");
+    home.putStreamTemplate("{}");
+    home.createStreams(1);
+    home.create("orders");
+    String expiredName = home.rollOver("events-0").getOldIndex();
+    east.follow(home, "events-*");
+    west.follow(home, "events-*");
+    east.promote(2);
+    east.update(RoleChanges::finishChange);
+    east.update(
+        transaction -> Retention.removeExpiredIndex(transaction, east.getIndex(expiredName)));
+
+    east.update(transaction -> MemberReports.requestReport(transaction, "west"));
+    east.adopt(west);
+    west.update(RoleChanges::finishChange);
+    west.mirror(east);
+
+    assertThat(east.getIndex(expiredName)).isNull();
+    assertThat(west.getIndex(expiredName)).isNull();
   }
 
   private void assertKeptApart(long adoptedUuid) {

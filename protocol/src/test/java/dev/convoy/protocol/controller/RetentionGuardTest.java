@@ -404,6 +404,41 @@ class RetentionGuardTest extends TwoClusterTestCase {
     assertThat(listHours(east, "events-0")).containsOnly(SHORT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"template", "setting"})
+  void policyDoesNotResumeForAGenerationOfAnUnverifiedTemplate(String confirmation) {
+    home.update(Completeness::trackLineage);
+    createStreamAndFollow("short");
+    east.promote(2);
+    String stale = east.rollOver("events-0").getOldIndex();
+
+    putStreamPolicy(east, "short", SHORT);
+    east.advance(Duration.ofHours(2 * SHORT));
+    assertThat(east.getIndex(stale)).isNotNull();
+
+    if (confirmation.equals("template")) {
+      putStreamTemplate(east, "events", "events-*", "short");
+    } else {
+      east.putIndexSetting(stale, LIFECYCLE_NAME, "short");
+    }
+    east.advance(Duration.ZERO);
+    assertThat(east.getIndex(stale)).isNull();
+  }
+
+  @Test
+  void generationOfAReplacedTemplateGetsItsPolicyUnderAThirdLeader() {
+    createStreamAndFollow("short");
+    east.promote(2);
+    String stale = east.listBackingIndices("events-0").getLast();
+    putStreamTemplate(home, "events", "events-*", "long");
+    putStreamTemplate(east, "events", "events*", "short");
+
+    home.promote(3);
+    exchangeCatalogs(home, east);
+
+    assertThat(getHours(home, stale)).isEqualTo(LONG);
+  }
+
   private void putPlainPolicies() {
     putPolicy(home, "short", SHORT);
     putPolicy(home, "long", LONG);

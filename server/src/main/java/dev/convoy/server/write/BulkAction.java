@@ -37,6 +37,8 @@ final class BulkAction {
   /** Why the line is invalid, or null. */
   @Nullable String problem;
 
+  private boolean hasInvalidParameter;
+
   /** Parses any action line. {@link PlainActionScanner} is faster on the usual ones. */
   static BulkAction parse(byte[] body, int start, int end) {
     var action = new BulkAction();
@@ -66,6 +68,19 @@ final class BulkAction {
     return action;
   }
 
+  /** Returns whether a line is no JSON value, or an action apart from its name. */
+  static boolean mayBeMalformedAction(byte[] body, int start, int end) {
+    try (JsonParser parser = Json.MAPPER.createParser(body, start, end - start)) {
+      parser.nextToken();
+      parser.skipChildren();
+      BulkAction action = parse(body, start, end);
+      return parser.nextToken() != null
+          || (action.name != null && !action.name.equals("doc") && !action.hasInvalidParameter);
+    } catch (JacksonException malformed) {
+      return true;
+    }
+  }
+
   /** Returns whether the line has the shape of a known action. Its parameters may be invalid. */
   boolean isWellFormed() {
     return type != null && name != null;
@@ -78,6 +93,7 @@ final class BulkAction {
         readParameter(key, parser);
       } catch (ConvoyException invalid) {
         problem = Objects.requireNonNullElse(problem, invalid.getReason());
+        hasInvalidParameter = true;
       }
       parser.skipChildren();
     }

@@ -34,6 +34,9 @@ final class BulkParser {
   /** The number of the failed line whose source the current line may be, or 0. */
   private int sourcelessLineNumber;
 
+  /** The number of the last line that was taken as a source although it may be an action, or 0. */
+  private int ambiguousSourceLineNumber;
+
   /** The action that ends the previous line after other content, or null. */
   private @Nullable BulkAction appendedAction;
 
@@ -79,7 +82,8 @@ final class BulkParser {
     }
     BulkAction action = parseAction();
     int actionLineNumber = lineNumber;
-    int possibleActionLineNumber = sourcelessLineNumber;
+    int possibleActionLineNumber =
+        ambiguousSourceLineNumber == previousLineNumber ? previousLineNumber : sourcelessLineNumber;
     boolean takesSource = action.type != WriteItem.Type.DELETE;
     sourcelessLineNumber = takesSource ? actionLineNumber : 0;
     advanceLine();
@@ -90,11 +94,17 @@ final class BulkParser {
       // The next line already counts as a possible source.
       appendedAction = takesSource ? null : appendedAction;
       skipRestOfMalformedItem();
-    } else if (possibleActionLineNumber != 0 && (!takesSource || isAtAction())) {
+    } else if (possibleActionLineNumber != 0
+        && (!takesSource || isAtAction() || mayBeMalformedAction())) {
       action.problem =
           "it is ambiguous, since it may be the source of the malformed line [%d]"
               .formatted(possibleActionLineNumber);
     } else if (takesSource && hasSourceLine(actionLineNumber)) {
+      if (lineNumber > actionLineNumber + 1
+          && parseAction().type != null
+          && mayBeMalformedAction()) {
+        ambiguousSourceLineNumber = lineNumber;
+      }
       sourceOffset = lineStart;
       sourceLength = lineEnd - lineStart;
       sourcelessLineNumber = 0;
@@ -155,6 +165,7 @@ final class BulkParser {
     while (hasLine() && appendedAction == null && !isAtAction()) {
       if (sourcelessLineNumber != 0) {
         sourcelessLineNumber = 0;
+        ambiguousSourceLineNumber = mayBeMalformedAction() ? lineNumber : 0;
       } else if (body[lineStart] == '{' || parseAction().isWellFormed()) {
         return;
       } else {
@@ -176,6 +187,10 @@ final class BulkParser {
     return action.problem == null
         || (action.isWellFormed() && (action.id != null || action.target != null))
         || (unknownName != null && unknownName.equals(action.name));
+  }
+
+  private boolean mayBeMalformedAction() {
+    return hasLine() && BulkAction.mayBeMalformedAction(body, lineStart, lineEnd);
   }
 
   private BulkAction parseAction() {

@@ -151,6 +151,22 @@ class BulkParserTest {
         .endsWith("DELETE default 1 ");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'index':{'_id':'a'}~~{'index':{'_id':'b'}~{'delete':{'_id':'kept'}}",
+        "{'index':{}~{'index':{'_id':'7','status':201}}~{'index':{}~{'delete':{'_id':'kept'}}",
+        "{'delte':{'_id':'a'}}~{'indx':{}}~{'delete':{'_id':'kept'}}",
+        "{'index':{}~{'index':{'_id':'kept'}}~{'indx':{}}~{'n':1}"
+      })
+  void runsNoSourceAfterTwoMalformedLines(String lines) {
+    List<String> items = describeItems(expandLines(lines) + BULK);
+
+    assertThat(items).endsWith(EXPECTED.toArray(String[]::new));
+    assertThat(items.subList(0, items.size() - EXPECTED.size()))
+        .allMatch(item -> item.startsWith("400"));
+  }
+
   @Test
   void runsADeleteAfterTheSourceOfAMalformedItem() {
     assertThat(describeItems(expandLines("{'indx':{}}~{}~{'delete':{'_id':'1'}}")))

@@ -1,0 +1,102 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.Branch;
+import dev.convoy.model.proto.CatalogChange;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.IndexOrigin;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An unfollowed index keeps its UUID, so a promotion or a failover group unites it with the
+ * leader's copy. What a user did until then was meant for one copy only.
+ */
+final class UnfollowedCopies {
+  private UnfollowedCopies() {}
+
+  /** Returns whether {@code copy} holds an unfollowed copy that the entry {@code other} lacks. */
+  static boolean hasUnknownCopy(IndexInfo copy, IndexInfo other) {
+    // Earlier releases record no ids.
+    return !other.getUnfollowIdsList().containsAll(copy.getUnfollowIdsList())
+        || (copy.getWasLocal() && !other.getWasLocal())
+        || (copy.getCreatedOutsideCatalog() && !other.getCreatedOutsideCatalog());
+  }
+
+  /** Notes the settings that a follower's user changes, since those get no change record. */
+  static IndexInfo addOwnSettings(ClusterInfo cluster, IndexInfo index, Collection<String> keys) {
+    if (Leadership.isLeader(cluster) || index.hasFollow()) {
+      return index;
+    }
+    // The longer policy holds, whichever change was the later one.
+    List<String> ownKeys =
+        Lists.copyWithout(
+            Lists.computeUnion(index.getOwnSettingKeysList(), keys), IndexSettings.LIFECYCLE_NAME);
+    return index.toBuilder().clearOwnSettingKeys().addAllOwnSettingKeys(ownKeys).build();
+  }
+
+  /** Call it when a promotion makes the local {@code index} enter the catalog. */
+  static void recordOwnSettings(Transaction transaction, IndexInfo.Builder index) {
+    index.getOwnSettingKeysList().forEach(key -> recordSetting(transaction, index.getUuid(), key));
+    index.clearOwnSettingKeys();
+  }
+
+  /** Adds to the leader's entry what the entry {@code remote} of {@code source} says of copies. */
+  static void mergeEntries(Transaction transaction, ClusterInfo source, IndexInfo remote) {
+    IndexInfo local = transaction.getIndex(remote.getUuid());
+    IndexInfo.Builder merged =
+        local.toBuilder()
+            .addAllUnfollowIds(
+                remote.getUnfollowIdsList().stream()
+                    .filter(id -> !local.getUnfollowIdsList().contains(id))
+                    .toList());
+    raiseSeparateUntil(merged, remote.getSeparateUntil());
+    if (hasUnknownCopy(local, remote)) {
+      raiseSeparateUntil(merged, getPromotionBranch(local));
+    }
+    if (hasUnknownCopy(remote, local) && IndexAdoption.isOffered(remote)) {
+      long incarnation = Branch.getLocalIncarnation(source) + 1;
+      raiseSeparateUntil(
+          merged,
+          IndexOrigin.newBuilder().setEpoch(source.getEpoch()).setIncarnation(incarnation).build());
+      Incarnations.observeIncarnation(transaction, incarnation);
+    } else if (hasUnknownCopy(remote, local)) {
+      raiseSeparateUntil(merged, getPromotionBranch(remote));
+    }
+    transaction.putIndex(merged.build());
+    addUnrecordedSettings(transaction, remote.getUuid(), remote, remote.getOwnSettingKeysList());
+  }
+
+  /**
+   * Gives index {@code uuid} the values that {@code remote} has for {@code keys}, unless a user has
+   * changed that setting here.
+   */
+  static void addUnrecordedSettings(
+      Transaction transaction, long uuid, IndexInfo remote, Collection<String> keys) {
+    Map<String, String> settings = remote.getSettingsMap();
+    for (String key : keys) {
+      if (!transaction.getState().changes().containsKey(ChangeKeys.forSetting(uuid, key))) {
+        LocalSettings.putCatalogSetting(
+            transaction, transaction.getIndex(uuid), key, settings.get(key));
+      }
+    }
+  }
+
+  private static void recordSetting(Transaction transaction, long uuid, String key) {
+    CatalogChanges.recordOwnChange(
+        transaction, CatalogChange.newBuilder().setKey(ChangeKeys.forSetting(uuid, key)));
+  }
+
+  /** An index that its cluster had offered to a group keeps the offer's origin, of epoch 0. */
+  private static IndexOrigin getPromotionBranch(IndexInfo index) {
+    long epoch = index.getOrigin().getEpoch();
+    return IndexOrigin.newBuilder().setEpoch(epoch == 0 ? index.getRoleEpoch() : epoch).build();
+  }
+
+  private static void raiseSeparateUntil(IndexInfo.Builder index, IndexOrigin branch) {
+    if (CatalogMarks.BRANCH_ORDER.compare(branch, index.getSeparateUntil()) > 0) {
+      index.setSeparateUntil(branch);
+    }
+  }
+}
