@@ -34,6 +34,7 @@ These were compared by reasoning. Only the chosen ones were built.
 
 An election with a reliable majority ignores damage. Otherwise it is refused if the voters that are removed, or whose lost log the
 best log does not cover, form a majority. Two damaged copies of three therefore heal unaided if the third had kept up.
+[journal-3](bugs/journal-3-snapshot-and-lost-disk-lose-writes.md) added the case in which one crashed voter completes that majority.
 
 ## Wrong first versions
 
@@ -88,9 +89,10 @@ The next table was the first answer. [journal-10](bugs/journal-10-search-reads-d
 Such a record should end in a quarantine. In eight runs on three nodes that took 8 to 336 terms, and once it did not happen within the test's
 timeout. A backup learns of a commit only with the next append or probe, and the primary had failed by then. The backup was elected, gave the record to
 the emptied copy, committed it and failed in turn. A failing copy now sends its committed end first, so that all copies fail together. All 25 runs then
-ended in the second term. A backup whose apply is slower than an election can still cause another round.
+ended in the second term. A backup whose apply was slower than an election could still cause another round, until
+[journal-22](bugs/journal-22-record-that-no-copy-apply-causes-election.md).
 
 ## Not built
 
-Salvage keeps a prefix: it does not combine the intact pages of several damaged copies, nor keep
-operations after a gap, because records depend on the dictionaries before them.
+Salvage keeps a prefix. A repair [combines the intact pages](bugs/journal-8-salvage-discards-intact-segments.md) of all copies, but keeps no
+operations after a gap that none of them fills, because records depend on the dictionaries before them.

@@ -1,5 +1,5 @@
 # diskcheck-2: an only copy whose directory cannot be listed is never salvaged
-Status: open
+Status: fixed
 
 Found by a model tester of the disk fixes. Kind: broken promise, a gap in the fix of [writes-12](writes-12-unwritable-copy-directory.md).
 Trigger: a fault of one copy's directory. Nothing is lost.
@@ -19,14 +19,19 @@ also after `accept_data_loss`. With the directory deleted, the shard starts with
 `CommitVerifier.listIntactPrefix` skips a file that it cannot read, but throws if it cannot list the directory. `Rebuild.salvageCopy` then fails
 before it considers the stored commit.
 
-## Proposed fix, untested
+## Fix
 
-Treat a directory that cannot be listed as one without intact files. The election still quarantines a shard that lacks operations.
+A directory that cannot be listed has no intact files, so the salvage starts from the stored commit. The election still quarantines a shard that lacks
+operations, and the directory stays until the shard has started.
 
 ## Same mistake
 
-By reading, `CopyRebuild.stageLinks` fails the salvage in the same way if the files belong to another user and cannot be linked.
+`CopyRebuild.stageLinks` failed if an intact file could not be linked. It now copies such a file.
+
+## Cost
+
+None.
 
 ## Test
 
-`system-tests/cases/journal/diskcheck_2_unreadable_directory_blocks_salvage.py`
+`CommitVerifierTest.directoryThatCannotBeListedHasNoIntactFile`, and `system-tests/cases/journal/diskcheck_2_unreadable_directory_blocks_salvage.py`.

@@ -1,5 +1,5 @@
 # diskcheck-3: an unreadable last sector of a segment file is not damage, and stops the background check of its copy
-Status: open
+Status: fixed
 
 Found by a model tester of the disk fixes. Kind: broken promise, a gap in the fix of [journal-10](journal-10-search-reads-damaged-page.md).
 Trigger: one bad sector. No answer is wrong.
@@ -18,15 +18,20 @@ green. Without the `EIO`, the first pass finds the bit.
 `CommitVerifier.verifyFile` starts with `BlockFile.hasMagicNumber`, whose read throws a plain `IOException`. `Corruption.isCauseOf` counts that as
 a failure that may pass, and `ShardEngine.verifyFiles` ends at the first failure.
 
-## Proposed fix, untested
+## Fix
 
-Convert the failure of that read, but not of the opening, to `CorruptDataException`, as `BlockFile.readRange` does. Let the pass continue after
-other failures.
+A failed read of the footer is a `CorruptDataException`. After a failure that may pass, such as one to open a file, the check continues with the
+next file, and reports the first failure only if it finds no damage.
 
 ## Same mistake
 
-By reading, uploads call the same method, and `Chunk.readFromFile` also throws a plain `IOException`. Such an upload is retried without end.
+Uploads call the same method. `Chunk.readFromFile`, with which they read a file again, now also reports a failed read as damage.
+
+## Cost
+
+None.
 
 ## Test
 
-`system-tests/cases/journal/diskcheck_3_unreadable_footer_stops_scrub.py`
+`CommitVerifierTest.unreadableEndOfAFileIsDamage` and `scrubContinuesAfterAFileThatCannotBeOpened`, and
+`system-tests/cases/journal/diskcheck_3_unreadable_footer_stops_scrub.py`.

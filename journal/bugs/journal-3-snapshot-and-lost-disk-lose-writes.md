@@ -1,6 +1,6 @@
 # journal-3: an election without a reliable majority loses writes, and health is green
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: lost data. Trigger: several faults.
 
@@ -18,15 +18,39 @@ With home-2 down, home-0 and home-1 acknowledge 100 documents. Home-0 returns fr
 
 Election.mayLackOperations counts an abstaining voter without a `lostLog` as accounted for, although its disk may be a snapshot.
 
-## Proposed fix, untested
+## Fix
 
-The writes are gone, but the silence can be fixed here: without a reliable majority, quarantine if any voter has an unknown loss. The cost
-is an operator's call after a crash beside a lost disk. If a majority returns from snapshots, no evidence is left and no fix is possible.
+The writes are gone, so the fix ends the silence. An election without a reliable majority is refused if the voters that are removed, or whose lost
+log is not covered, form a majority together with one abstaining voter. The shard is quarantined until an operator accepts the loss.
+
+That alone would also stop a shard whose primary crashes during the hours in which a replaced disk downloads its copy. But a primary that accepts
+the replacement holds everything that the lost log can have helped to commit. Its end therefore bounds the loss (`DamagedShards.limitLoss`), and a
+voter that has reached that end makes the operator unnecessary.
+
+## What no fix can detect
+
+Let every voter of a majority return from a snapshot of the same boot, while the others were down since before it. Every disk is then, byte for
+byte, what a power loss at the time of the snapshots would have left. The same holds for an only voter. Any rule that stops this cluster also
+stops it after every power loss. Such an election begins an incarnation, so followers return the writes, and `mark_restored` reports the restore.
+
+For the same reason two crashed nodes of three must both return: the missing one may be the only holder of a write. A node cannot prove that
+its disk is no snapshot, so its vote cannot stand in.
 
 ## Same mistake
 
-VoteGuard trusts a restarted controller's log in the same way once two others have answered.
+A removed voter beside a crashed one was trusted in the same way, and the same rule fixes it. `VoteGuard` trusts a restarted controller's log
+once two others have answered; that is not changed here.
+
+## Cost
+
+- A lost disk or a removed node, together with a crash of a second voter, needs `accept_data_loss`, although usually nothing is lost. That includes a
+  power loss that destroys one disk or corrupts the end of one log. `_remove` alone no longer restarts a shard whose other voter has crashed.
+- A new reason in `REFUSE`, from feature level 3 on.
+- `OldDiskTest`, `RandomFaultTest` and the simulator expected a crash beside an empty disk to heal unaided, which is the state of this bug. Their operator
+  now accepts the loss of a quarantined shard, and their checks still require every acknowledged write. Their faults are unchanged, except that the
+  simulator damages no majority of copies while such an acceptance is in force.
 
 ## Test
 
-`system-tests/cases/journal/journal_3_snapshot_and_lost_disk_lose_writes.py`
+`ElectionTest.unknownLossBlocksBesideACrashedVoter`, `OldDiskTest`, and `system-tests/cases/journal/journal_3_snapshot_and_lost_disk_lose_writes.py`.
+`ElectionTest.crashesAloneNeverBlock` and `ScriptedRepairTest.crashOfThePrimaryWhileAnEmptyDiskWaitsForTheStoreNeedsNoOperator` limit the cost.

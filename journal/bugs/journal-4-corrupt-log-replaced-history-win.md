@@ -1,8 +1,8 @@
 # journal-4: a corrupt log of a replaced history can win an election
 
-Status: suspected
+Status: fixed
 
-Found by a model tester at commit 034bf420, by reading, and not reproduced. Kind: lost data. Trigger: several faults.
+Found by a model tester at commit 034bf420, by reading. A test of `Election` reproduced it. Kind: lost data. Trigger: several faults.
 
 ## Promises
 
@@ -18,11 +18,25 @@ abstain. Its longer committed end wins, and what the shard committed since is di
 
 Election.listContenders admits every vote with a `lostLog`, and getRequiredEnd trusts its committed end, whichever history it belongs to.
 
-## Proposed fix, untested
+## Fix
 
-Possible. Record in the placement the term of the last replacement, and ignore the end of a log whose known terms precede it. Quarantine if
-its terms are unknown.
+A damaged voter's log of an earlier term no longer contends if a majority of the voters has intact logs with terms, or if the latest term has committed
+a record. If the remaining log knows no terms, the bound on the lost log gives them. If that is unknown too, the log does not contend against an
+intact majority, but quarantines the shard if it is longer: it is then either a replaced history or the last trace of writes. After `accept_data_loss`
+the [digests decide](writes-8-repair-prefers-empty-learner.md).
+
+## Rejected
+
+*Recording the term of the last replacement in the placement.* It needs a new field, and a corrupt log often has no term to compare with it.
 
 ## Same mistake
 
-None found.
+None found. A bootstrapped log was already capped at the stored commit.
+
+## Cost
+
+None beyond that of [journal-3](journal-3-snapshot-and-lost-disk-lose-writes.md).
+
+## Test
+
+`ElectionTest.damagedLogOfAReplacedHistoryNeverWins`. `salvagedLogBeatsALaterTermThatCommittedNothing` keeps the case for which such logs were admitted.

@@ -161,6 +161,13 @@ final class Disk {
         .max(Comparator.comparing(copy -> copy.log.getBound(), LostLog.BY_RECENCY));
   }
 
+  List<CopyContents> listIntactSetAsideFiles(ShardId shardId) {
+    return setAsideCopies.stream()
+        .filter(copy -> copy.shardId.equals(shardId) && !corruptCopyIds.contains(copy.copyId))
+        .map(copy -> new CopyContents(copy.flushed, readSealedPrefix(copy.copyId)))
+        .toList();
+  }
+
   void deleteSetAside(ShardId shardId) {
     setAsideCopies.removeIf(copy -> copy.shardId.equals(shardId));
     lostLogs.remove(shardId);

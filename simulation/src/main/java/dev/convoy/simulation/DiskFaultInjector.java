@@ -25,6 +25,12 @@ final class DiskFaultInjector {
   private final Map<Region, Machine> lastVictims = new HashMap<>();
   private final Set<Region> watchedRegions = new HashSet<>();
 
+  /** The number of damaged copies whose files an operator has yet to restore. */
+  private final Map<Region, Integer> pendingRestoreCounts = new HashMap<>();
+
+  /** The last time at which the operator accepted a loss. */
+  private final Map<Region, Long> acceptedAtNanos = new HashMap<>();
+
   /** {@code repairScheduler} runs a task after a delay, or at the end of the fault phase. */
   DiskFaultInjector(World world, BiConsumer<Long, Runnable> repairScheduler) {
     this.world = world;
@@ -38,7 +44,7 @@ final class DiskFaultInjector {
           scheduler.random.nextBoolean() ? List.of(machine) : machine.region.machines,
           durationNanos);
     } else if (fault == Fault.UNREADABLE_COPIES) {
-      if (hasOnlyReliableVoters(machine.region, 1)) {
+      if (hasOnlyReliableVoters(machine.region, 1) && !mayAcceptLoss(machine.region)) {
         damageCopiesTemporarily(machine.region, durationNanos);
       }
     } else if (fault == Fault.OLD_DISK && scheduler.random.nextBoolean()) {
@@ -90,27 +96,56 @@ final class DiskFaultInjector {
       SimulatedCopy copy = region.findCopy(machine.host.name, shardId);
       if (copy != null && scheduler.sampleBoolean(0.8)) {
         corruptCopy(copy, durationNanos);
+        pendingRestoreCounts.merge(region, 1, Integer::sum);
         repairScheduler.accept(
-            durationNanos, () -> machine.disk.corruptCopyIds.remove(copy.getCopyId()));
+            durationNanos,
+            () -> {
+              machine.disk.corruptCopyIds.remove(copy.getCopyId());
+              pendingRestoreCounts.merge(region, -1, Integer::sum);
+            });
       }
     }
+    watchRegion(region);
+  }
+
+  private void watchRegion(Region region) {
     if (watchedRegions.add(region)) {
       repairQuarantinedShards(region);
     }
   }
 
-  /** Follows the runbook every few seconds, and never accepts a loss. */
+  /** Returns whether a command that accepts a loss may be in flight or in force. */
+  private boolean mayAcceptLoss(Region region) {
+    Long lastNanos = acceptedAtNanos.get(region);
+    return (lastNanos != null && scheduler.getNowNanos() - lastNanos < 30 * Scheduler.SECOND)
+        || region.getState().shards().values().stream()
+            .anyMatch(ShardPlacement::getAcceptsDataLoss);
+  }
+
+  /**
+   * Follows the runbook every few seconds. A crash beside a destroyed disk quarantines a shard, so
+   * the operator then accepts the loss once every file is restored. No checker excuses one.
+   */
   private void repairQuarantinedShards(Region region) {
+    boolean acceptsLoss =
+        lastVictims.containsKey(region) && pendingRestoreCounts.getOrDefault(region, 0) == 0;
     region.machines.stream()
         .flatMap(machine -> Stream.ofNullable(machine.getProcess()))
         .flatMap(process -> process.listDamagedCopies().stream())
         .filter(copy -> copy.health() == CopyHealth.QUARANTINED)
         .forEach(
-            copy ->
-                region.submitCommand(
-                    Command.newBuilder()
-                        .setRepairShards(
-                            RepairShards.newBuilder().addKeys(copy.shardId().toKey()))));
+            copy -> {
+              if (acceptsLoss) {
+                world.countEvent("repairs that accept a loss");
+                acceptedAtNanos.put(region, scheduler.getNowNanos());
+              }
+              region.submitCommand(
+                  Command.newBuilder()
+                      .setRepairShards(
+                          RepairShards.newBuilder()
+                              .addKeys(copy.shardId().toKey())
+                              .setAcceptDataLoss(acceptsLoss)));
+            });
     scheduler.schedule(3 * Scheduler.SECOND, () -> repairQuarantinedShards(region));
   }
 
@@ -133,6 +168,7 @@ final class DiskFaultInjector {
     Region region = machine.region;
     world.countEvent("data losses");
     lastVictims.put(region, machine);
+    watchRegion(region);
     scheduler.trace(machine, () -> "loses data");
     NodeProcess process = machine.getProcess();
     if (fault == Fault.CORRUPT_COPY && process != null && !process.copies.isEmpty()) {

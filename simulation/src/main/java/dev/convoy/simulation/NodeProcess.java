@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.FollowScope;
+import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
@@ -18,6 +19,7 @@ import dev.convoy.protocol.replication.HistoryDemand;
 import dev.convoy.protocol.replication.LogRetention;
 import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RebuildHost;
+import dev.convoy.protocol.replication.RecordRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
 import dev.convoy.protocol.replication.ReplicationEvent;
 import dev.convoy.protocol.replication.ReplicationHost;
@@ -249,6 +251,12 @@ final class NodeProcess implements ReplicationHost {
   @Override
   public void deleteSetAside(ShardId shardId) {
     machine.disk.deleteSetAside(shardId);
+  }
+
+  @Override
+  public void fetchCommittedRecords(
+      String address, RecordRequest request, RebuildHost.Callback<RecordBatch> callback) {
+    new SimulatedRecordFetch(this, world.getMachine(address), request, callback).sendRequest();
   }
 
   @Override

@@ -8,8 +8,11 @@ import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
+import dev.convoy.protocol.replication.RecordRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
 import dev.convoy.protocol.store.UploadPlan;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The store and disk steps of one rebuild, each with a random duration. */
@@ -109,6 +112,42 @@ final class SimulatedRebuild implements RebuildHost {
                                 source.flushed(), disk.readSealedPrefix(source.copyId())))
                     .orElse(CopyContents.EMPTY),
                 callback));
+  }
+
+  @Override
+  public void extendStagedCommit(List<String> addresses, Callback<StagedCommit> callback) {
+    scheduleStep(
+        client.sampleTransferNanos(),
+        () -> {
+          long limit =
+              node.machine
+                  .disk
+                  .findNewestSetAsideCopy(copy.shardId)
+                  .map(source -> source.log().getStart())
+                  .orElse(0L);
+          History history = staged.history();
+          for (String address : addresses) {
+            Machine holder = world.getMachine(address);
+            SimulatedCopy current = holder.region.findCopy(holder.host.name, copy.shardId);
+            if (current == null || world.network.isBlocked(holder.host, node.machine.host)) {
+              failStep(callback, address + " does not answer");
+              return;
+            }
+            List<CopyContents> sources =
+                new ArrayList<>(holder.disk.listIntactSetAsideFiles(copy.shardId));
+            sources.add(current.getContents());
+            for (CopyContents source : sources) {
+              var request = new RecordRequest(copy.shardId, history.getEnd(), history.digest);
+              if (history.getEnd() < limit
+                  && request.selectRecords(source.readHistory(history.getEnd(), 1)).operationCount()
+                      > 0) {
+                world.countEvent("extended salvages");
+                history = source.history().getPrefix(Math.min(limit, source.history().getEnd()));
+              }
+            }
+          }
+          stageHistory(new CopyContents(history, staged.sealed()), callback);
+        });
   }
 
   @Override

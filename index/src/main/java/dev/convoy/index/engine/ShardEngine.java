@@ -28,6 +28,7 @@ import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.merge.RecordSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -304,16 +305,25 @@ public final class ShardEngine implements ShardIndex, DocumentLookup {
 
   @Override
   public void verifyFiles(IntConsumer progressListener) throws IOException {
+    IOException firstFailure = null;
     for (SegmentName name : directory.listSegments()) {
       try {
         CommitVerifier.verifyFile(
             name.resolvePath(directory.getPath()), bytes -> progressListener.accept(bytes.length));
       } catch (IOException | CorruptDataException failure) {
         // A file is deleted only after it has left the list.
-        if (!isClosed && directory.listSegments().contains(name)) {
+        if (isClosed || !directory.listSegments().contains(name)) {
+          continue;
+        }
+        if (!(failure instanceof IOException mayPass) || failure instanceof NoSuchFileException) {
           throw failure;
         }
+        // A file that cannot be opened must not hide damage to a later one.
+        firstFailure = firstFailure == null ? mayPass : firstFailure;
       }
+    }
+    if (firstFailure != null) {
+      throw firstFailure;
     }
   }
 

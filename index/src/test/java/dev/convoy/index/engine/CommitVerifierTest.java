@@ -100,4 +100,33 @@ class CommitVerifierTest {
         .hasCauseInstanceOf(CorruptDataException.class);
     segment.release();
   }
+
+  /** A directory can be opened as a file, and every read of it fails, as that of a bad sector. */
+  @Test
+  void unreadableEndOfAFileIsDamage() throws IOException {
+    Files.delete(files.getFirst());
+    Files.createDirectory(files.getFirst());
+    assertThatThrownBy(() -> CommitVerifier.verifyFile(files.getFirst()))
+        .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void scrubContinuesAfterAFileThatCannotBeOpened() throws IOException {
+    try (var engine = ShardEngine.open(directory, RandomLog.SHARD_ID)) {
+      Files.delete(files.getFirst());
+      Files.createSymbolicLink(files.getFirst(), files.getFirst());
+      assertThatThrownBy(() -> engine.verifyFiles(_ -> {})).isInstanceOf(IOException.class);
+      byte[] damaged = Files.readAllBytes(files.getLast());
+      damaged[200] ^= 1;
+      Files.write(files.getLast(), damaged, StandardOpenOption.WRITE);
+
+      assertThatThrownBy(() -> engine.verifyFiles(_ -> {}))
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  @Test
+  void directoryThatCannotBeListedHasNoIntactFile() throws IOException {
+    assertThat(CommitVerifier.listIntactPrefix(files.getFirst(), RandomLog.SHARD_ID)).isEmpty();
+  }
 }

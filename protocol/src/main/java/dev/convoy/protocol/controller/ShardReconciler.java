@@ -46,7 +46,10 @@ final class ShardReconciler {
       shard.clearPreferredPrimary();
     }
     // Without a live majority no change could commit, and a smaller voter set could lose writes.
-    if (shard.getOutgoingVotersCount() == 0 && topology.hasLiveMajority(shard.getVotersList())) {
+    // So could one during a repair that is still looking for the most complete log.
+    if (shard.getOutgoingVotersCount() == 0
+        && !shard.getAcceptsDataLoss()
+        && topology.hasLiveMajority(shard.getVotersList())) {
       int voterCount = topology.getDesiredVoterCount(index);
       if (shard.getVotersCount() > voterCount) {
         removeVoter(transaction, shard);

@@ -65,7 +65,12 @@ final class ShardRepairs {
       boolean acceptsDataLoss) {
     Topology topology = transaction.getTopology();
     List<String> voters = Lists.computeUnion(shard.getVotersList(), shard.getOutgoingVotersList());
-    List<String> missing = voters.stream().filter(node -> !topology.isAlive(node)).toList();
+    List<String> logHolders = Lists.computeUnion(voters, shard.getLearnersList());
+    // Any copy may be the last one with some of the writes.
+    List<String> missing =
+        Lists.computeUnion(logHolders, shard.getSearchReplicasList()).stream()
+            .filter(node -> !topology.isAlive(node))
+            .toList();
     if (!acceptsDataLoss
         || missing.stream().anyMatch(transaction.getState().nodes()::containsKey)) {
       throw ConvoyException.illegalArgument(
@@ -73,9 +78,10 @@ final class ShardRepairs {
                   + " POST /_nodes/{node}/_remove and set [accept_data_loss]")
               .formatted(index.getName(), shard.getKey().getShard(), missing));
     }
-    // Without a voter, a learner or search replica has the longest prefix, and then the store.
+    // A learner votes, because it may hold acknowledged records that it does not know to be
+    // committed. The winner fetches what a search replica or the store holds beyond its log.
     List<String> remaining =
-        Stream.of(voters, shard.getLearnersList(), shard.getSearchReplicasList())
+        Stream.of(logHolders, shard.getSearchReplicasList())
             .map(nodes -> nodes.stream().filter(topology::isAlive).toList())
             .filter(nodes -> !nodes.isEmpty())
             .findFirst()

@@ -19,6 +19,7 @@ final class Candidate implements CopyRole {
   /** No earlier term has written in an incarnation above this one. */
   private final long initialIncarnation;
 
+  private final RecordCollector collector;
   private @Nullable String nominee;
   private boolean reportDue;
   private boolean blockedByLoss;
@@ -30,6 +31,7 @@ final class Candidate implements CopyRole {
     this.node = node;
     this.copy = copy;
     this.initialIncarnation = node.state.cluster().getIncarnation();
+    this.collector = new RecordCollector(node, copy, this);
   }
 
   @Override
@@ -42,10 +44,11 @@ final class Candidate implements CopyRole {
     return blockedByLoss;
   }
 
-  /** Returns whether the incarnation that this candidate asked for has begun. */
+  /** Returns whether the requested incarnation has begun, or a repair may be able to continue. */
   boolean isRecountDue() {
-    return incarnationRequest != null
-        && (incarnationRequest.hasEndIncarnation() ? isLossRecorded() : hasNewIncarnation());
+    return collector.isThrottled()
+        || (incarnationRequest != null
+            && (incarnationRequest.hasEndIncarnation() ? isLossRecorded() : hasNewIncarnation()));
   }
 
   /** Returns whether this copy has won. Otherwise nominates a better voter, if there is one. */
@@ -61,6 +64,11 @@ final class Candidate implements CopyRole {
       return false;
     }
     votes.put(node.nodeName, copy.summarizeLog());
+    // A majority of the voters that a repair has kept need not include the most recent log.
+    if (placement.getAcceptsDataLoss()
+        && !Quorum.isUnanimous(placement, voter -> votes.containsKey(voter) || !isAlive(voter))) {
+      return false;
+    }
     // Nothing precedes the first term, and its primary has not restarted.
     Election.Outcome outcome =
         placement.getTerm() == 1
@@ -79,6 +87,13 @@ final class Candidate implements CopyRole {
     String winner = outcome instanceof Election.Winner(String voter) ? voter : null;
     if (!node.nodeName.equals(winner)) {
       nominate(winner);
+      return false;
+    }
+    // A download is faster than fetching the same records, so it gets the first attempt.
+    if (placement.getAcceptsDataLoss()
+        && CopyFailurePolicy.shouldCollectRecords(copy, node.state.cluster())
+        && (restoreAttempted || copy.log.getEnd() >= placement.getCommit().getEnd())
+        && !collector.collectRecords(!Election.hasReliableMajority(placement, votes))) {
       return false;
     }
     if (copy.log.getEnd() < placement.getCommit().getEnd()) {
@@ -157,9 +172,13 @@ final class Candidate implements CopyRole {
           copy.createReport().setObservedIncarnation(initialIncarnation + 1).build();
       // In a handover the missing vote is about to arrive, so the request waits for the next
       // repetition.
-      NodeInfo formerNode = node.state.nodes().get(formerPrimary);
-      reportDue |= formerLog != null || formerNode == null || !formerNode.getAlive();
+      reportDue |= formerLog != null || !isAlive(formerPrimary);
     }
+  }
+
+  private boolean isAlive(String nodeName) {
+    NodeInfo info = node.state.nodes().get(nodeName);
+    return info != null && info.getAlive();
   }
 
   /** Unlike any other new incarnation, one that records a loss also requests the members' tails. */

@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 
@@ -60,6 +62,16 @@ public final class CopyFailurePolicy {
         copy.getIndex().hasFollow() || copy.getPlacement().getTailSourcesCount() > 0;
     return LostLog.of(copy.summarizeLog()).isCoveredBy(salvaged)
         || (hasFollowed && salvaged.committedEnd() > copy.log.getEnd());
+  }
+
+  /**
+   * Returns whether a repair takes records from the shard's other copies. A follower takes them
+   * from its upstream.
+   */
+  static boolean shouldCollectRecords(ShardCopy copy, ClusterInfo cluster) {
+    return copy.getPlacement().getRepairTerm() > 0
+        && !hasUpstream(copy.getPlacement(), copy.getIndex())
+        && FeatureLevel.SAFETY_RULES.isActive(cluster);
   }
 
   /** Returns whether the best log may lead although it may lack committed operations. */

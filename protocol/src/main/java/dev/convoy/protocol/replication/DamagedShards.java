@@ -79,6 +79,19 @@ final class DamagedShards {
     return damage == null ? null : damage.lostLog;
   }
 
+  /**
+   * Bounds an unknown loss, for this boot. The primary of {@code term} has accepted this node with
+   * a log that ended at {@code end}, so it held whatever the lost log can have helped to commit.
+   */
+  void limitLoss(ShardId shardId, long term, long end) {
+    damageByShard.computeIfPresent(
+        shardId,
+        (_, damage) ->
+            damage.lostLog.isUpperBound()
+                ? damage
+                : new Damage(new LostLog(term, end, 0), damage.cause, damage.salvagedTerm));
+  }
+
   boolean isSalvageDue(ShardId shardId, ShardPlacement placement, String nodeName) {
     Damage damage = damageByShard.get(shardId);
     return damage != null
@@ -115,7 +128,9 @@ final class DamagedShards {
       if (copy.isQuarantined()) {
         Damage damage = damageByShard.get(copy.shardId);
         String cause =
-            damage != null ? damage.cause : "a majority of the voters is damaged or removed";
+            damage != null
+                ? damage.cause
+                : "a majority of the voters is damaged or removed, or crashed beside such a voter";
         copies.put(copy.shardId, new DamagedCopy(copy.shardId, CopyHealth.QUARANTINED, cause));
       }
     }

@@ -1,7 +1,6 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.ShardPlacement;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +15,9 @@ import java.util.function.Predicate;
  *
  * <p>Without such a majority every voter must answer, so that any holder that remains is among the
  * votes. None need remain if a majority was removed or has lost its log. Such an election is
- * refused, except that a lost log counts as present if the best log is known to be as recent.
+ * refused, except that a lost log counts as present if the best log is known to be as recent. It is
+ * also refused if one abstaining voter would complete that majority, because a snapshot of a disk
+ * looks like a crash.
  */
 final class Election {
   private Election() {}
@@ -48,7 +49,7 @@ final class Election {
     if (!hasReliableMajority && !Quorum.isUnanimous(placement, isRemoved.or(votes::containsKey))) {
       return NoWinner.TOO_FEW_VOTES;
     }
-    List<LogSummary> contenders = listContenders(votes.values(), hasReliableMajority);
+    List<LogSummary> contenders = listContenders(placement, votes, hasReliableMajority);
     long committedEnd =
         contenders.stream().mapToLong(vote -> getRequiredEnd(placement, vote)).max().orElseThrow();
     LogSummary best =
@@ -63,7 +64,9 @@ final class Election {
     Predicate<LogSummary> isCovered = vote -> LogSummary.BY_RECENCY.compare(own, vote) >= 0;
     if (own.end() >= committedEnd
         && ((contenders.contains(own) && isCovered.test(best))
-            || Quorum.hasMajority(placement, hasReliableVote.and(matchVote(votes, isCovered))))) {
+            || (!placement.getAcceptsDataLoss()
+                && Quorum.hasMajority(
+                    placement, hasReliableVote.and(matchVote(votes, isCovered)))))) {
       return new Winner(placement.getPrimary());
     }
     return new Winner(
@@ -82,16 +85,42 @@ final class Election {
    * bootstrapped copy knows no terms, and a follower may have held elections without a damaged log.
    *
    * <p>Any other log is superseded, whatever its committed end. It can belong to a longer history
-   * that the shard has since replaced with its upstream's.
+   * that the shard has since replaced with its upstream's. So can a damaged voter's, which
+   * therefore contends only if the other votes leave room for it.
    */
   private static List<LogSummary> listContenders(
-      Collection<LogSummary> votes, boolean hasReliableMajority) {
-    long latestTerm = votes.stream().mapToLong(LogSummary::getLastTerm).max().orElseThrow();
+      ShardPlacement placement, Map<String, LogSummary> votes, boolean hasReliableMajority) {
+    long latestTerm =
+        votes.values().stream().mapToLong(LogSummary::getLastTerm).max().orElseThrow();
+    Predicate<LogSummary> isLatest = vote -> vote.getLastTerm() == latestTerm;
+    boolean hasIntactMajority =
+        Quorum.hasMajority(
+            placement, matchVote(votes, vote -> vote.lostLog() == null && vote.getLastTerm() > 0));
+    boolean hasLatestTermCommitted =
+        votes.values().stream()
+            .anyMatch(
+                vote ->
+                    isLatest.test(vote)
+                        && vote.history().findTerm(vote.committedEnd() - 1) == latestTerm);
     Predicate<LogSummary> mayBeNewer =
-        vote ->
-            (vote.getLastTerm() == 0 || vote.lostLog() != null)
-                && !(hasReliableMajority && vote.abstaining());
-    return votes.stream().filter(mayBeNewer.or(vote -> vote.getLastTerm() == latestTerm)).toList();
+        vote -> {
+          if (vote.lostLog() == null) {
+            return vote.getLastTerm() == 0;
+          }
+          long term = findTermOfDamagedLog(vote);
+          return term >= latestTerm || !(hasIntactMajority || (term > 0 && hasLatestTermCommitted));
+        };
+    return votes.values().stream()
+        .filter(isLatest.or(mayBeNewer.and(vote -> !(hasReliableMajority && vote.abstaining()))))
+        .toList();
+  }
+
+  /** Returns the last term of what remains of a damaged log, or else of that log, or else 0. */
+  private static long findTermOfDamagedLog(LogSummary vote) {
+    LostLog lostLog = vote.lostLog();
+    return vote.getLastTerm() == 0 && lostLog != null && lostLog.isUpperBound()
+        ? lostLog.lastTerm()
+        : vote.getLastTerm();
   }
 
   /** A bootstrapped copy that is longer than the stored commit has a replaced history. */
@@ -111,9 +140,24 @@ final class Election {
       ShardPlacement placement, Map<String, LogSummary> votes, LogSummary best) {
     Predicate<String> isAccountedFor =
         matchVote(votes, vote -> vote.lostLog() == null || vote.lostLog().isCoveredBy(best));
-    return Quorum.couldHaveCommitted(placement, isAccountedFor.negate())
-        || votes.values().stream()
-            .anyMatch(vote -> vote.lostLog() != null && vote.lostLog().provesLossIn(best));
+    Predicate<String> isMissing = isAccountedFor.negate();
+    // An only voter's snapshot leaves no evidence, and every crash would need an operator.
+    Predicate<String> mayHideLoss =
+        voter ->
+            !Quorum.couldHaveCommitted(placement, voter::equals)
+                && Quorum.couldHaveCommitted(placement, isMissing.or(voter::equals));
+    return Quorum.couldHaveCommitted(placement, isMissing)
+        || votes.keySet().stream()
+            .anyMatch(matchVote(votes, LogSummary::abstaining).and(mayHideLoss))
+        || votes.values().stream().anyMatch(vote -> indicatesLossIn(vote, best));
+  }
+
+  /** A longer log without terms is either of a replaced history, or the last trace of writes. */
+  private static boolean indicatesLossIn(LogSummary vote, LogSummary best) {
+    LostLog lostLog = vote.lostLog();
+    return lostLog != null
+        && (lostLog.provesLossIn(best)
+            || (findTermOfDamagedLog(vote) == 0 && vote.committedEnd() > best.end()));
   }
 
   private static Predicate<String> matchVote(

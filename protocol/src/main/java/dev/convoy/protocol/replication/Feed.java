@@ -3,6 +3,7 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.StoredCommit;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -254,8 +255,19 @@ final class Feed {
   private void refuse(Wire.Refusal refusal) {
     StoredCommit commit = getSource().getPlacement().getCommit();
     Wire.writeTag(session.output, Wire.SourceMessage.REFUSE, handle);
-    Wire.writeEnum(session.output, refusal);
+    boolean sendsEnd =
+        refusal == Wire.Refusal.HISTORY_GONE
+            && subscriberLog.lostLog() != null
+            && FeatureLevel.SAFETY_RULES.isActive(node.state.cluster());
+    if (sendsEnd) {
+      session.output.writeByte(Wire.HISTORY_GONE_WITH_END);
+    } else {
+      Wire.writeEnum(session.output, refusal);
+    }
     session.output.writeByteArray(commit.toByteArray());
+    if (sendsEnd) {
+      session.output.writeVarLong(getSource().log.getEnd());
+    }
     if (refusal == Wire.Refusal.HISTORY_GONE) {
       state = State.BOOTSTRAPPING;
       acknowledgedEnd = mode == Wire.Mode.FOLLOWER ? commit.getEnd() : -1;

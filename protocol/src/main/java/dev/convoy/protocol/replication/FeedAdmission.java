@@ -12,7 +12,10 @@ final class FeedAdmission {
   static boolean canServe(ShardCopy copy, Feed feed, NodeContext node) {
     boolean sameTerm = feed.term == copy.getPlacement().getTerm();
     return switch (feed.mode) {
-      case VOTER -> sameTerm && copy.isElected();
+      case VOTER ->
+          sameTerm
+              && copy.getRole() instanceof Primary primary
+              && (feed.subscriberLog.lostLog() == null || primary.hasAppliedInheritedRecords());
       case FOLLOWER ->
           copy.status.isActivePrimary()
               && isInSameEpoch(feed, node.state.cluster())

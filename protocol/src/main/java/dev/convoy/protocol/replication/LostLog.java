@@ -47,6 +47,11 @@ public record LostLog(long lastTerm, long end, long committedEnd, boolean isEsti
         isEstimate || other.isEstimate);
   }
 
+  /** Returns whether the lost log is known to have been no more recent than this. */
+  boolean isUpperBound() {
+    return !isEstimate && !equals(UNKNOWN);
+  }
+
   /** Returns whether {@code log} certainly lacks committed operations of the lost log. */
   boolean provesLossIn(LogSummary log) {
     return !equals(UNKNOWN) && committedEnd > log.end() && lastTerm >= log.getLastTerm();

@@ -54,6 +54,14 @@ final class Primary implements CopyRole {
     return active;
   }
 
+  /**
+   * Returns whether the committed records of earlier terms are applied. Until then a damaged voter
+   * gets none: one of them may have caused its failure, and would pass from copy to copy forever.
+   */
+  boolean hasAppliedInheritedRecords() {
+    return copy.host.getAppliedEnd() >= Math.min(termStart, copy.log.getCommittedEnd());
+  }
+
   /** Returns whether all voters are subscribed, and no handover is pending. */
   boolean isIdle() {
     ShardPlacement placement = copy.getPlacement();

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Majorities of a shard's voters. During a voter change they are needed in both sets. */
 final class Quorum {
@@ -22,6 +23,18 @@ final class Quorum {
 
   static boolean holdsCopy(ShardPlacement placement, String node) {
     return isVoterOrLearner(placement, node) || placement.getSearchReplicasList().contains(node);
+  }
+
+  /** Lists the nodes that have a copy, the voters first. */
+  static List<String> listHolders(ShardPlacement placement) {
+    return Stream.of(
+            placement.getVotersList(),
+            placement.getOutgoingVotersList(),
+            placement.getLearnersList(),
+            placement.getSearchReplicasList())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   static boolean hasMajority(ShardPlacement placement, Predicate<String> condition) {

@@ -2,7 +2,12 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * ordered by an upstream: store the shared prefix, or else import; download; compare marks; install
  * ordered in the cluster: download; install
- * salvage:                stage the intact files, or else download; replay the saved log; install
+ * salvage:                stage the intact files, or else download; in a repair, fetch what is
+ *                         missing from any copy; replay the saved log; install
  * </pre>
  */
 final class Rebuild {
@@ -160,11 +166,27 @@ final class Rebuild {
         staged ->
             host.replaySavedLog(
                 staged.copy(), continueWith(salvaged -> finishSalvage(salvaged, term)));
+    boolean collectsRecords = CopyFailurePolicy.shouldCollectRecords(copy, node.state.cluster());
+    UnaryOperator<Consumer<RebuildHost.StagedCommit>> extendBefore =
+        nextStep ->
+            collectsRecords
+                ? _ -> host.extendStagedCommit(listHolderAddresses(), continueWith(nextStep))
+                : nextStep;
     Consumer<String> fallBackToIntactFiles =
         cause -> {
-          // An unreachable store may come back with more than the local files hold.
-          if (copy.getPlacement().getDamagedObjectsCount() > 0) {
-            host.stageIntactFiles(continueWith(replay));
+          ShardPlacement placement = copy.getPlacement();
+          boolean isCommitDamaged = placement.getDamagedObjectsCount() > 0;
+          // An unreachable store may come back with more than the copies hold.
+          Consumer<RebuildHost.StagedCommit> replayUnlessShorter =
+              staged -> {
+                if (isCommitDamaged || staged.copy().getEnd() >= placement.getCommit().getEnd()) {
+                  replay.accept(staged);
+                } else {
+                  fail(cause);
+                }
+              };
+          if (isCommitDamaged || collectsRecords) {
+            host.stageIntactFiles(continueWith(extendBefore.apply(replayUnlessShorter)));
           } else {
             fail(cause);
           }
@@ -175,11 +197,22 @@ final class Rebuild {
               long intactEnd = Math.max(intact.copy().getEnd(), copy.log.getEnd());
               if (CopyFailurePolicy.shouldSalvageFromStore(
                   copy.getPlacement(), copy.getIndex(), intactEnd)) {
-                host.stageStoredCommit(createCallback(replay, fallBackToIntactFiles));
+                host.stageStoredCommit(
+                    createCallback(extendBefore.apply(replay), fallBackToIntactFiles));
               } else {
-                replay.accept(intact);
+                extendBefore.apply(replay).accept(intact);
               }
             }));
+  }
+
+  /** This node comes first, because its own files belong to the history of its saved log. */
+  private List<String> listHolderAddresses() {
+    return Stream.concat(Stream.of(node.nodeName), Quorum.listHolders(copy.getPlacement()).stream())
+        .distinct()
+        .flatMap(holder -> Stream.ofNullable(node.state.nodes().get(holder)))
+        .filter(NodeInfo::getAlive)
+        .map(NodeInfo::getTransportAddress)
+        .toList();
   }
 
   private void finishSalvage(RecoveredCopy salvaged, long term) {

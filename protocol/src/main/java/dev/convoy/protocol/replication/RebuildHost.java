@@ -2,6 +2,7 @@ package dev.convoy.protocol.replication;
 
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.proto.StoredCommit;
+import java.util.List;
 
 /**
  * The I/O of one {@link Rebuild}, which stages a replacement beside a copy. One step runs at a
@@ -24,6 +25,14 @@ public interface RebuildHost {
 
   /** Stages the longest intact prefix of the files that were set aside. It may be empty. */
   void stageIntactFiles(Callback<StagedCommit> callback);
+
+  /**
+   * Continues the staged files, up to the start of the saved log, with the records that the nodes
+   * at {@code addresses} have. Fails if one of them does not answer.
+   *
+   * @see ReplicationHost#fetchCommittedRecords
+   */
+  void extendStagedCommit(List<String> addresses, Callback<StagedCommit> callback);
 
   /** Yields {@code base} continued by as many of the saved records as can be applied to it. */
   void replaySavedLog(RecoveredCopy base, Callback<RecoveredCopy> callback);

@@ -7,6 +7,7 @@ import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.controller.Completeness;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ final class ReceiverSession {
   private final long id;
   private final long startNanos;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+  private final Map<Long, ShardId> damagedShardsByHandle = new HashMap<>();
   private final Set<Subscription> activeSubscriptions = new LinkedHashSet<>();
   private final List<PulledBatch> uncommittedBatches = new ArrayList<>();
   private final ByteWriter output = new ByteWriter(64);
@@ -55,6 +57,9 @@ final class ReceiverSession {
   long subscribe(Subscription subscription, ShardId shardId, SourceTarget target, LogSummary log) {
     subscriptions.put(++lastHandle, subscription);
     activeSubscriptions.add(subscription);
+    if (log.lostLog() != null) {
+      damagedShardsByHandle.put(lastHandle, shardId);
+    }
     Wire.writeTag(output, Wire.ReceiverMessage.SUBSCRIBE, lastHandle);
     output.writeShardId(shardId);
     Wire.writeEnum(output, target.mode());
@@ -67,6 +72,7 @@ final class ReceiverSession {
   /** The message precedes every later DURABLE and PROBE, which is what fences an old primary. */
   void unsubscribe(long handle) {
     activeSubscriptions.remove(subscriptions.remove(handle));
+    damagedShardsByHandle.remove(handle);
     Wire.writeTag(output, Wire.ReceiverMessage.UNSUBSCRIBE, handle);
   }
 
@@ -194,6 +200,7 @@ final class ReceiverSession {
         FeedStart start = FeedStart.read(input);
         if (subscription != null) {
           subscription.onStart(start);
+          limitLoss(Wire.decodeHandle(tag), start.catchUpEnd());
         }
       }
       case APPEND -> {
@@ -221,8 +228,15 @@ final class ReceiverSession {
         }
       }
       case REFUSE -> {
-        Wire.Refusal refusal = Wire.readEnum(input, Wire.Refusal.values());
+        int code = input.readByte();
+        Wire.Refusal refusal =
+            code == Wire.HISTORY_GONE_WITH_END
+                ? Wire.Refusal.HISTORY_GONE
+                : Wire.findConstant(code, List.of(Wire.Refusal.values()));
         StoredCommit commit = Wire.readCommit(input);
+        if (code == Wire.HISTORY_GONE_WITH_END) {
+          limitLoss(Wire.decodeHandle(tag), input.readVarLong());
+        }
         if (subscription != null) {
           subscription.onRefusal(refusal, commit);
         }
@@ -260,5 +274,14 @@ final class ReceiverSession {
   private boolean acceptsVouch() {
     return Completeness.mayLackWrites(node.state.cluster())
         || sourceCompletionId == Completeness.getCompletionId(node.state.cluster());
+  }
+
+  /** Has no effect unless the subscription is open and belongs to a damaged voter or learner. */
+  private void limitLoss(long handle, long primaryEnd) {
+    ShardId shardId = damagedShardsByHandle.get(handle);
+    Subscription subscription = subscriptions.get(handle);
+    if (shardId != null && subscription != null) {
+      node.damagedShards.limitLoss(shardId, subscription.getTarget().term(), primaryEnd);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ShardReport;
 import java.util.List;
@@ -52,6 +53,14 @@ public interface ReplicationHost {
    * Deletes all that was set aside for {@code shardId}, before any later {@link #setAside} of it.
    */
   void deleteSetAside(ShardId shardId);
+
+  /**
+   * Asks the node at {@code address}, which may be this one, for the records that {@link
+   * RecordRequest#readRecords} yields there, or else those of the files that it has set aside. The
+   * batch is empty if it has none. A request without an answer fails after a timeout.
+   */
+  void fetchCommittedRecords(
+      String address, RecordRequest request, RebuildHost.Callback<RecordBatch> callback);
 
   /** Logs and counts an event. */
   void onEvent(ReplicationEvent event);

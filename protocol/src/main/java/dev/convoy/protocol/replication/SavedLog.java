@@ -50,6 +50,11 @@ public final class SavedLog {
         new RecordBatch(input.readVarLong(), input.readVarInt(), input.readByteArray()));
   }
 
+  /** Returns the sequence number of the first record. */
+  public long getStart() {
+    return records.firstSeqNo();
+  }
+
   public LostLog getBound() {
     return new LostLog(history.findTerm(records.end()), records.end(), committedEnd);
   }

@@ -79,6 +79,12 @@ final class Wire {
     DIVERGED
   }
 
+  /**
+   * Replaces the code of {@link Refusal#HISTORY_GONE} towards a damaged voter. The message then
+   * ends with the end of the primary's log.
+   */
+  static final int HISTORY_GONE_WITH_END = 4;
+
   /** Whether a VOUCH applies to a subscription. */
   enum Coverage {
     UNVOUCHED,
@@ -147,7 +153,7 @@ final class Wire {
     }
   }
 
-  private static <T> T findConstant(int code, List<T> constants) {
+  static <T> T findConstant(int code, List<T> constants) {
     if (code >= constants.size()) {
       throw new CorruptDataException("code " + code + " is none of " + constants);
     }

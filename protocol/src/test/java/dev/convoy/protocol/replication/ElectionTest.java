@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 class ElectionTest {
   private static final ShardPlacement THREE_VOTERS =
       ShardPlacement.newBuilder().setPrimary("a").addAllVoters(List.of("a", "b", "c")).build();
+  private static final ShardPlacement FIVE_VOTERS =
+      THREE_VOTERS.toBuilder().addVoters("d").addVoters("e").build();
 
   @Test
   void laterTermBeatsLongerLog() {
@@ -70,27 +72,39 @@ class ElectionTest {
         new TreeMap<>(Map.of("a", createVote(1, 10), "b", createAbstention(1, 5)));
     assertThat(countVotes(votes)).isEqualTo(Election.NoWinner.TOO_FEW_VOTES);
     assertThat(Election.countVotes(THREE_VOTERS, votes, "c"::equals, false))
+        .isEqualTo(Election.NoWinner.POSSIBLE_LOSS);
+    assertThat(Election.countVotes(THREE_VOTERS, votes, "c"::equals, true))
         .isEqualTo(new Election.Winner("a"));
     votes.put("c", createAbstention(1, 12));
     assertThat(countVotes(votes)).isEqualTo(new Election.Winner("c"));
   }
 
+  /** The abstaining voter may be a snapshot, or have lost its last log group in a power loss. */
   @Test
-  void damagedMinorityDoesNotBlock() {
-    assertThat(
-            countVotes(
-                Map.of(
-                    "a",
-                    createDamagedVote(LostLog.UNKNOWN),
-                    "b",
-                    createAbstention(1, 9),
-                    "c",
-                    createAbstention(1, 10))))
+  void unknownLossBlocksBesideACrashedVoter() {
+    LogSummary empty = createDamagedVote(LostLog.UNKNOWN);
+    for (LogSummary third : List.of(createVote(1, 10), createAbstention(1, 10))) {
+      assertThat(countVotes(Map.of("a", empty, "b", createAbstention(1, 9), "c", third)))
+          .isEqualTo(Election.NoWinner.POSSIBLE_LOSS);
+    }
+    assertThat(countVotes(Map.of("a", empty, "b", createVote(1, 9), "c", createVote(1, 10))))
         .isEqualTo(new Election.Winner("c"));
   }
 
   @Test
-  void damagedMajorityBlocksUnlessTheBestLogCoversALostOne() {
+  void crashesAloneNeverBlock() {
+    for (int voterCount = 1; voterCount <= 5; voterCount++) {
+      List<String> voters = FIVE_VOTERS.getVotersList().subList(0, voterCount);
+      Map<String, LogSummary> votes = new TreeMap<>();
+      voters.forEach(voter -> votes.put(voter, createAbstention(1, 10)));
+      ShardPlacement placement = FIVE_VOTERS.toBuilder().clearVoters().addAllVoters(voters).build();
+      assertThat(Election.countVotes(placement, votes, _ -> false, false))
+          .isEqualTo(new Election.Winner("a"));
+    }
+  }
+
+  @Test
+  void damagedMajorityBlocksUnlessTheBestLogCoversEveryLostOne() {
     LogSummary damaged = createDamagedVote(new LostLog(1, 12, 10));
     Map<String, LogSummary> votes =
         new TreeMap<>(
@@ -99,7 +113,38 @@ class ElectionTest {
     assertThat(Election.countVotes(THREE_VOTERS, votes, _ -> false, true))
         .isEqualTo(new Election.Winner("a"));
     votes.put("a", createVote(1, 12));
+    assertThat(countVotes(votes)).isEqualTo(Election.NoWinner.POSSIBLE_LOSS);
+    votes.put("c", damaged);
     assertThat(countVotes(votes)).isEqualTo(new Election.Winner("a"));
+  }
+
+  @Test
+  void damagedLogOfAReplacedHistoryNeverWins() {
+    TermHistory earlierTerm = TermHistory.EMPTY.startTerm(6, 0);
+    var current = new LogSummary(earlierTerm.startTerm(11, 158), 172, 170, true, null, 0);
+    for (LogSummary replaced :
+        List.of(
+            new LogSummary(earlierTerm, 196, 196, true, LostLog.UNKNOWN, 0),
+            new LogSummary(TermHistory.EMPTY, 196, 196, true, new LostLog(6, 200, 196), 0),
+            new LogSummary(TermHistory.EMPTY, 196, 196, true, LostLog.UNKNOWN, 0))) {
+      Map<String, LogSummary> votes = new TreeMap<>(Map.of("a", replaced));
+      List.of("b", "c").forEach(voter -> votes.put(voter, current));
+      assertThat(countVotes(votes)).isEqualTo(Election.NoWinner.POSSIBLE_LOSS);
+      assertThat(Election.countVotes(THREE_VOTERS, votes, _ -> false, true))
+          .isEqualTo(new Election.Winner("b"));
+      List.of("d", "e").forEach(voter -> votes.put(voter, current));
+      assertThat(Election.countVotes(FIVE_VOTERS, votes, _ -> false, false))
+          .isIn(new Election.Winner("b"), Election.NoWinner.POSSIBLE_LOSS);
+    }
+  }
+
+  @Test
+  void salvagedLogBeatsALaterTermThatCommittedNothing() {
+    TermHistory earlierTerm = TermHistory.EMPTY.startTerm(4, 0);
+    var salvaged = new LogSummary(earlierTerm, 196, 196, true, new LostLog(4, 196, 196), 0);
+    var shorter = new LogSummary(earlierTerm.startTerm(5, 100), 100, 100, false, null, 0);
+    assertThat(countVotes(Map.of("a", salvaged, "b", salvaged, "c", shorter)))
+        .isEqualTo(new Election.Winner("a"));
   }
 
   @Test

@@ -3,8 +3,11 @@ package dev.convoy.server.shard;
 import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.engine.segment.CommitVerifier;
+import dev.convoy.index.engine.segment.IntactHistory;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardPlacement;
@@ -14,6 +17,7 @@ import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
+import dev.convoy.protocol.replication.RecordRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
 import dev.convoy.protocol.replication.SavedLog;
 import dev.convoy.server.copy.FailStop;
@@ -47,6 +51,7 @@ final class CopyRebuild implements RebuildHost {
   private final ShardId shardId;
   private final long copyId;
   private final Path salvageDirectory;
+  private volatile boolean isClosed;
 
   // Confined to the protocol loop.
   private Path stagingDirectory;
@@ -135,6 +140,26 @@ final class CopyRebuild implements RebuildHost {
   }
 
   @Override
+  public void extendStagedCommit(List<String> addresses, Callback<StagedCommit> callback) {
+    Path directory = takeStagingDirectory();
+    deliverResult(
+        runAsync(
+            context.mergers,
+            () -> {
+              moveToSalvageDirectory(directory);
+              DamageDirectory.SetAsideCopy source =
+                  context.directory.getDamageDirectory().findNewestCopy(shardId);
+              if (source != null && source.log() != null) {
+                try (ShardIndex index = context.openIndex(salvageDirectory, shardId)) {
+                  fetchMissingRecords(index, source.log().getStart(), addresses);
+                }
+              }
+              return openStagedCommit(salvageDirectory);
+            }),
+        callback);
+  }
+
+  @Override
   public void replaySavedLog(RecoveredCopy base, Callback<RecoveredCopy> callback) {
     Path directory = stagingDirectory;
     deliverResult(
@@ -144,9 +169,11 @@ final class CopyRebuild implements RebuildHost {
               DamageDirectory.SetAsideCopy source =
                   context.directory.getDamageDirectory().findNewestCopy(shardId);
               SavedLog log = source == null ? null : source.log();
-              if (log != null) {
+              if (source != null && log != null) {
                 try (ShardIndex index = context.openIndex(directory, shardId)) {
-                  log.replayInto(base, record -> tryApply(index, record));
+                  if (!isOtherHistory(index, source.path())) {
+                    log.replayInto(base, record -> tryApply(index, record));
+                  }
                 }
               }
               return base;
@@ -179,6 +206,7 @@ final class CopyRebuild implements RebuildHost {
 
   @Override
   public void close() {
+    isClosed = true;
     storeRequest.cancel(false);
     var _ =
         currentStep.whenCompleteAsync(
@@ -196,10 +224,67 @@ final class CopyRebuild implements RebuildHost {
     IOUtils.rm(directory);
     Files.createDirectories(directory);
     for (Path file : files) {
-      Files.createLink(directory.resolve(file.getFileName()), file);
+      Path target = directory.resolve(file.getFileName());
+      try {
+        Files.createLink(target, file);
+      } catch (IOException _) {
+        // The file may be immutable, or belong to another user.
+        IOUtils.fsync(Files.copy(file, target), false);
+      }
     }
     DurableFiles.syncDirectory(directory);
     return directory;
+  }
+
+  /** Returns the directory of the staged files, which the next step moves. */
+  private Path takeStagingDirectory() {
+    Path directory = stagingDirectory;
+    stagingDirectory = salvageDirectory;
+    return directory;
+  }
+
+  /** A later download would resume in its own directory, so no file may be added there. */
+  private void moveToSalvageDirectory(Path directory) throws IOException {
+    if (!directory.equals(salvageDirectory)) {
+      IOUtils.rm(salvageDirectory);
+      Files.move(directory, salvageDirectory, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  /** Applies and flushes what the nodes at {@code addresses} hold below {@code limit}. */
+  private void fetchMissingRecords(ShardIndex index, long limit, List<String> addresses)
+      throws IOException {
+    long digest = readEndDigest(index);
+    int position = 0;
+    while (position < addresses.size() && index.getAppliedEnd() < limit && !isClosed) {
+      var request = new RecordRequest(shardId, index.getAppliedEnd(), digest);
+      RecordBatch records =
+          RepairRecords.fetchRecords(context.transport, addresses.get(position), request).join();
+      // A node that lacked the previous records may have the next ones.
+      position = records.operationCount() == 0 ? position + 1 : 0;
+      for (RecordCursor cursor = records.openCursor();
+          cursor.next() && cursor.firstSeqNo() < limit; ) {
+        if (!tryApply(index, cursor.copyRecord())) {
+          // The index is unusable, so only what it has flushed remains.
+          return;
+        }
+        digest = cursor.extendDigest(digest);
+      }
+      if (index.shouldFlush()) {
+        index.flush();
+      }
+    }
+    index.flush();
+  }
+
+  /** Returns whether the files in {@code setAsideFiles} prove that {@code index} has forked. */
+  private boolean isOtherHistory(ShardIndex index, Path setAsideFiles) throws IOException {
+    HistorySlice own = IntactHistory.readSlice(setAsideFiles, shardId, index.getAppliedEnd(), 0);
+    return own != null && own.digestBefore() != readEndDigest(index);
+  }
+
+  private static long readEndDigest(ShardIndex index) throws IOException {
+    return Objects.requireNonNull(index.readHistory(index.getAppliedEnd(), 0)).digestBefore();
   }
 
   private StagedCommit openStagedCommit(Path directory) throws IOException {

@@ -140,6 +140,17 @@ final class DamageDirectory {
         .orElse(null);
   }
 
+  /** Lists the directories with the segment files of the shard's copies that were set aside. */
+  List<Path> listFileDirectories(ShardId shardId) throws IOException {
+    List<Path> directories = new ArrayList<>();
+    if (Files.exists(resolveShard(shardId))) {
+      for (DataDirectory.CopyLocation location : DataDirectory.listCopies(resolveShard(shardId))) {
+        directories.add(resolveFiles(location));
+      }
+    }
+    return directories;
+  }
+
   void deleteShard(ShardId shardId) throws IOException {
     for (DataDirectory.CopyLocation location : DataDirectory.listCopies(resolveShard(shardId))) {
       obsoleteFiles.deleteRecursively(resolveSource(location));
@@ -179,6 +190,13 @@ final class DamageDirectory {
     return shardsDirectory.resolve(location.path().getFileName());
   }
 
+  private Path resolveFiles(DataDirectory.CopyLocation location) throws IOException {
+    boolean isInPlace =
+        Files.isDirectory(resolveSource(location))
+            && FSDirectory.listAll(location.path()).length <= 1;
+    return isInPlace ? resolveSource(location) : location.path();
+  }
+
   private List<SetAsideCopy> listCopies(ShardId shardId) throws IOException {
     List<SetAsideCopy> copies = new ArrayList<>();
     for (DataDirectory.CopyLocation location : DataDirectory.listCopies(resolveShard(shardId))) {
@@ -188,10 +206,7 @@ final class DamageDirectory {
       } catch (IOException | CorruptDataException failure) {
         LOGGER.warn("cannot read the saved log in {}: {}", location.path(), failure.toString());
       }
-      boolean isInPlace =
-          Files.isDirectory(resolveSource(location))
-              && FSDirectory.listAll(location.path()).length <= 1;
-      copies.add(new SetAsideCopy(isInPlace ? resolveSource(location) : location.path(), log));
+      copies.add(new SetAsideCopy(resolveFiles(location), log));
     }
     return copies;
   }

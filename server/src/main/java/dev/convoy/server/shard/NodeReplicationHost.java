@@ -1,5 +1,6 @@
 package dev.convoy.server.shard;
 
+import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
@@ -8,6 +9,7 @@ import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RebuildHost;
+import dev.convoy.protocol.replication.RecordRequest;
 import dev.convoy.protocol.replication.ReplicationEvent;
 import dev.convoy.protocol.replication.ReplicationHost;
 import dev.convoy.protocol.replication.SourceFrame;
@@ -33,6 +35,9 @@ final class NodeReplicationHost implements ReplicationHost {
     this.log = log;
     this.setAsideQueue = setAsideQueue;
     this.monitor = monitor;
+    // Until the boot has come this far, a request fails and its sender repeats it.
+    context.transport.registerRequestHandler(
+        Action.REPAIR_FETCH, (_, payload) -> RepairRecords.answerRequest(context, payload));
   }
 
   @Override
@@ -101,6 +106,22 @@ final class NodeReplicationHost implements ReplicationHost {
   @Override
   public void deleteSetAside(ShardId shardId) {
     setAsideQueue.deleteSetAside(shardId);
+  }
+
+  @Override
+  public void fetchCommittedRecords(
+      String address, RecordRequest request, RebuildHost.Callback<RecordBatch> callback) {
+    var _ =
+        RepairRecords.fetchRecords(context.transport, address, request)
+            .whenCompleteAsync(
+                (records, failure) -> {
+                  if (failure == null) {
+                    callback.onSuccess(records);
+                  } else {
+                    callback.onFailure(failure.toString());
+                  }
+                },
+                context.loop);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.convoy.server.store;
 
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.StoredFile;
 import dev.convoy.protocol.store.ObjectKey;
@@ -32,7 +33,12 @@ record Chunk(StoredFile file, int index, long offset, int length) {
     try (RandomAccessFile input = new RandomAccessFile(path.toFile(), "r")) {
       byte[] content = new byte[length];
       input.seek(offset);
-      input.readFully(content);
+      try {
+        input.readFully(content);
+      } catch (IOException failure) {
+        throw new CorruptDataException(
+            "cannot read %d bytes at offset %d of %s: %s".formatted(length, offset, path, failure));
+      }
       return content;
     }
   }

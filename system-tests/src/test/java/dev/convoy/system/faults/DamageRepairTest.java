@@ -187,6 +187,50 @@ class DamageRepairTest extends FaultScenario {
     writeDocuments(1);
   }
 
+  @Test
+  void repairCombinesTheIntactFilesOfAllVoters() throws IOException {
+    createIndex(2);
+    control.kill("home-store");
+    for (int segment = 0; segment < 3; segment++) {
+      writeDocuments(200);
+      getHome().post("/parcels/_flush", null);
+    }
+    writeDocuments(50);
+    List<String> nodes = cluster.listNodes("home");
+    nodes.forEach(control::kill);
+    for (int segment = 0; segment < 3; segment++) {
+      corruptTrailers(
+          cluster.getDataDirectory("home-" + segment), "shards/*/" + 200 * segment + "-*.segment");
+    }
+    nodes.parallelStream().forEach(control::start);
+    waitForQuarantine();
+
+    getHome().post("/parcels/_repair", null);
+
+    waitUntilAsserted(
+        () ->
+            assertThat(getHome().get("/parcels/_count").required("count").asInt()).isEqualTo(650));
+    control.start("home-store");
+    waitForCountOnEveryCopy(650);
+  }
+
+  @Test
+  void acceptedLossKeepsWhatASearchReplicaHolds() throws IOException {
+    String node = writeOnlyCopy();
+    getHome().put("/parcels/_settings", Map.of("index.number_of_search_replicas", 1));
+    waitForStartedCopies("parcels", 2);
+    writeDocuments(100);
+    replaceDisk(node);
+    waitUntilAsserted(
+        () ->
+            assertThat(getHome().send("GET", "/_cluster/health", null).body())
+                .contains("quarantined_copies"));
+
+    getHome().post("/parcels/_repair?accept_data_loss=true", null);
+
+    waitForCountOnEveryCopy(2600);
+  }
+
   private static void corruptTrailers(Path directory, String glob) throws IOException {
     DiskFaults.corruptFiles(directory, glob, length -> length - 2);
   }

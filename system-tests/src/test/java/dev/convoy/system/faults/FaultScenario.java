@@ -5,6 +5,7 @@ import static dev.convoy.system.load.RecordedLoad.FIXED_STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import dev.convoy.cli.client.RestClient;
 import dev.convoy.cli.local.LocalCluster;
 import dev.convoy.system.fixture.ShardCopy;
 import dev.convoy.system.fixture.TestCluster;
@@ -13,16 +14,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
+import tools.jackson.databind.JsonNode;
 
 /** Gives each test its own cluster and recorded load. */
 @Execution(CONCURRENT)
 abstract class FaultScenario {
   /** Longer than failure detection plus an election. */
   static final Duration FAULT_DURATION = Duration.ofSeconds(6);
+
+  private static final Pattern SHARD_NAME = Pattern.compile("shard \\[([^]]+)]\\[(\\d+)]");
 
   @RegisterExtension final TestCluster cluster;
   @RegisterExtension final RecordedLoad load;
@@ -79,6 +87,32 @@ abstract class FaultScenario {
     IOUtils.rm(cluster.getDataDirectory(node));
     Files.move(snapshot, cluster.getDataDirectory(node));
     control.start(node);
+  }
+
+  /**
+   * Follows the runbook for each shard that a crash beside a lost disk quarantines, until health is
+   * green. The checks of the load still require every acknowledged write.
+   */
+  void releaseQuarantinedShards(String region) {
+    RestClient client = cluster.getClient(region);
+    Set<String> paths = new HashSet<>();
+    waitUntilAsserted(
+        () -> {
+          JsonNode health = client.send("GET", "/_cluster/health", null).parseJson();
+          for (JsonNode problem : health.path("problems")) {
+            Matcher shard = SHARD_NAME.matcher(problem.path("reason").asString());
+            while (problem.path("check").asString().equals("quarantined_copies") && shard.find()) {
+              String path =
+                  "/%s/_repair?shard=%s&accept_data_loss=true"
+                      .formatted(shard.group(1), shard.group(2));
+              if (!paths.contains(path)) {
+                client.post(path, null);
+                paths.add(path);
+              }
+            }
+          }
+          assertThat(health.path("status").asString()).as(health.toString()).isEqualTo("green");
+        });
   }
 
   void isolateRegion(String region) {

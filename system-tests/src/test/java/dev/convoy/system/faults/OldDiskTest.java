@@ -3,6 +3,7 @@ package dev.convoy.system.faults;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static dev.convoy.system.load.RecordedLoad.Activity.CONDITIONAL_UPDATES;
 import static dev.convoy.system.load.RecordedLoad.Activity.FLUSHES;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
 import java.nio.file.Path;
@@ -50,6 +51,14 @@ class OldDiskTest extends FaultScenario {
     control.heal();
     Thread.sleep(FAULT_DURATION);
     control.start(intactNode);
+    // The node that crashed could be a snapshot, and no other disk would then hold the writes.
+    if (diskKind.equals("EMPTY") && damagedNode.equals("home-4")) {
+      waitUntilAsserted(
+          () ->
+              assertThat(client.send("GET", "/_cluster/health", null).body())
+                  .contains("quarantined_copies"));
+      releaseQuarantinedShards("home");
+    }
     load.stopAndCheckPromises("home");
   }
 }

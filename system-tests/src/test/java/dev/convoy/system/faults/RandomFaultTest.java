@@ -14,9 +14,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
@@ -29,6 +32,7 @@ class RandomFaultTest extends FaultScenario {
   private static final int MAX_PAUSE_MILLIS = Integer.getInteger("faults.millis", 3000);
 
   private final List<Thread> promotions = new ArrayList<>();
+  private final Set<String> regionsWithLostDisk = new HashSet<>();
   private Random random;
   private int faultyDiskIndex;
 
@@ -78,6 +82,11 @@ class RandomFaultTest extends FaultScenario {
     for (Thread promotion : promotions) {
       promotion.join();
     }
+    String leader = waitForLeader();
+    // A follower's shards may wait for the leader's.
+    regionsWithLostDisk.stream()
+        .sorted(Comparator.comparing(region -> !region.equals(leader)))
+        .forEach(this::releaseQuarantinedShards);
     load.stopAndCheckPromises(waitForLeader());
   }
 
@@ -112,7 +121,11 @@ class RandomFaultTest extends FaultScenario {
         control.pause(target);
         yield () -> control.resume(target);
       }
-      case 3 -> () -> replaceDisk(target);
+      case 3 ->
+          () -> {
+            regionsWithLostDisk.add(target.substring(0, target.lastIndexOf('-')));
+            replaceDisk(target);
+          };
       default -> {
         Path snapshot = snapshotDisk(target);
         yield () -> restoreDisk(target, snapshot);

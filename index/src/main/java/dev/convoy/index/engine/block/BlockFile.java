@@ -79,7 +79,15 @@ public final class BlockFile implements Closeable {
   public static boolean hasMagicNumber(Path path) throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
       ByteBuffer magic = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-      file.read(magic, Math.max(0, file.size() - 2 * Integer.BYTES));
+      long offset = Math.max(0, file.size() - 2 * Integer.BYTES);
+      try {
+        file.read(magic, offset);
+      } catch (ClosedChannelException interrupted) {
+        throw interrupted;
+      } catch (IOException failure) {
+        throw new CorruptDataException(
+            "segment file %s: cannot read offset %d: %s".formatted(path, offset, failure));
+      }
       return magic.getInt(0) == BlockFileWriter.MAGIC;
     }
   }

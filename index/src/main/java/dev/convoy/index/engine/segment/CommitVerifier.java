@@ -4,6 +4,7 @@ import dev.convoy.index.engine.block.BlockFile;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,11 +63,9 @@ public final class CommitVerifier {
   }
 
   /** Lists the files of the longest commit that the intact files in {@code directory} form. */
-  public static List<Path> listIntactPrefix(Path directory, ShardId shardId) throws IOException {
+  public static List<Path> listIntactPrefix(Path directory, ShardId shardId) {
     List<SegmentName> names =
-        Stream.of(FSDirectory.listAll(directory))
-            .map(SegmentName::parse)
-            .filter(Objects::nonNull)
+        listReadableNames(directory).stream()
             .sorted(
                 Comparator.comparingLong(SegmentName::firstSeqNo)
                     .thenComparingLong(name -> -name.end()))
@@ -81,6 +80,18 @@ public final class CommitVerifier {
       }
     }
     return List.of();
+  }
+
+  /** A directory that cannot be listed has no intact file. */
+  static List<SegmentName> listReadableNames(Path directory) {
+    try {
+      return Stream.of(FSDirectory.listAll(directory))
+          .map(SegmentName::parse)
+          .filter(Objects::nonNull)
+          .toList();
+    } catch (IOException | DirectoryIteratorException _) {
+      return List.of();
+    }
   }
 
   /** Uses sealed files below {@code compactionEnd}, and hot files from there on. */

@@ -1,0 +1,151 @@
+package dev.convoy.protocol.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.RecordBatch;
+import dev.convoy.model.proto.NodeInfo;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Continues a candidate's log with the committed records that other copies hold, before an election
+ * gives up writes. Learners and search replicas have no vote, and would be reset to a shorter log.
+ *
+ * <p>Every request names the digest at the candidate's committed end, so a copy of a history that
+ * forked earlier contributes nothing.
+ */
+final class RecordCollector {
+  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final NodeContext node;
+  private final ShardCopy copy;
+  private final Candidate candidate;
+
+  /** The nodes that have no record at the current committed end. */
+  private final Set<String> exhaustedHolders = new HashSet<>();
+
+  private final Set<String> reportedHolders = new HashSet<>();
+  private boolean isFetching;
+  private boolean isThrottled;
+  private long retryAtNanos;
+
+  RecordCollector(NodeContext node, ShardCopy copy, Candidate candidate) {
+    this.node = node;
+    this.copy = copy;
+    this.candidate = candidate;
+    this.retryAtNanos = node.host.getNanoTime();
+  }
+
+  /** Returns whether the last {@link #collectRecords} waited for the index or the disk. */
+  boolean isThrottled() {
+    return isThrottled;
+  }
+
+  /**
+   * Takes the next step, and returns whether no copy has a further record.
+   *
+   * @param waitsForDeadNodes whether a node that is down counts until it is removed
+   */
+  boolean collectRecords(boolean waitsForDeadNodes) {
+    isThrottled = false;
+    for (String holder : Quorum.listHolders(copy.getPlacement())) {
+      NodeInfo info = node.state.nodes().get(holder);
+      if (info == null || exhaustedHolders.contains(holder)) {
+        continue;
+      }
+      if (info.getAlive()) {
+        fetchRecordsIfDue(info);
+        return false;
+      }
+      if (waitsForDeadNodes) {
+        reportDelay(holder, "it is down; start it or remove it");
+        return false;
+      }
+    }
+    return !isFetching;
+  }
+
+  private void fetchRecordsIfDue(NodeInfo holder) {
+    isThrottled = node.host.isCongested() || node.host.isDiskFull() || hasApplyBacklog();
+    if (isFetching || isThrottled || node.host.getNanoTime() - retryAtNanos < 0) {
+      return;
+    }
+    isFetching = true;
+    long start = copy.log.getCommittedEnd();
+    var request =
+        new RecordRequest(
+            copy.shardId, start, requireNonNull(copy.log.getWindow().findDigest(start)));
+    node.host.fetchCommittedRecords(
+        holder.getTransportAddress(),
+        request,
+        new RebuildHost.Callback<>() {
+          @Override
+          public void onSuccess(RecordBatch records) {
+            finishFetch(
+                () -> {
+                  if (records.operationCount() == 0) {
+                    exhaustedHolders.add(holder.getName());
+                  } else {
+                    appendRecords(request, records);
+                    // A damaged copy may have the records after a gap that these have filled.
+                    exhaustedHolders.clear();
+                  }
+                });
+          }
+
+          @Override
+          public void onFailure(String cause) {
+            retryAtNanos = node.host.getNanoTime() + RETRY_DELAY_NANOS;
+            finishFetch(() -> reportDelay(holder.getName(), cause));
+          }
+        });
+  }
+
+  private boolean hasApplyBacklog() {
+    return copy.log.getWindow().getByteCount() > node.settings.maxBufferedBytes()
+        && copy.host.getAppliedEnd() < copy.log.getCommittedEnd();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void finishFetch(Runnable step) {
+    isFetching = false;
+    if (copy.getRole() == candidate && !copy.intake.isRebuilding()) {
+      node.runGuarded(
+          () ->
+              copy.handleEvent(
+                  () -> {
+                    step.run();
+                    copy.reconcileRole();
+                  }));
+    }
+  }
+
+  /**
+   * Uncommitted records stay if they equal {@code records}. Otherwise a later term replaced them.
+   */
+  private void appendRecords(RecordRequest request, RecordBatch records) {
+    long start = request.fromSeqNo();
+    long sharedEnd = Math.min(records.end(), copy.log.getEnd());
+    Long ownDigest = copy.log.getWindow().findDigest(sharedEnd);
+    boolean isConsistent =
+        ownDigest != null
+            && records.findOffset(sharedEnd) >= 0
+            && ownDigest == records.slice(start, sharedEnd).extendDigest(request.digest());
+    long end = isConsistent ? copy.log.getEnd() : start;
+    if (end < records.end()) {
+      // The terms of the new records are unknown, and the log must not claim a later one.
+      copy.log.reset(end, copy.log.getHistory().limitTo(end), copy::onDurable);
+      copy.append(records.slice(end, records.end()));
+    }
+    copy.commit(records.end());
+  }
+
+  private void reportDelay(String holder, String cause) {
+    if (reportedHolders.add(holder)) {
+      copy.emitEvent(
+          ReplicationEvent.Type.REBUILD_FAILURE,
+          "the repair waits for the records of node [" + holder + "]: " + cause);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.convoy.simulation;
+
+import static dev.convoy.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.RepairShards;
+import dev.convoy.model.proto.SettingsChange;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.UpdateIndexSettings;
+import dev.convoy.protocol.controller.IndexSettings;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Some copy holds every acknowledged write in each of these sequences, so none may be lost. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3})
+class ScriptedRepairTest extends ScriptedTestCase {
+  ScriptedRepairTest(long seed) {
+    super(seed);
+  }
+
+  @Test
+  void laggingSurvivorTakesTheRecordsOfASearchReplica() {
+    runScript(
+        7,
+        () -> {
+          home.submitCommand(
+              Command.newBuilder()
+                  .setUpdateIndexSettings(
+                      UpdateIndexSettings.newBuilder()
+                          .addAllIndexUuids(home.getState().indices().keySet())
+                          .setChange(
+                              SettingsChange.newBuilder()
+                                  .putUpdated(IndexSettings.SEARCH_REPLICA_COUNT, "4"))));
+          scheduler.runFor(5 * SECOND);
+          home.store.available = false;
+          List<Machine> voters = listVotersWithPrimaryFirst();
+          Machine survivor = voters.getLast();
+          survivor.diskSpace = Machine.DiskSpace.BELOW_WATERMARK;
+          scheduler.runFor(3 * SECOND);
+          simulation.writing = false;
+          scheduler.runFor(5 * SECOND);
+          long committedEnd = getAppliedEnd(voters.getFirst());
+          assertThat(getAppliedEnd(survivor)).isLessThan(committedEnd);
+
+          List<Machine> lostMachines = voters.subList(0, 2);
+          lostMachines.forEach(machine -> machine.stopProcess(false));
+          scheduler.runFor(5 * SECOND);
+          for (Machine machine : lostMachines) {
+            machine.disk = new Disk();
+            home.submitCommand(Command.newBuilder().setRemoveNode(machine.host.name));
+          }
+          scheduler.runFor(SECOND);
+          home.machines.forEach(machine -> machine.diskSpace = Machine.DiskSpace.SUFFICIENT);
+          home.submitCommand(
+              Command.newBuilder()
+                  .setRepairShards(
+                      RepairShards.newBuilder()
+                          .addAllKeys(listShards().stream().map(ShardPlacement::getKey).toList())
+                          .setAcceptDataLoss(true)));
+          waitUntil(() -> getAppliedEnd(survivor) >= committedEnd);
+
+          home.store.available = true;
+          lostMachines.forEach(Machine::startProcess);
+          simulation.writing = true;
+        });
+  }
+
+  @Test
+  void crashOfThePrimaryWhileAnEmptyDiskWaitsForTheStoreNeedsNoOperator() {
+    runScript(
+        3,
+        () -> {
+          waitUntil(() -> listShards().stream().allMatch(shard -> shard.getCommit().getEnd() > 5));
+          home.store.available = false;
+          List<Machine> voters = listVotersWithPrimaryFirst();
+          voters.getLast().stopProcess(false);
+          voters.getLast().disk = new Disk();
+          voters.getLast().startProcess();
+          scheduler.runFor(10 * SECOND);
+          assertThat(voters.getLast().getProcess().listDamagedCopies()).isNotEmpty();
+
+          voters.getFirst().stopProcess(false);
+          voters.getFirst().startProcess();
+          scheduler.runFor(5 * SECOND);
+          home.store.available = true;
+        });
+    assertThat(world.counters).doesNotContainKey("quarantine events");
+  }
+
+  private Collection<ShardPlacement> listShards() {
+    return home.getState().shards().values();
+  }
+
+  private List<Machine> listVotersWithPrimaryFirst() {
+    ShardPlacement shard = getPlainShard();
+    return shard.getVotersList().stream()
+        .sorted(Comparator.comparing(voter -> !voter.equals(shard.getPrimary())))
+        .map(home::getMachine)
+        .toList();
+  }
+
+  private long getAppliedEnd(Machine machine) {
+    return home.findCopy(machine.host.name, ShardId.fromKey(getPlainShard().getKey()))
+        .getAppliedEnd();
+  }
+}
