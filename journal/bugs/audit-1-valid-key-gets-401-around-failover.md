@@ -1,6 +1,6 @@
 # audit-1: a leader without the write lease answers 401 to a valid key
 
-Status: open
+Status: fixed
 
 Found by a model tester of recorded histories with security on. Kind: wrong answer, a gap in the fix of
 [clients-16](clients-16-valid-key-gets-401.md). Trigger: a region failover after a key was created. Producers stop on a 401, and rsyslog discards the events.
@@ -21,9 +21,17 @@ Found by a model tester of recorded histories with security on. Kind: wrong answ
 `CatalogGate.knowsCredential` and `confirmCredentials` take the catalog lease together with `Leadership.isLeader` as proof of a current catalog.
 That lease covers only this cluster's own changes. In a group, the catalog is current only while the node also holds the write lease of its epoch.
 
-## Proposed fix, untested
+## Fix
 
-In both methods, also require the write lease. Otherwise wait for `getCatalogFreshAtNanos`, as on a follower, which ends with the write lease.
+A group's leader counts as knowing every credential only while it holds the write lease. Otherwise it waits for that lease, and then answers 503.
+
+## Same mistake
+
+audit-2 and audit-3 have the same cause.
+
+## Cost
+
+A leader without the write lease takes 10 s to answer an unknown key, with 503.
 
 ## Test
 

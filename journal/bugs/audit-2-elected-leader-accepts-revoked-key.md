@@ -1,6 +1,6 @@
 # audit-2: an elected leader stores writes with a revoked key
 
-Status: open
+Status: fixed
 
 Found by a model tester of recorded histories with security on. Kind: access. Trigger: a key is revoked while the successor is cut off
 from the leader, and the leader then fails.
@@ -20,13 +20,19 @@ links, and grows with the round trip.
 `HttpExchange.admit` checks the key when the headers arrive, and checks it again only if the node lacked the catalog lease. A promoted
 cluster keeps that lease, so `CatalogGate` is open before the merge. The write then waits behind the gate, with the grants of the older catalog.
 
-## Proposed fix, untested
+## Fix
 
-For a request with a catalog key, keep the gate closed on a leader in a group until the node has had the write lease of its epoch, and check the key afterwards.
+On a group's leader, the gate holds writes and catalog changes until the node has the write lease, which follows the merge. Every request that the gate
+has held is authorized again.
 
 ## Same mistake
 
-By reading, a catalog change with a revoked `admin` key waits in `MetadataNode.sendWithRetries` and is then applied, also one that creates a key.
+Catalog changes with a revoked key are held likewise. Until the merge, reads and changes that concern this cluster alone are authorized as on the
+follower that the cluster just was. Holding them would end reads, and the operator's access, whenever a leader lacks a majority.
+
+## Cost
+
+A write that waits for a promotion or switchover starts up to 20 ms later.
 
 ## Test
 

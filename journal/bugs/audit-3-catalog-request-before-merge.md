@@ -1,6 +1,6 @@
 # audit-3: an elected leader resolves a catalog request before it has merged the acknowledged changes
 
-Status: open
+Status: fixed
 
 Found by a model tester of recorded histories with security on. Kind: false acknowledgement, a gap in the fix of
 [writes-1](writes-1-write-into-deleted-index.md). Trigger: a catalog request reaches a successor that was cut off, between its election and its first write lease.
@@ -27,14 +27,17 @@ Home and west hold acknowledged changes that east lacks, and east is elected.
 the merge. `Leadership.checkCatalogWritable` blocks the command, and `MetadataNode` repeats it unchanged after the merge. A refusal, and a request
 that selects nothing, are answered without reaching that check.
 
-## Proposed fix, untested
+## Fix
 
-On a leader in a group, let the gate hold catalog changes and writes until the node has had the write lease of its epoch, and run the barrier after that.
-This also closes [audit-2](audit-2-elected-leader-accepts-revoked-key.md) if the key is checked again.
+That of [audit-2](audit-2-elected-leader-accepts-revoked-key.md): the gate holds the request until the write lease, and runs the Raft barrier after that.
 
 ## Same mistake
 
-By reading, a former leader that is cut off answers 404 to the deletion of a key, template or index that its successor has created, and 200 to a pattern that selects only those.
+A former leader that is cut off answers 503 to such requests from the end of its lease.
+
+## Cost
+
+On a group's leader without the write lease, changes of settings and mappings now get 503 after 20 s and are not applied.
 
 ## Test
 

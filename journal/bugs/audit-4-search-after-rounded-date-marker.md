@@ -1,6 +1,6 @@
 # audit-4: a JavaScript client cannot page past a document that lacks the sorted date
 
-Status: open
+Status: fixed
 
 Found by a model tester of the Node.js clients. Kind: refused plain use, a gap in the fix of [search-9](search-9-search-after-large-longs.md).
 Trigger: a page of a sort by a date ends with a document without that field. Nothing is lost.
@@ -20,9 +20,17 @@ The hit's sort value is 9223372036854775807, or the smallest long. Both Node.js 
 `MissingMarkers.isOtherMarker` recognizes the rounded marker only if `equalsOtherMarker(getLongMarker())` holds, which excludes the types `long` and `date`.
 `SortSource.parseValue` then parses the number as the text of a date.
 
-## Proposed fix, untested
+## Fix
 
-Take an integer outside the range of a long that rounds to the marker as the missing value of every numeric type.
+`MissingMarkers` takes the rounded marker as the missing value of a date too.
+
+## Same mistake
+
+A `long` field parses the rounded number itself (search-9), and the other types already recognized it.
+
+## Cost
+
+None.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # bucket-3: after a restore, a retried write is taken for an older request and acknowledged without being stored
 
-Status: open
+Status: fixed
 
 Found by a model tester of the operator's tools. Kind: lost data. Trigger: a restore without `mark_restored`, and then a failover of a primary.
 
@@ -21,16 +21,20 @@ and the request counter starts at 0 in each process. The follower's tail is appe
 `RetryDetector.findOriginal` compares only the id and the epoch. A coordinator that has had no response from the shard in this incarnation
 scans from the stored commit, which precedes the tail.
 
-## Proposed fix, untested
+## Fix
 
-Start `CoordinatorState.lastRequestNumber` at a random value, or raise `last_session_id` by a random amount at each boot. The first costs bytes in
-each record. The second must precede the registrations of that boot.
+Each process starts its request numbers at a random value below 2^55. That also separates new requests from the records that are already stored.
 
 ## Same mistake
 
-`_trust_local_log` on a lagging controller also rolls the session counter back, while the logs keep their records. `diskIsCurrent` in
-`Nodes.register` compares session ids too.
+bucket-5, and `_trust_local_log`, are fixed with it, since no request id depends on the session counter alone.
+
+## Cost
+
+About 6 more bytes per record, which holds all of a bulk's items for one shard.
 
 ## Test
 
 `system-tests/cases/objects/bucket_3_request_ids_repeat_after_restore.py`
+
+`CoordinatorStateTest.processesWithTheSameSessionIdUseDifferentRequestIds` covers the rule.

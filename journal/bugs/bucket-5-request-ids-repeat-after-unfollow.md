@@ -1,6 +1,6 @@
 # bucket-5: in an unfollowed index, a retried write is taken for one of the leader's and acknowledged without being stored
 
-Status: open
+Status: fixed
 
 Found by a model tester of the operator's tools. Kind: lost data. Trigger: `unfollow`, and then a failover of a primary.
 
@@ -20,14 +20,17 @@ Every cluster numbers its sessions from 1, so two clusters use the same request 
 the epoch, but a follower writes its local indices in its leader's epoch. A coordinator that has had no response from the shard scans from the
 stored commit or the compaction point, which precedes the leader's records.
 
-## Proposed fix, untested
+## Fix
 
-Make request ids unique across clusters and restores, with a random part in the session id or in `CoordinatorState.lastRequestNumber`. That
-also covers records that are already stored, and [bucket-3](bucket-3-request-ids-repeat-after-restore.md).
+That of [bucket-3](bucket-3-request-ids-repeat-after-restore.md): request numbers start at a random value.
 
 ## Same mistake
 
-When a group forms, the leader can append a follower's local records unchanged, in its own epoch. This was only read.
+It covers the records that a forming group appends unchanged.
+
+## Cost
+
+See bucket-3.
 
 ## Test
 

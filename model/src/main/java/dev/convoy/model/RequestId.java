@@ -5,7 +5,7 @@ package dev.convoy.model;
  * Unique among the records of one shard and epoch.
  *
  * @param sessionId the coordinating node's {@code NodeInfo.session_id}
- * @param number increases with every request of that session
+ * @param number starts at a random value, and increases with every request of that session
  */
 public record RequestId(long sessionId, long number) {
   /** For records that no coordinator retries. Sessions start at 1. */

@@ -101,7 +101,8 @@ final class EventShipper {
   }
 
   CoordinatorState getCoordinator(NodeProcess node) {
-    return coordinators.computeIfAbsent(node, _ -> new CoordinatorState(node.machine.host.name));
+    return coordinators.computeIfAbsent(
+        node, _ -> new CoordinatorState(node.machine.host.name, world.scheduler.random));
   }
 
   void recordLogged(WriteItem item, ShardId shardId, History log) {

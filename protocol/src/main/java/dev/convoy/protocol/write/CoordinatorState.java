@@ -14,12 +14,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /** What the write requests of one boot of a node share. Thread-safe. */
 public final class CoordinatorState {
+  private static final long MAX_FIRST_REQUEST_NUMBER = 1L << 55;
+
   private final String nodeName;
-  private final AtomicLong lastRequestNumber = new AtomicLong();
+  private final AtomicLong lastRequestNumber;
   private final Map<ShardId, CommittedEnd> committedEnds = new ConcurrentHashMap<>();
 
   /** By stream name. Each entry holds from its version up to {@link #processedVersion}. */
@@ -37,8 +40,13 @@ public final class CoordinatorState {
 
   private record CachedGenerations(long version, StreamGenerations generations) {}
 
-  public CoordinatorState(String nodeName) {
+  /**
+   * Request numbers start at a value from {@code random}. Session ids repeat in other clusters and
+   * after a restore, and a log can hold the records of those in the same epoch.
+   */
+  public CoordinatorState(String nodeName, RandomGenerator random) {
     this.nodeName = nodeName;
+    this.lastRequestNumber = new AtomicLong(random.nextLong(MAX_FIRST_REQUEST_NUMBER));
   }
 
   /** Call it with every state, in order. */

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -266,7 +267,9 @@ class BulkWriteTest implements WriteHost {
 
   private void startBulk(BulkItem... items) {
     var request = new BulkWrite.Request(List.of(items), WriteAccess.UNRESTRICTED, TIMEOUT, 1);
-    bulk = new BulkWrite(this, new CoordinatorState("node"), request, completions::add);
+    bulk =
+        new BulkWrite(
+            this, new CoordinatorState("node", new SplittableRandom(1)), request, completions::add);
     bulk.start();
   }
 

@@ -9,11 +9,13 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RetryWindowInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.TimeRangeSet;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +24,7 @@ class CoordinatorStateTest {
   private static final StreamInfo STREAM =
       StreamInfo.newBuilder().setName("events").addIndexUuids(1).addIndexUuids(2).build();
 
-  private final CoordinatorState coordinator = new CoordinatorState("a");
+  private final CoordinatorState coordinator = new CoordinatorState("a", new SplittableRandom(1));
   private ClusterState state = ClusterState.EMPTY;
 
   @BeforeEach
@@ -39,6 +41,15 @@ class CoordinatorStateTest {
                         .setKey(SHARD.toKey())
                         .setCommit(StoredCommit.newBuilder().setEnd(500))));
     coordinator.onStateChanged(state, delta);
+  }
+
+  @Test
+  void processesWithTheSameSessionIdUseDifferentRequestIds() {
+    applyDelta(
+        MetadataDelta.newBuilder().addNodes(NodeInfo.newBuilder().setName("a").setSessionId(1)));
+    var other = new CoordinatorState("a", new SplittableRandom(2));
+
+    assertThat(other.allocateRequestId(state)).isNotEqualTo(coordinator.allocateRequestId(state));
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,7 +34,9 @@ final class IndexIdentityTest {
     var delete = new WriteItem(WriteItem.Type.DELETE, "p1", 7, 1, new byte[0], 0, 0);
     List<BulkItem> items =
         BulkItem.copyWithoutResults(List.of(new BulkItem("parcels", indexUuid, delete)));
-    var plan = new WritePlan(host, new CoordinatorState("a"), WriteAccess.UNRESTRICTED);
+    var plan =
+        new WritePlan(
+            host, new CoordinatorState("a", new SplittableRandom(1)), WriteAccess.UNRESTRICTED);
 
     plan.addItems(items, 1, 1);
 

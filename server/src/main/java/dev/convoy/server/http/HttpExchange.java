@@ -216,8 +216,11 @@ final class HttpExchange implements RequestContext {
   private CompletableFuture<RestResponse> passGate(Admission admitted, Executor ioThread) {
     CompletableFuture<?> passage =
         options.gate().admitRequest(admitted.match, getAuthorizationHeader(), ioThread);
-    Executor executor = selectExecutor(admitted, passage.isDone() ? Runnable::run : ioThread);
-    return passage.thenComposeAsync(_ -> invokeHandler(admitted, ioThread), executor);
+    boolean isHeld = !passage.isDone();
+    Executor executor = selectExecutor(admitted, isHeld ? ioThread : Runnable::run);
+    // The credential may be revoked while the gate holds the request.
+    Admission passed = isHeld ? new Admission(admitted.match, null, admitted.body) : admitted;
+    return passage.thenComposeAsync(_ -> invokeHandler(passed, ioThread), executor);
   }
 
   private Predicate<String> authorize(Route route) {

@@ -3,6 +3,7 @@ package dev.convoy.server.metadata;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteErrors;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.Leadership;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
  */
 public final class CatalogBarrier {
   public static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration WRITE_LEASE_TIMEOUT = Duration.ofSeconds(20);
   private static final long POLL_INTERVAL_MILLIS = 20;
 
   private CatalogBarrier() {}
@@ -48,7 +50,34 @@ public final class CatalogBarrier {
     return poll(metadata::hasCatalogLease, TIMEOUT, executor, CatalogBarrier::createLeaseError);
   }
 
-  /** As {@link #waitForLease}, for a write. It fails as soon as the write lease is lost. */
+  /**
+   * Returns whether this is a group's leader without the write lease. It may not have merged its
+   * predecessor's changes yet, or have a successor.
+   */
+  static boolean mayLackGroupChanges(MetadataService metadata) {
+    ClusterInfo cluster = metadata.getState().cluster();
+    return Leadership.hasGroup(cluster)
+        && Leadership.isLeader(cluster)
+        && metadata.getWriteLeaseRemainingNanos() <= 0;
+  }
+
+  /** Completes once {@link #mayLackGroupChanges} is false. */
+  static CompletableFuture<?> waitForGroupChanges(MetadataService metadata, Executor executor) {
+    return poll(
+        () -> !mayLackGroupChanges(metadata),
+        WRITE_LEASE_TIMEOUT,
+        executor,
+        () ->
+            new ConvoyException(
+                ErrorCode.WRITES_BLOCKED,
+                "cluster [%s] has no write lease, so its catalog may be outdated"
+                    .formatted(metadata.getState().cluster().getName())));
+  }
+
+  /**
+   * As {@link #waitForLease} and {@link #waitForGroupChanges}, for a write. It does not wait for a
+   * write lease that was lost, and leaves that refusal to the write if the catalog lease is held.
+   */
   public static CompletableFuture<?> waitForLeaseBeforeWrite(
       MetadataService metadata, Duration timeout, Executor executor) {
     return poll(
@@ -57,11 +86,14 @@ public final class CatalogBarrier {
           if (!hasLease && metadata.isWriteLeaseLost()) {
             throw WriteErrors.createLeaseError(metadata.getState().cluster());
           }
-          return hasLease;
+          return hasLease && (!mayLackGroupChanges(metadata) || metadata.isWriteLeaseLost());
         },
         timeout,
         executor,
-        CatalogBarrier::createLeaseError);
+        () ->
+            metadata.hasCatalogLease()
+                ? WriteErrors.createLeaseError(metadata.getState().cluster())
+                : createLeaseError());
   }
 
   /** Completes once {@code condition} holds, which is checked first on the calling thread. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,25 +39,25 @@ public record CatalogGate(
           "/_traffic",
           "/metrics");
 
+  /** Requests that concern this cluster alone, and so must work without the write lease. */
+  private static final Pattern LOCAL_CHANGE_PATTERN =
+      Pattern.compile("/_(cluster|nodes|ccr)/|/_(flush|forcemerge|repair|refresh)$");
+
   @Override
   public boolean isOpen() {
-    return metadata.hasCatalogLease();
+    return metadata.hasCatalogLease() && !CatalogBarrier.mayLackGroupChanges(metadata);
   }
 
   /** The leader cluster acknowledges a new key without waiting for a follower's nodes. */
   @Override
   public boolean knowsCredential(@Nullable String authorizationHeader) {
-    return (metadata.hasCatalogLease() && Leadership.isLeader(metadata.getState().cluster()))
-        || !usesCatalogKey(authorizationHeader);
+    return isCurrentLeader() || !usesCatalogKey(authorizationHeader);
   }
 
   @Override
   public CompletableFuture<?> confirmCredentials(long sinceNanos, Executor ioThread) {
     return CatalogBarrier.poll(
-        () ->
-            metadata.getCatalogFreshAtNanos() >= sinceNanos
-                || (metadata.hasCatalogLease()
-                    && Leadership.isLeader(metadata.getState().cluster())),
+        () -> metadata.getCatalogFreshAtNanos() >= sinceNanos || isCurrentLeader(),
         CatalogBarrier.TIMEOUT,
         ioThread,
         () ->
@@ -72,21 +73,22 @@ public record CatalogGate(
     if ((changesCatalog(route) || isRefresh(route)) && !isDiagnostic(route)) {
       // The lease does not cover what writes and policies create, which the request may name.
       return CatalogBarrier.waitForLease(metadata, ioThread)
+          .thenCompose(_ -> waitForGroupChanges(route, ioThread))
           .thenCompose(_ -> metadata.synchronizeState());
+    }
+    if (route.privilege() == Privilege.WRITE && !isOpen()) {
+      String timeout = match.parameters().get("timeout");
+      return CatalogBarrier.waitForLeaseBeforeWrite(
+          metadata,
+          timeout == null ? defaultWriteTimeout : Quantities.parseDuration("timeout", timeout),
+          ioThread);
     }
     if (metadata.hasCatalogLease()
         || route.privilege() == Privilege.PUBLIC
         || (isDiagnostic(route) && !usesCatalogKey(authorizationHeader))) {
       return CompletableFuture.completedFuture(true);
     }
-    if (route.privilege() != Privilege.WRITE) {
-      return CatalogBarrier.waitForLease(metadata, ioThread);
-    }
-    String timeout = match.parameters().get("timeout");
-    return CatalogBarrier.waitForLeaseBeforeWrite(
-        metadata,
-        timeout == null ? defaultWriteTimeout : Quantities.parseDuration("timeout", timeout),
-        ioThread);
+    return CatalogBarrier.waitForLease(metadata, ioThread);
   }
 
   /**
@@ -121,6 +123,16 @@ public record CatalogGate(
                     ? request.route().handler().handle(request)
                     : CompletableFuture.failedFuture(error),
             executor);
+  }
+
+  private CompletableFuture<?> waitForGroupChanges(Route route, Executor ioThread) {
+    return LOCAL_CHANGE_PATTERN.matcher(route.pattern()).find()
+        ? CompletableFuture.completedFuture(true)
+        : CatalogBarrier.waitForGroupChanges(metadata, ioThread);
+  }
+
+  private boolean isCurrentLeader() {
+    return Leadership.isLeader(metadata.getState().cluster()) && isOpen();
   }
 
   private boolean usesCatalogKey(@Nullable String authorizationHeader) {

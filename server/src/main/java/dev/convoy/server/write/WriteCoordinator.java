@@ -25,6 +25,7 @@ import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.TransportException;
 import java.io.Closeable;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -75,7 +76,7 @@ public final class WriteCoordinator implements Closeable {
       NodeExecutors executors) {
     this.metadata = metadata;
     this.sender = sender;
-    sharedState = new CoordinatorState(nodeName);
+    sharedState = new CoordinatorState(nodeName, new SecureRandom());
     maxStepBytes = Math.min(4 << 20, budgets.maxDocumentBytes);
     workers = executors.requestWorkers;
     timer = executors.createScheduler("write-coordinator");

@@ -62,7 +62,7 @@ final class MissingMarkers {
     return node.canConvertToLong()
         ? equalsOtherMarker(node.longValue())
         : node.bigIntegerValue().doubleValue() == (double) getLongMarker()
-            && equalsOtherMarker(getLongMarker());
+            && (type == FieldType.DATE || equalsOtherMarker(getLongMarker()));
   }
 
   /** Returns a real value in a form that {@link #renderValue} does not show as a marker. */
