@@ -59,6 +59,8 @@ public enum ErrorCode {
    * appear there later, so the coordinator moves on to the next generation.
    */
   INDEX_ROLLED_OVER(503, "index_rolled_over_exception"),
+  /** The controllers have lost the state that a running node holds. Only that node gets it. */
+  METADATA_ROLLED_BACK(503, "metadata_rolled_back_exception"),
   NODE_NOT_CONNECTED(503, "node_not_connected_exception"),
   NOT_CONTROLLER_LEADER(503, "not_controller_leader_exception"),
   NO_WRITABLE_LEADER(503, "no_writable_leader_exception"),

@@ -13,6 +13,7 @@ import dev.convoy.server.admin.NodeMetrics;
 import dev.convoy.server.admin.NodeStatisticsService;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.console.ConsoleModule;
+import dev.convoy.server.copy.FailStop;
 import dev.convoy.server.http.Authorizer;
 import dev.convoy.server.http.ConnectionTimeouts;
 import dev.convoy.server.http.HostPolicy;
@@ -38,6 +39,7 @@ import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.server.search.SearchModule;
 import dev.convoy.server.security.SecurityModule;
 import dev.convoy.server.shard.DataNode;
+import dev.convoy.server.shard.DiskIdentity;
 import dev.convoy.server.store.CommitStore;
 import dev.convoy.server.store.RecoveryProgress;
 import dev.convoy.server.store.StoreModule;
@@ -56,6 +58,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -116,9 +119,12 @@ public final class Node implements Closeable {
     SecurityModule security = SecurityModule.load(config);
     CertificateMonitor.register(monitor, config.security(), InstantSource.system());
     SecurityModule.createDataDirectory(config.dataDir());
+    DiskIdentity disk = DiskIdentity.read(config);
     NettyTransport transport =
         addComponent(NettyTransport.start(createTransportSettings(security)));
-    MetadataNode metadata = addComponent(MetadataNode.start(config, transport, executors));
+    MetadataNode metadata =
+        addComponent(MetadataNode.start(config, disk.getClusterUuid(), transport, executors));
+    metadata.addRollbackListener(error -> FailStop.haltNode("the metadata fetch", error));
     var joined = new CompletableFuture<Boolean>();
     metadata.addListener(
         (state, _) -> {
@@ -198,7 +204,7 @@ public final class Node implements Closeable {
       LOGGER.warn("still waiting for a majority of the controllers {}", config.controllers());
     }
     search.warmUp(router);
-    Authorizer authorizer = requireJoined(joined, security.createAuthorizer(metadata));
+    Authorizer authorizer = requireJoined(joined, metadata, security.createAuthorizer(metadata));
     var gate = new CatalogGate(metadata, security::isCatalogKey, WriteOptions.DEFAULT_TIMEOUT);
     startHttpServer(refuseWritesDuringBacklog(shards, authorizer), gate, security, metrics);
   }
@@ -244,12 +250,15 @@ public final class Node implements Closeable {
   }
 
   /** Before it joins, a node has an empty catalog and would report existing indices as missing. */
-  private Authorizer requireJoined(CompletableFuture<?> joined, Authorizer authorizer) {
+  private Authorizer requireJoined(
+      CompletableFuture<?> joined, MetadataNode metadata, Authorizer authorizer) {
     return (authorizationHeader, route) -> {
       if (!joined.isDone() && !ControllerEndpoints.isAvailableBeforeJoin(route)) {
         throw new ConvoyException(
             ErrorCode.CONTROLLER_NOT_DISCOVERED,
-            "node [" + config.nodeName() + "] has not reached a majority of the controllers");
+            Objects.requireNonNullElse(
+                metadata.findRegistrationRefusal(),
+                "node [" + config.nodeName() + "] has not reached a majority of the controllers"));
       }
       return authorizer.authorize(authorizationHeader, route);
     };

@@ -9,6 +9,7 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.failover.WriteObstacle;
@@ -102,7 +103,7 @@ public final class ScriptedMetadata implements MetadataService {
   }
 
   @Override
-  public CompletableFuture<Registration> register(long previousSessionId) {
+  public CompletableFuture<Registration> register(RegisterNode disk) {
     return CompletableFuture.completedFuture(new Registration(1, true));
   }
 

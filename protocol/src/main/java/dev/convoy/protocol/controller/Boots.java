@@ -41,6 +41,7 @@ public final class Boots {
                 .setWait(BootInfo.Wait.ALL_LEASES)
                 .setFirst(first)
                 .setWaivedLineage(first ? before.getCatalog().getLineage() : ""));
+    MetadataRollbacks.beginBranch(transaction, ids.getLast());
     if (first) {
       return;
     }

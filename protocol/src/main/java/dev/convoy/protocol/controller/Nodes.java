@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.model.proto.SetDiskLevel;
@@ -15,11 +16,21 @@ import java.util.List;
 public final class Nodes {
   private Nodes() {}
 
+  /**
+   * Starts a session. A refusal changes nothing, so it holds however often the node restarts. The
+   * node repeats its request after {@link ErrorCode#WRITES_BLOCKED}, and stops after other errors.
+   */
   static CommandResult register(Transaction transaction, RegisterNode request) {
     String name = request.getNode().getName();
     NodeInfo previous =
         transaction.getState().nodes().getOrDefault(name, NodeInfo.getDefaultInstance());
-    long sessionId = transaction.getCluster().getLastSessionId() + 1;
+    checkIdentity(transaction.getState(), request, previous);
+    if (isDiskAhead(transaction.getState(), request, previous)) {
+      admitDiskAfterRollback(transaction, request);
+    }
+    // Copy ids derive from the session id, and must exceed those on the disk.
+    long sessionId =
+        Math.max(transaction.getCluster().getLastSessionId(), request.getPreviousSessionId()) + 1;
     transaction.updateCluster(cluster -> cluster.setLastSessionId(sessionId));
     transaction.putNode(
         request.getNode().toBuilder()
@@ -32,6 +43,54 @@ public final class Nodes {
         .setSessionId(sessionId)
         .setDiskIsCurrent(request.getPreviousSessionId() == previous.getSessionId())
         .build();
+  }
+
+  private static void checkIdentity(ClusterState state, RegisterNode request, NodeInfo previous) {
+    NodeInfo node = request.getNode();
+    String clusterUuid = Boots.getOriginalUuid(state.cluster());
+    if (!request.getClusterUuid().isEmpty() && !request.getClusterUuid().equals(clusterUuid)) {
+      throw ConvoyException.illegalArgument(
+          "data_dir of node [%s] belongs to the cluster with UUID [%s], but the controllers have [%s]"
+              .formatted(node.getName(), request.getClusterUuid(), clusterUuid));
+    }
+    if (previous.getAlive() && !previous.getTransportAddress().equals(node.getTransportAddress())) {
+      throw new ConvoyException(
+          ErrorCode.WRITES_BLOCKED,
+          "another process runs as node [%s] at [%s]; stop it, or change [node_name]"
+              .formatted(node.getName(), previous.getTransportAddress()));
+    }
+  }
+
+  /** Returns whether the node's disk depends on metadata that {@code state} lacks. */
+  private static boolean isDiskAhead(ClusterState state, RegisterNode request, NodeInfo previous) {
+    long lastIssuedSessionId =
+        previous.getSessionId() != 0 ? previous.getSessionId() : state.cluster().getLastSessionId();
+    return request.getPreviousSessionId() > lastIssuedSessionId
+        || MetadataRollbacks.findAncestry(state, request.getDiskPosition().getPosition())
+            == MetadataRollbacks.Ancestry.FORGOTTEN;
+  }
+
+  private static void admitDiskAfterRollback(Transaction transaction, RegisterNode request) {
+    String name = request.getNode().getName();
+    DiskPosition disk = request.getDiskPosition();
+    if (!MetadataRollbacks.isAcceptedSince(transaction.getState(), disk.getPosition())) {
+      throw new ConvoyException(
+          ErrorCode.WRITES_BLOCKED,
+          ("the controllers have lost metadata that data_dir of node [%s] depends on (boot %d, state"
+                  + " version %d); restore their Raft files, or send POST /_cluster/controllers/"
+                  + "_trust_local_log?accept_data_loss=true to a controller")
+              .formatted(name, request.getPreviousSessionId(), disk.getPosition().getVersion()));
+    }
+    // A log of a forgotten term must not win an election against one that is written from now on.
+    for (ShardPlacement shard : transaction.getState().shards().values()) {
+      if (shard.getTerm() < disk.getMaxShardTerm()
+          && (shard.getVotersList().contains(name)
+              || shard.getOutgoingVotersList().contains(name))) {
+        transaction.putShard(
+            ShardReconciler.startTerm(
+                shard.toBuilder().setTerm(disk.getMaxShardTerm()), shard.getPrimary()));
+      }
+    }
   }
 
   static void setAlive(Transaction transaction, String name, boolean alive) {

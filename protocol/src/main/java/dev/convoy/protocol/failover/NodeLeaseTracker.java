@@ -40,6 +40,7 @@ public final class NodeLeaseTracker {
   private volatile long revivedAtNanos = CopyStatus.NEVER;
   private volatile @Nullable NodeInfo ownNode;
   private long leaderTerm;
+  private long branchId;
   private long firstStateVersion;
   private long stateVersion;
   private long stateEpoch;
@@ -92,6 +93,11 @@ public final class NodeLeaseTracker {
             && offered.expiresAtNanos() > lease.expiresAtNanos())) {
       lease = offered;
     }
+  }
+
+  /** Returns whether no Raft leader of a term above {@code raftTerm} has answered. */
+  public synchronized boolean isNewestLeader(long raftTerm) {
+    return raftTerm >= leaderTerm;
   }
 
   /**
@@ -148,6 +154,11 @@ public final class NodeLeaseTracker {
     }
     if (stateVersion == 0) {
       firstStateVersion = state.version();
+    }
+    if (state.cluster().getHistory().getBranchId() != branchId) {
+      // Controllers that have lost metadata can lead in lower Raft terms than before.
+      branchId = state.cluster().getHistory().getBranchId();
+      leaderTerm = 0;
     }
     stateEpoch = state.cluster().getEpoch();
     stateVersion = state.version();

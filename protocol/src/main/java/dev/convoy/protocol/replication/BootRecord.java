@@ -67,6 +67,15 @@ public record BootRecord(
     }
   }
 
+  /** Fails if a node of another name than {@code configuredName} has used the directory. */
+  public void checkNodeName(String configuredName) {
+    if (sessionId != 0 && !nodeName.equals(configuredName)) {
+      throw new IllegalStateException(
+          "data_dir belongs to node [%s], but [node_name] is [%s]"
+              .formatted(nodeName, configuredName));
+    }
+  }
+
   /** Refuses metadata that would make this node delete its copies as unknown. */
   void checkSuccessor(BootRecord next) {
     if (sessionId != 0

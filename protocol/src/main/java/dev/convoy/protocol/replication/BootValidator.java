@@ -4,13 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.DiskPosition;
+import dev.convoy.model.proto.MetadataPosition;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.MetadataRollbacks;
+import dev.convoy.protocol.controller.MetadataRollbacks.Ancestry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -20,7 +25,8 @@ import java.util.stream.Collectors;
  *
  * <ol>
  *   <li>It replays the records of {@link #listCurrentCopyIds} alone, and creates a new validator.
- *   <li>It deletes the files of every copy that {@link #listCurrentCopies} omits.
+ *   <li>It moves the files and records of {@link #listOrphanedShards} aside, and deletes the files
+ *       of every other copy that {@link #listCurrentCopies} omits.
  *   <li>It records {@link LostLog#UNKNOWN} for {@link #listShardsWithUnknownLoss}.
  *   <li>It writes {@link #getBootRecord}, after which a crash counts as unclean.
  *   <li>It calls {@link #restoreCopies}.
@@ -72,6 +78,32 @@ public final class BootValidator {
   /** The result does not depend on which records the replay has loaded. */
   public Set<Long> listCurrentCopyIds() {
     return listCurrentCopies().stream().map(RecoveredCopy::getCopyId).collect(Collectors.toSet());
+  }
+
+  /**
+   * Lists the shards that the disk holds and the state does not place here, without evidence that
+   * the controllers removed them. They may only have forgotten the placement.
+   *
+   * @param recorded what the disk has recorded of the metadata that its copies depend on
+   */
+  public Set<ShardId> listOrphanedShards(DiskPosition recorded) {
+    MetadataPosition position = recorded.getPosition();
+    // A disk of an earlier release records no position, so only an operator can report a rollback.
+    boolean isFollowed =
+        position.getVersion() == 0
+            ? !MetadataRollbacks.isAcceptedSince(state, position)
+            : MetadataRollbacks.findAncestry(state, position) == Ancestry.FOLLOWED;
+    boolean mayLackLaterStates =
+        position.getVersion() != 0
+            && position.getBranchId() != state.cluster().getHistory().getBranchId();
+    Set<ShardId> shardIds = new TreeSet<>(isFollowed ? Set.of() : disk.damagedShards());
+    for (RecoveredCopy copy : disk.copies()) {
+      if (!isFollowed || (mayLackLaterStates && copy.getCopyId() > recorded.getLastCopyId())) {
+        shardIds.add(copy.getShardId());
+      }
+    }
+    shardIds.removeIf(this::isPlacedHere);
+    return shardIds;
   }
 
   /** Lists the shards for which an earlier boot may have acknowledged what this disk never held. */

@@ -16,11 +16,14 @@ public final class ControllerAdministration {
   private final Transport transport;
   private final ControllerDirectory controllers;
   private final @Nullable ControllerNode localController;
+  private final Runnable acceptRollback;
 
   ControllerAdministration(
       Transport transport,
       ControllerDirectory controllers,
-      @Nullable ControllerNode localController) {
+      @Nullable ControllerNode localController,
+      Runnable acceptRollback) {
+    this.acceptRollback = acceptRollback;
     this.transport = transport;
     this.controllers = controllers;
     this.localController = localController;
@@ -41,12 +44,14 @@ public final class ControllerAdministration {
 
   /**
    * Lets this node's controller vote, and be elected by empty ones, until its Raft member stops.
+   * Also admits the nodes whose disks depend on metadata that the controllers have lost.
    */
   public void trustLocalLog() {
     if (localController == null) {
       throw ConvoyException.illegalArgument("this node is not a controller");
     }
     localController.trustDisk();
+    acceptRollback.run();
   }
 
   private CompletableFuture<ControllerReport> requestReport(String name, String address) {

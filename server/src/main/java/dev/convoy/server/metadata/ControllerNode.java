@@ -10,6 +10,7 @@ import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.protocol.controller.ControllerMembership;
 import dev.convoy.protocol.controller.FailureDetector;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.MetadataRollbacks;
 import dev.convoy.protocol.controller.StopWitness;
 import dev.convoy.protocol.controller.Upgrades;
 import dev.convoy.server.config.NodeConfig;
@@ -56,6 +57,7 @@ final class ControllerNode implements Closeable {
   /** Starts Raft. */
   ControllerNode(
       NodeConfig config,
+      String diskClusterUuid,
       ControllerDirectory controllers,
       Transport transport,
       SuspensionDetector suspensions,
@@ -71,6 +73,7 @@ final class ControllerNode implements Closeable {
     supervisor =
         new RaftSupervisor(
             config,
+            diskClusterUuid,
             controllers,
             transport,
             history,
@@ -136,7 +139,8 @@ final class ControllerNode implements Closeable {
       detector.recordHeartbeat(heartbeat.getNode(), heartbeat.getSessionId(), System.nanoTime());
     }
     LeaderSession current = findSession();
-    if (current != null) {
+    if (current != null
+        && MetadataRollbacks.mayContinue(history.getState(), heartbeat.getPosition())) {
       return current.answerHeartbeat(heartbeat);
     }
     // A term read from an old disk must not confirm a deposed leader.

@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.protocol.controller.MetadataRollbacks;
 import dev.convoy.protocol.failover.NodeLeaseTracker;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
@@ -36,8 +37,6 @@ final class Heartbeats {
   private final NodeLeaseTracker tracker = new NodeLeaseTracker();
 
   private volatile long sessionId;
-
-  private long leaderTerm;
 
   Heartbeats(
       String nodeName,
@@ -86,12 +85,14 @@ final class Heartbeats {
   /** A node that hears no responses learns of no placement, so it must not count as alive. */
   private void sendHeartbeat(String controller, boolean previousWasAnswered) {
     String address = Objects.requireNonNull(controllers.getAddresses().get(controller));
+    ClusterState state = replica.getState();
     byte[] payload =
         ControllerHeartbeat.newBuilder()
             .setNode(nodeName)
             .setSessionId(previousWasAnswered ? sessionId : 0)
             .setLeaseHolderId(replica.getLeaseHolderId())
-            .setStateVersion(replica.getState().version())
+            .setStateVersion(state.version())
+            .setPosition(MetadataRollbacks.getPosition(state))
             .build()
             .toByteArray();
     long sentAtNanos = System.nanoTime();
@@ -117,10 +118,8 @@ final class Heartbeats {
   }
 
   /** Returns whether the sender is the newest leader that this node has heard from. */
-  private synchronized boolean recordLeaderStatus(ControllerStatus status, long sentAtNanos) {
+  private boolean recordLeaderStatus(ControllerStatus status, long sentAtNanos) {
     getTracker().recordStatus(status, sentAtNanos, System.nanoTime());
-
-    leaderTerm = Math.max(leaderTerm, status.getRaftTerm());
-    return status.getRaftTerm() == leaderTerm;
+    return tracker.isNewestLeader(status.getRaftTerm());
   }
 }

@@ -15,6 +15,7 @@ import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.FailoverMessage;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.model.proto.Promotion;
+import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.ShardSurveyRequest;
 import dev.convoy.protocol.failover.ManualPromotion;
@@ -32,11 +33,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's {@link MetadataService}, and its controller if the configuration lists it as one. */
 public final class MetadataNode implements MetadataService, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataNode.class);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofDays(3650);
   private static final Duration BLOCKED_RETRY_DELAY = Duration.ofMillis(100);
@@ -60,9 +65,11 @@ public final class MetadataNode implements MetadataService, Closeable {
       new SuspensionDetector(System::currentTimeMillis, System::nanoTime);
   private final SearchCounts searchCounts = new SearchCounts();
   private final ControllerAdministration administration;
+  private volatile @Nullable String registrationRefusal;
 
   private MetadataNode(
       NodeConfig config,
+      String diskClusterUuid,
       Transport transport,
       ControllerDirectory controllers,
       NodeExecutors executors)
@@ -74,7 +81,8 @@ public final class MetadataNode implements MetadataService, Closeable {
     this.transport = transport;
     controller =
         controllers.getConfiguredNames().contains(config.nodeName())
-            ? new ControllerNode(config, controllers, transport, suspensions, executors)
+            ? new ControllerNode(
+                config, diskClusterUuid, controllers, transport, suspensions, executors)
             : null;
     client = new LeaderClient(transport, List.copyOf(controllers.getAddresses().values()));
     replica = new StateReplica(client, executors);
@@ -88,14 +96,20 @@ public final class MetadataNode implements MetadataService, Closeable {
             suspensions,
             timer,
             this::findSession);
-    administration = new ControllerAdministration(transport, controllers, controller);
+    administration =
+        new ControllerAdministration(transport, controllers, controller, this::acceptRollback);
   }
 
-  /** Starts the node's control plane. With no configured controller, this node is the only one. */
-  public static MetadataNode start(NodeConfig config, Transport transport, NodeExecutors executors)
+  /**
+   * Starts the node's control plane. With no configured controller, this node is the only one.
+   *
+   * @param diskClusterUuid the original UUID of the data directory's cluster, or "" if it is empty
+   */
+  public static MetadataNode start(
+      NodeConfig config, String diskClusterUuid, Transport transport, NodeExecutors executors)
       throws IOException {
     var controllers = new ControllerDirectory(config);
-    var node = new MetadataNode(config, transport, controllers, executors);
+    var node = new MetadataNode(config, diskClusterUuid, transport, controllers, executors);
     node.registerHandlers();
     node.replica.addListener((state, _) -> node.heartbeats.recordState(state));
     node.replica.addListener(
@@ -128,11 +142,10 @@ public final class MetadataNode implements MetadataService, Closeable {
   }
 
   @Override
-  public CompletableFuture<Registration> register(long previousSessionId) {
-    Command.Builder command = Command.newBuilder();
+  public CompletableFuture<Registration> register(RegisterNode disk) {
+    Command.Builder command = Command.newBuilder().setRegisterNode(disk);
     command
         .getRegisterNodeBuilder()
-        .setPreviousSessionId(previousSessionId)
         .getNodeBuilder()
         .setName(config.nodeName())
         .setZone(config.zone())
@@ -141,7 +154,10 @@ public final class MetadataNode implements MetadataService, Closeable {
         .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
         .setRunsController(controller != null)
         .setHoldsData(config.holdsData());
-    return sendWithRetries(CommandRequest.newBuilder().setCommand(command), REGISTRATION_TIMEOUT)
+    return sendWithRetries(
+            CommandRequest.newBuilder().setCommand(command),
+            REGISTRATION_TIMEOUT,
+            this::recordRegistrationRefusal)
         .thenCompose(
             result -> {
               heartbeats.setSessionId(result.getSessionId());
@@ -149,6 +165,19 @@ public final class MetadataNode implements MetadataService, Closeable {
               return waitForState(result, REGISTRATION_TIMEOUT);
             })
         .thenApply(result -> new Registration(result.getSessionId(), result.getDiskIsCurrent()));
+  }
+
+  /** Returns why the controllers last refused this node's registration, or null. */
+  public @Nullable String findRegistrationRefusal() {
+    return registrationRefusal;
+  }
+
+  /**
+   * Calls {@code listener} if the controllers have lost the state that this node holds. The node
+   * gets no further state or lease, and has to boot again.
+   */
+  public void addRollbackListener(Consumer<ConvoyException> listener) {
+    Async.addCallbacks(replica.getRollback(), listener, _ -> {});
   }
 
   @Override
@@ -251,6 +280,22 @@ public final class MetadataNode implements MetadataService, Closeable {
     return controller == null ? null : controller.findSession();
   }
 
+  private void recordRegistrationRefusal(ConvoyException refusal) {
+    if (!refusal.getReason().equals(registrationRefusal)) {
+      LOGGER.error("this node cannot join yet: {}", refusal.getReason());
+    }
+    registrationRefusal = refusal.getReason();
+  }
+
+  /** Takes effect once the controllers have a leader. One of an earlier release refuses it. */
+  private void acceptRollback() {
+    var _ =
+        sendWithRetries(
+            CommandRequest.newBuilder()
+                .setCommand(Command.newBuilder().setAcceptMetadataRollback(true)),
+            REGISTRATION_TIMEOUT);
+  }
+
   private void registerHandlers() {
     transport.registerRequestHandler(
         Action.CONTROLLER_HEARTBEAT,
@@ -273,8 +318,7 @@ public final class MetadataNode implements MetadataService, Closeable {
                 session -> {
                   MetadataFetchRequest request =
                       MetadataCodec.parse(MetadataFetchRequest.parser(), payload);
-                  session.recordFetch(request);
-                  return requireNonNull(controller).getPublisher().fetchState(request);
+                  return requireNonNull(controller).getPublisher().fetchState(session, request);
                 }));
     transport.registerRequestHandler(
         Action.CATALOG_FETCH,
@@ -328,32 +372,43 @@ public final class MetadataNode implements MetadataService, Closeable {
 
   private CompletableFuture<CommandResult> sendWithRetries(
       CommandRequest.Builder request, Duration timeout) {
+    return sendWithRetries(request, timeout, _ -> {});
+  }
+
+  /** Calls {@code onBlocked} with each refusal after which the request is repeated. */
+  private CompletableFuture<CommandResult> sendWithRetries(
+      CommandRequest.Builder request, Duration timeout, Consumer<ConvoyException> onBlocked) {
     var response = new CompletableFuture<byte[]>();
     sendAttempt(
         request.setCommandId(UUID.randomUUID().toString()).build().toByteArray(),
         System.nanoTime() + timeout.toNanos(),
-        response);
+        response,
+        onBlocked);
     return response.thenApply(bytes -> MetadataCodec.parse(CommandResult.parser(), bytes));
   }
 
-  private void sendAttempt(byte[] request, long deadlineNanos, CompletableFuture<byte[]> response) {
+  private void sendAttempt(
+      byte[] request,
+      long deadlineNanos,
+      CompletableFuture<byte[]> response,
+      Consumer<ConvoyException> onBlocked) {
     Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
     if (!remaining.isPositive()) {
       response.completeExceptionally(createTimeoutError());
       return;
     }
+    Runnable retry = () -> sendAttempt(request, deadlineNanos, response, onBlocked);
     Async.addCallbacks(
         client.request(Action.CONTROLLER_COMMAND, request, remaining),
         response::complete,
         failure -> {
           if (LeaderClient.isRetryable(failure)) {
-            timer.schedule(
-                LeaderClient.RETRY_DELAY, () -> sendAttempt(request, deadlineNanos, response));
+            timer.schedule(LeaderClient.RETRY_DELAY, retry);
           } else if (failure instanceof ConvoyException error
               && error.hasCode(ErrorCode.WRITES_BLOCKED)
               && remaining.compareTo(COMMAND_TIMEOUT.minus(BLOCKED_TIMEOUT)) > 0) {
-            timer.schedule(
-                BLOCKED_RETRY_DELAY, () -> sendAttempt(request, deadlineNanos, response));
+            onBlocked.accept(error);
+            timer.schedule(BLOCKED_RETRY_DELAY, retry);
           } else {
             response.completeExceptionally(failure);
           }

@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.protocol.failover.CatalogLeases;
 import dev.convoy.protocol.failover.NodeLeaseTracker;
 import dev.convoy.protocol.failover.WriteObstacle;
@@ -18,12 +19,13 @@ public interface MetadataService {
   ClusterState getState();
 
   /**
-   * Registers this boot with the controller, retrying until it succeeds, and starts heartbeats.
-   * Listeners never see a state older than the one that holds the registration.
+   * Registers this boot with the controller, and starts heartbeats. It retries until it succeeds,
+   * unless the disk is another cluster's. Listeners never see a state older than the one that holds
+   * the registration.
    *
-   * @param previousSessionId the session that the data directory last recorded, or 0
+   * @param disk what the data directory has recorded. Its {@code node} is ignored.
    */
-  CompletableFuture<Registration> register(long previousSessionId);
+  CompletableFuture<Registration> register(RegisterNode disk);
 
   /** Listeners run in order on one thread, after {@link #getState} changed, and must not block. */
   void addListener(Listener listener);

@@ -86,7 +86,7 @@ final class RaftDirectory implements Closeable {
   /** Prepares the files of {@code group} for Ratis. */
   void prepareGroup(RaftGroupInfo group) throws IOException {
     Path current = getGroupDirectory(group.uuid()).resolve("current");
-
+    RaftFileCheck.checkFiles(getGroupDirectory(group.uuid()));
     writeMembers(group.uuid(), group.members());
     // Ratis's own member lists have no checksum, and a full disk leaves the second one empty.
     Files.deleteIfExists(current.resolve("raft-meta.conf"));

@@ -46,6 +46,7 @@ final class RaftSupervisor implements Closeable {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String nodeName;
+  private final String diskClusterUuid;
   private final ControllerDirectory controllers;
   private final Transport transport;
   private final NodeExecutors executors;
@@ -60,6 +61,7 @@ final class RaftSupervisor implements Closeable {
   /** Throws if the Raft files cannot be used and no retry would change that. */
   RaftSupervisor(
       NodeConfig config,
+      String diskClusterUuid,
       ControllerDirectory controllers,
       Transport transport,
       StateHistory history,
@@ -68,6 +70,7 @@ final class RaftSupervisor implements Closeable {
       throws IOException {
     this.executors = executors;
     this.nodeName = config.nodeName();
+    this.diskClusterUuid = diskClusterUuid;
     this.controllers = controllers;
     this.transport = transport;
     this.history = history;
@@ -199,6 +202,15 @@ final class RaftSupervisor implements Closeable {
 
   private void startMember() throws IOException {
     RaftGroupInfo stored = directory.findGroup();
+    if (stored == null && !diskClusterUuid.isEmpty()) {
+      // A new group would create another cluster, in which this disk cannot register.
+      if (controllers.getAddresses().size() == 1) {
+        throw new IOException(
+            "the files of the cluster with UUID [%s] are missing; restore them, or empty data_dir"
+                .formatted(diskClusterUuid));
+      }
+      boot.voteGuard.requireExistingLog();
+    }
     RaftGroupInfo group = stored != null ? stored : discoverGroup();
     boot.isDirectoryEmpty = group == null;
     if (group == null) {

@@ -1,6 +1,8 @@
 package dev.convoy.server.metadata;
 
 import com.google.protobuf.ByteString;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.CatalogRequest;
 import dev.convoy.model.proto.CatalogResponse;
 import dev.convoy.model.proto.ClusterInfo;
@@ -8,6 +10,7 @@ import dev.convoy.model.proto.MessagePart;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.protocol.catalog.CatalogPoll;
+import dev.convoy.protocol.controller.MetadataRollbacks;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Peer;
 import java.io.Closeable;
@@ -38,16 +41,35 @@ final class StatePublisher implements Closeable {
   }
 
   /** Completes with a compressed {@link MetadataDelta}, or with no bytes if nothing changed. */
-  CompletableFuture<byte[]> fetchState(MetadataFetchRequest request) {
+  CompletableFuture<byte[]> fetchState(LeaderSession session, MetadataFetchRequest request) {
     if (request.hasNextPart()) {
       return fetchPart(request.getNextPart());
     }
+    if (!mayContinue(request)) {
+      // Only a confirmed leader knows that the node has not simply heard a newer one.
+      return session
+          .confirmLeadership()
+          .thenApply(
+              _ -> {
+                if (!mayContinue(request)) {
+                  throw new ConvoyException(
+                      ErrorCode.METADATA_ROLLED_BACK,
+                      "the controllers' metadata does not follow version %d, which this node holds"
+                          .formatted(request.getKnownVersion()));
+                }
+                return partCache.publishParts(List.of(ByteString.EMPTY));
+              });
+    }
+    session.recordFetch(request);
     return history
         .getWaiters()
         .waitUntil(request.getMinVersion(), NODE_POLL_TIMEOUT)
         .thenApplyAsync(
             changed ->
-                partCache.publishParts(changed ? encodeChange(request) : List.of(ByteString.EMPTY)),
+                partCache.publishParts(
+                    changed && mayContinue(request)
+                        ? encodeChange(request)
+                        : List.of(ByteString.EMPTY)),
             selectThread(request.getKnownVersion()));
   }
 
@@ -94,6 +116,10 @@ final class StatePublisher implements Closeable {
   public void close() {
     deltaThread.close();
     snapshotThread.close();
+  }
+
+  private boolean mayContinue(MetadataFetchRequest request) {
+    return MetadataRollbacks.mayContinue(history.getState(), request.getPosition());
   }
 
   private CompletableFuture<byte[]> fetchPart(MessagePart request) {

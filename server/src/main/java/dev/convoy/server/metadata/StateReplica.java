@@ -1,9 +1,12 @@
 package dev.convoy.server.metadata;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.ErrorCode;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataFetchRequest;
 import dev.convoy.protocol.controller.ChangedKeys;
+import dev.convoy.protocol.controller.MetadataRollbacks;
 import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.transport.Action;
 import java.io.Closeable;
@@ -22,6 +25,7 @@ final class StateReplica implements Closeable {
   private final List<ListenerSubscription> subscriptions = new ArrayList<>();
   private final VersionWaiters waiters = new VersionWaiters();
   private final long leaseHolderId = new SecureRandom().nextLong();
+  private final CompletableFuture<ConvoyException> rollback = new CompletableFuture<>();
   private volatile ClusterState state = ClusterState.EMPTY;
 
   StateReplica(LeaderClient client, NodeExecutors executors) {
@@ -36,6 +40,11 @@ final class StateReplica implements Closeable {
   /** Returns the id under which this process holds the catalog lease. */
   long getLeaseHolderId() {
     return leaseHolderId;
+  }
+
+  /** Completes if the controllers have lost this state. It then never changes again. */
+  CompletableFuture<ConvoyException> getRollback() {
+    return rollback;
   }
 
   VersionWaiters getWaiters() {
@@ -60,6 +69,7 @@ final class StateReplica implements Closeable {
         MetadataFetchRequest.newBuilder()
             .setLeaseHolderId(leaseHolderId)
             .setKnownVersion(state.version())
+            .setPosition(MetadataRollbacks.getPosition(state))
             .setMinVersion(Math.max(minVersion, state.version() + 1));
     Async.addCallbacks(
         MessageParts.fetchMessage(
@@ -79,7 +89,14 @@ final class StateReplica implements Closeable {
                     fetchFrom(minVersion);
                   }
                 }),
-        _ -> thread.schedule(LeaderClient.RETRY_DELAY, () -> fetchFrom(minVersion)));
+        failure -> {
+          if (failure instanceof ConvoyException error
+              && error.hasCode(ErrorCode.METADATA_ROLLED_BACK)) {
+            rollback.complete(error);
+          } else {
+            thread.schedule(LeaderClient.RETRY_DELAY, () -> fetchFrom(minVersion));
+          }
+        });
   }
 
   @Override

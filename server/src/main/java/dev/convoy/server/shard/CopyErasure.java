@@ -42,7 +42,8 @@ final class CopyErasure {
         areTermsErased
             && end > erasedEnd.get()
             && !index.hasCompactedSources()
-            && !context.directory.getDamageDirectory().mayHoldRecords(shardId);
+            && !context.directory.getDamageDirectory().mayHoldRecords(shardId)
+            && !context.directory.getOrphanDirectory().hasFiles();
     return erasedEnd.accumulateAndGet(advances ? end : 0, Math::max);
   }
 }

@@ -3,6 +3,7 @@ package dev.convoy.server.shard;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.protocol.replication.BootRecord;
 import dev.convoy.storage.DurableFiles;
 import dev.convoy.storage.FullDisk;
@@ -120,7 +121,19 @@ final class DataDirectory implements Closeable {
     }
   }
 
-  BootRecord readBootRecord() throws IOException {
+  OrphanDirectory getOrphanDirectory() {
+    return new OrphanDirectory(root);
+  }
+
+  DiskIdentity readIdentity(String nodeName) throws IOException {
+    return DiskIdentity.read(root, nodeName);
+  }
+
+  void writePosition(DiskPosition position) throws IOException {
+    DiskIdentity.getPositionFile(root).write(position.toByteArray());
+  }
+
+  static BootRecord readBootRecord(Path root) throws IOException {
     Path file = root.resolve("boot");
     return Files.exists(file) ? BootRecord.decode(Files.readAllBytes(file)) : BootRecord.NONE;
   }

@@ -7,6 +7,8 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.FollowScope;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.DiskPosition;
+import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.replication.BootValidator;
 import dev.convoy.protocol.replication.Sender;
 import dev.convoy.protocol.write.ShardWrite;
@@ -66,8 +68,12 @@ public final class DataNode implements ShardService, Closeable {
 
   private volatile @Nullable WriteAheadLog log;
 
+  /** Only a boot adds orphans, so without any a health check need not wait for the disk. */
+  private volatile boolean hasOrphans;
+
   // Confined to the protocol loop, and read by close() once that has ended.
   private @Nullable ReplicationDriver driver;
+  private @Nullable PositionRecorder positionRecorder;
   private @Nullable Long shutdownDeadlineNanos;
 
   private DataNode(
@@ -104,6 +110,8 @@ public final class DataNode implements ShardService, Closeable {
                     .formatted(LOG_STALL_TIMEOUT.toSeconds())
                 : null);
     registry.addHealthCheck("undeleted_files", directory.obsoleteFiles::findProblem);
+    registry.addHealthCheck(
+        "orphaned_copies", () -> hasOrphans ? directory.getOrphanDirectory().findProblem() : null);
     this.compactions =
         commitStore == null ? null : new CompactionScheduler(context, commitStore, executors);
     this.scrubber = new SegmentScrubber(context.copies, executors.createScheduler("segment-scrub"));
@@ -140,13 +148,19 @@ public final class DataNode implements ShardService, Closeable {
         (peer, _) ->
             loop.execute(
                 () -> node.context.packing.pausePacking(peer.address(), System.nanoTime())));
-    metadata.addListener(
-        (state, delta) ->
-            loop.execute(() -> node.callDriver(driver -> driver.onStateChanged(state, delta))));
+    metadata.addListener((state, delta) -> loop.execute(() -> node.onStateChanged(state, delta)));
     var _ =
         metadata
-            .register(requireNonNull(node.recovery).getPreviousSessionId())
-            .thenAcceptAsync(node::completeBoot, node.diskThread);
+            .register(requireNonNull(node.recovery).getIdentity().createRegistration())
+            .whenCompleteAsync(
+                (registration, refusal) -> {
+                  if (refusal == null) {
+                    node.completeBoot(registration);
+                  } else {
+                    FailStop.haltNode("the registration", refusal);
+                  }
+                },
+                node.diskThread);
     loop.start();
     return node;
   }
@@ -264,6 +278,9 @@ public final class DataNode implements ShardService, Closeable {
     diskThread.close();
     try {
       IOUtils.close(log);
+      if (positionRecorder != null) {
+        positionRecorder.writeFinalPosition();
+      }
       if (driver != null) {
         driver.recordCleanShutdown();
       }
@@ -330,9 +347,12 @@ public final class DataNode implements ShardService, Closeable {
                       registration.sessionId(),
                       registration.diskIsCurrent()));
       disk.deleteObsoleteCopies(validator);
+      hasOrphans = context.directory.getOrphanDirectory().hasFiles();
       WriteAheadLog startedLog = log != null ? log : disk.startLog(validator, new LogListener());
       log = startedLog;
       context.directory.writeBootRecord(validator.getBootRecord(), state.cluster());
+      DiskPosition position = PositionRecorder.createBootPosition(state, registration.sessionId());
+      context.directory.writePosition(position);
       context.diskSpace.setWriteBlocked(false);
       context.loop.execute(
           () -> {
@@ -346,6 +366,11 @@ public final class DataNode implements ShardService, Closeable {
                     FeatureLevel.getActiveNumber(state.cluster()));
             disk.restoreCopies(validator);
             driver.onCopiesRestored();
+            positionRecorder = new PositionRecorder(context, diskThread, state, position);
+            ClusterState processed = context.protocol.getState();
+            if (processed.version() > state.version()) {
+              positionRecorder.onStateChanged(processed, processed.toSnapshot());
+            }
             if (compactions != null) {
               compactions.start();
             }
@@ -363,6 +388,13 @@ public final class DataNode implements ShardService, Closeable {
     }
   }
 
+  private void onStateChanged(ClusterState state, MetadataDelta delta) {
+    callDriver(current -> current.onStateChanged(state, delta));
+    if (positionRecorder != null) {
+      positionRecorder.onStateChanged(state, delta);
+    }
+  }
+
   /** Drops {@code event} until the boot is complete. */
   private void callDriver(Consumer<ReplicationDriver> event) {
     if (driver != null) {
@@ -372,6 +404,9 @@ public final class DataNode implements ShardService, Closeable {
 
   private void tick() {
     callDriver(ReplicationDriver::tick);
+    if (positionRecorder != null) {
+      positionRecorder.writeIfOutdated();
+    }
     if (shutdownDeadlineNanos != null
         && (!context.protocol.getReplication().isHandoverPending()
             || System.nanoTime() - shutdownDeadlineNanos > 0)) {

@@ -43,6 +43,7 @@ final class DiskRecovery implements Closeable {
   private final List<RecoveredCopy> flushedCopies = new ArrayList<>();
   private final Map<Long, String> unreadableCopies = new HashMap<>();
   private final Set<Long> excludedCopyIds;
+  private final DiskIdentity identity;
   private final BootRecord bootRecord;
 
   /** The copies whose records {@link #contents} holds. */
@@ -59,7 +60,8 @@ final class DiskRecovery implements Closeable {
     this.context = context;
     this.directory = context.directory;
     this.damage = directory.getDamageDirectory();
-    bootRecord = readBootRecord(directory);
+    identity = directory.readIdentity(context.nodeName);
+    bootRecord = identity.bootRecord();
     lostLogs = damage.readLostLogs();
     excludedCopyIds = damage.listCopyIds();
     for (DataDirectory.CopyLocation location :
@@ -77,8 +79,8 @@ final class DiskRecovery implements Closeable {
         shardId, copyId, end, Objects.requireNonNull(index.readHistory(end, 0)).digestBefore());
   }
 
-  long getPreviousSessionId() {
-    return bootRecord.sessionId();
+  DiskIdentity getIdentity() {
+    return identity;
   }
 
   /**
@@ -96,7 +98,10 @@ final class DiskRecovery implements Closeable {
     return validator;
   }
 
-  /** Frees the space of deleted and replaced copies, which needs no space itself. */
+  /**
+   * Frees the space of deleted and replaced copies, which needs no space itself, and then moves the
+   * orphaned ones aside.
+   */
   void deleteObsoleteCopies(BootValidator validator) throws IOException {
     Map<Long, ShardId> currentCopies =
         validator.listCurrentCopies().stream()
@@ -107,17 +112,23 @@ final class DiskRecovery implements Closeable {
         .filter(copyId -> !currentCopies.containsKey(copyId))
         .forEach(excludedCopyIds::add);
     Set<Long> setAsideCopyIds = damage.listCopyIds();
+    Set<ShardId> orphanedShards = validator.listOrphanedShards(identity.position());
     for (DataDirectory.CopyLocation location :
         DataDirectory.listCopies(directory.getShardsDirectory())) {
       if (!currentCopies.containsKey(location.copyId())) {
         IOUtils.close(indicesByCopyId.remove(location.copyId()));
         // The files of a copy that was set aside stay in place if they could not be moved.
-        if (!setAsideCopyIds.contains(location.copyId())) {
+        if (!setAsideCopyIds.contains(location.copyId())
+            && !orphanedShards.contains(location.shardId())) {
           directory.obsoleteFiles.deleteRecursively(location.path());
         }
       }
     }
     directory.deleteRebuildsExcept(Set.copyOf(currentCopies.values()));
+    if (!orphanedShards.isEmpty()) {
+      directory.getOrphanDirectory().addShards(orphanedShards, bootRecord.sessionId());
+      LOGGER.error("the controllers have no record of this node's copies of {}", orphanedShards);
+    }
   }
 
   /** Records what the disk has lost, and then starts the log. A failed call may be repeated. */
@@ -186,15 +197,6 @@ final class DiskRecovery implements Closeable {
         isLogDamaged,
         scan.listCopies(),
         lostLogs.keySet());
-  }
-
-  private static BootRecord readBootRecord(DataDirectory directory) throws IOException {
-    try {
-      return directory.readBootRecord();
-    } catch (CorruptDataException corruption) {
-      LOGGER.error("treating the previous shutdown as unclean", corruption);
-      return BootRecord.NONE;
-    }
   }
 
   private RecoveredCopy openCopy(DataDirectory.CopyLocation location) {

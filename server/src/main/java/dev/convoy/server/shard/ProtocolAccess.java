@@ -24,10 +24,15 @@ final class ProtocolAccess {
     this.loop = loop;
   }
 
+  /** Returns a value above the copy ids of earlier sessions, and below those of this one. */
+  static long getCopyIdBase(long sessionId) {
+    return sessionId << Integer.SIZE;
+  }
+
   void startReplication(ReplicationNode node, long sessionId) {
     loop.checkCurrentThread();
     replication = node;
-    lastCopyId = sessionId << Integer.SIZE;
+    lastCopyId = getCopyIdBase(sessionId);
   }
 
   ReplicationNode getReplication() {
@@ -62,6 +67,11 @@ final class ProtocolAccess {
     state = newState;
     node.onStateChanged(newState, delta, previousStateFreshAtNanos);
     processedState = newState;
+  }
+
+  long getLastCopyId() {
+    loop.checkCurrentThread();
+    return lastCopyId;
   }
 
   long allocateCopyId() {

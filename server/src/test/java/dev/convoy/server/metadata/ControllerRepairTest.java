@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.model.proto.ChangeControllers;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.storage.RecordFile;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -104,13 +109,63 @@ class ControllerRepairTest {
     }
   }
 
+  @Test
+  void onlyControllerKeepsALogSegmentWithAZeroedHeader() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 1)) {
+      assertCommits(cluster, 0);
+      cluster.stop(0);
+      Path segment = findFile(cluster.getDataDirectory(0), "log_inprogress_.*");
+      Files.write(segment, new byte[16], StandardOpenOption.WRITE);
+      byte[] content = Files.readAllBytes(segment);
+
+      assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("has entries but no header");
+
+      assertThat(segment).hasBinaryContent(content);
+    }
+  }
+
+  @Test
+  void nodeThatRanThroughARollbackGetsNoLeaseOrDelta() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 1)) {
+      MetadataNode dataNode = cluster.startDataNode(1);
+      InProcessCluster.register(dataNode, 0);
+      var rollback = new CompletableFuture<ConvoyException>();
+      dataNode.addRollbackListener(rollback::complete);
+      cluster.stop(0);
+      cluster.copyDisk(0, directory.resolve("backup"));
+      InProcessCluster.register(cluster.start(0, 1), 0);
+      dataNode.submit(createIndex("abandoned")).join();
+      cluster.stop(0);
+      cluster.replaceDisk(0, directory.resolve("backup"));
+      long restoredAtNanos = System.nanoTime();
+      InProcessCluster.register(cluster.start(0, 1), 0);
+      for (int count = 0; count < 10; count++) {
+        assertCommits(cluster, 0);
+      }
+
+      assertThat(rollback).succeedsWithin(TIMEOUT);
+      assertThat(dataNode.getState().indicesByName()).containsOnlyKeys("abandoned");
+      assertThat(dataNode.getCatalogFreshAtNanos()).isLessThan(restoredAtNanos);
+      await().atMost(TIMEOUT).until(() -> !dataNode.hasCatalogLease());
+    }
+  }
+
+  private static Path findFile(Path root, String namePattern) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      return files
+          .filter(file -> file.getFileName().toString().matches(namePattern))
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  private static Command createIndex(String name) {
+    return Command.newBuilder().setCreateIndex(CreateIndex.newBuilder().setName(name)).build();
+  }
+
   private void assertCommits(InProcessCluster cluster, int index) {
     MetadataNode node = cluster.getNode(index);
-    node.submit(
-            Command.newBuilder()
-                .setCreateIndex(CreateIndex.newBuilder().setName("index-" + indexCount++))
-                .build())
-        .join();
+    node.submit(createIndex("index-" + indexCount++)).join();
     assertThat(node.getState().indices()).hasSize(indexCount);
   }
 

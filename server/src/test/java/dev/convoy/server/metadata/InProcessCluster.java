@@ -19,6 +19,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 
 /** Controllers in this JVM, with real sockets and Raft logs but no shards. */
 final class InProcessCluster implements Closeable {
@@ -60,7 +63,8 @@ final class InProcessCluster implements Closeable {
 
   static MetadataService.Registration register(MetadataNode node, long previousSessionId)
       throws Exception {
-    return node.register(previousSessionId).get(1, TimeUnit.MINUTES);
+    return node.register(RegisterNode.newBuilder().setPreviousSessionId(previousSessionId).build())
+        .get(1, TimeUnit.MINUTES);
   }
 
   /** Moves a controller, or adds one, in the configuration of the nodes that start afterwards. */
@@ -79,9 +83,20 @@ final class InProcessCluster implements Closeable {
   }
 
   MetadataNode start(int index) throws IOException {
+    return start(index, ports.size());
+  }
+
+  /** Adds and starts a node whose configuration lists only the earlier nodes as controllers. */
+  MetadataNode startDataNode(int index) throws IOException {
+    assignNewPort(index);
+    return start(index, index);
+  }
+
+  /** Starts a node whose configuration lists the first {@code controllerCount} nodes. */
+  MetadataNode start(int index, int controllerCount) throws IOException {
     String nodeName = name + "-" + index;
     String controllers =
-        IntStream.range(0, ports.size())
+        IntStream.range(0, controllerCount)
             .mapToObj(i -> "{name: %s-%d, address: '%s'}".formatted(name, i, getAddress(i)))
             .collect(Collectors.joining(","));
     NodeConfig config =
@@ -97,7 +112,7 @@ final class InProcessCluster implements Closeable {
     nodes.put(
         index,
         MetadataNode.start(
-            config, transportDecorator.apply(transport), TestRuntime.createExecutors()));
+            config, "", transportDecorator.apply(transport), TestRuntime.createExecutors()));
     return getNode(index);
   }
 
@@ -110,6 +125,22 @@ final class InProcessCluster implements Closeable {
   void stop(int index) throws IOException {
     transports.remove(index).close();
     nodes.remove(index).close();
+  }
+
+  /** Copies the data directory of a stopped node to {@code target}. */
+  void copyDisk(int index, Path target) throws IOException {
+    Path source = getDataDirectory(index);
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+  }
+
+  /** Makes {@code source} the data directory of a stopped node. */
+  void replaceDisk(int index, Path source) throws IOException {
+    IOUtils.rm(getDataDirectory(index));
+    Files.move(source, getDataDirectory(index));
   }
 
   MetadataNode getNode(int index) {

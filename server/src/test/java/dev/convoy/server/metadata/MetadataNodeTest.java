@@ -8,6 +8,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.CreateIndex;
+import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.controller.Completeness;
 import java.io.IOException;
@@ -128,7 +129,7 @@ class MetadataNodeTest {
       corruptFiles(cluster.getDataDirectory(0));
       corruptFiles(cluster.getDataDirectory(1));
       cluster.startAll();
-      var registration = cluster.getNode(0).register(0);
+      var registration = cluster.getNode(0).register(RegisterNode.getDefaultInstance());
       assertThatThrownBy(() -> registration.get(4, TimeUnit.SECONDS))
           .isInstanceOf(TimeoutException.class);
 
@@ -148,7 +149,7 @@ class MetadataNodeTest {
       waitUntilAsserted(
           () ->
               assertThat(cluster.getNode(0).getState().nodes().get("home-2").getAlive()).isFalse());
-      copyFiles(cluster.getDataDirectory(1), oldDisk);
+      cluster.copyDisk(1, oldDisk);
       cluster.execute(createIndex("second"));
       cluster.stop(0);
       cluster.stop(1);
@@ -156,7 +157,7 @@ class MetadataNodeTest {
       Files.move(oldDisk, cluster.getDataDirectory(1));
 
       cluster.start(2);
-      var registration = cluster.start(1).register(0);
+      var registration = cluster.start(1).register(RegisterNode.getDefaultInstance());
       assertThatThrownBy(() -> registration.get(4, TimeUnit.SECONDS))
           .isInstanceOf(TimeoutException.class);
 
@@ -232,14 +233,6 @@ class MetadataNodeTest {
       InProcessCluster.register(east.start(0), 0);
       waitUntilAsserted(
           () -> assertThat(formerLeader.getState().cluster().getLeader()).isEqualTo("east"));
-    }
-  }
-
-  private static void copyFiles(Path source, Path target) throws IOException {
-    try (Stream<Path> files = Files.walk(source)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, target.resolve(source.relativize(file)));
-      }
     }
   }
 

@@ -1,0 +1,109 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.MetadataHistory;
+import dev.convoy.model.proto.MetadataPosition;
+
+/**
+ * Detects that the controllers have lost committed metadata, after which they reuse its versions.
+ *
+ * <p>Metadata can be lost only at one of the cluster's {@link Boots}, so each boot begins a branch
+ * with a random id. Within a branch, a version identifies a state.
+ */
+public final class MetadataRollbacks {
+  static final int MAX_ENDED_BRANCHES = 32;
+
+  /** How a state relates to an earlier {@link MetadataPosition}. */
+  public enum Ancestry {
+    /** The state holds every change up to the position. */
+    FOLLOWED,
+    /** The state lacks a change up to the position. It is outdated, or was rolled back. */
+    FORGOTTEN,
+    /** The position is absent, or older than the branches that the state lists. */
+    UNKNOWN
+  }
+
+  private MetadataRollbacks() {}
+
+  public static MetadataPosition getPosition(ClusterState state) {
+    MetadataHistory history = state.cluster().getHistory();
+    return MetadataPosition.newBuilder()
+        .setClusterUuid(Boots.getOriginalUuid(state.cluster()))
+        .setBranchNumber(history.getBranchNumber())
+        .setBranchId(history.getBranchId())
+        .setVersion(state.version())
+        .setAcceptanceNumber(history.getAcceptanceNumber())
+        .build();
+  }
+
+  public static Ancestry findAncestry(ClusterState state, MetadataPosition position) {
+    if (position.getVersion() == 0) {
+      return Ancestry.UNKNOWN;
+    }
+    MetadataHistory history = state.cluster().getHistory();
+    long age = history.getBranchNumber() - position.getBranchNumber();
+    if (age < 0
+        || position.getVersion() > state.version()
+        || !position.getClusterUuid().equals(Boots.getOriginalUuid(state.cluster()))) {
+      return Ancestry.FORGOTTEN;
+    }
+    if (age > history.getEndedBranchesCount()) {
+      return Ancestry.UNKNOWN;
+    }
+    if (age == 0) {
+      return position.getBranchId() == history.getBranchId()
+          ? Ancestry.FOLLOWED
+          : Ancestry.FORGOTTEN;
+    }
+    MetadataHistory.EndedBranch branch =
+        history.getEndedBranches(history.getEndedBranchesCount() - (int) age);
+    return position.getBranchId() == branch.getId()
+            && position.getVersion() <= branch.getLastVersion()
+        ? Ancestry.FOLLOWED
+        : Ancestry.FORGOTTEN;
+  }
+
+  /**
+   * Returns whether a running node at {@code position} may get leases and deltas from a controller
+   * with {@code state}. A node without a state, or of an earlier release, sends no position.
+   */
+  public static boolean mayContinue(ClusterState state, MetadataPosition position) {
+    return position.getVersion() == 0 || findAncestry(state, position) == Ancestry.FOLLOWED;
+  }
+
+  /** Returns whether an operator has accepted a rollback since {@code position}. */
+  public static boolean isAcceptedSince(ClusterState state, MetadataPosition position) {
+    return state.cluster().getHistory().getAcceptanceNumber() > position.getAcceptanceNumber();
+  }
+
+  /** Call it in the first transaction after a boot. */
+  static void beginBranch(Transaction transaction, long branchId) {
+    if (!FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+      return;
+    }
+    transaction.updateCluster(
+        cluster -> {
+          MetadataHistory.Builder history = cluster.getHistoryBuilder();
+          history
+              .addEndedBranches(
+                  MetadataHistory.EndedBranch.newBuilder()
+                      .setId(history.getBranchId())
+                      .setLastVersion(transaction.getPendingVersion() - 1))
+              .setBranchNumber(history.getBranchNumber() + 1)
+              .setBranchId(branchId);
+          if (history.getEndedBranchesCount() > MAX_ENDED_BRANCHES) {
+            history.removeEndedBranches(0);
+          }
+        });
+  }
+
+  /** The wall clock orders this acceptance after those that the rollback has undone. */
+  static void acceptRollback(Transaction transaction) {
+    long number =
+        Math.max(
+            transaction.getCluster().getHistory().getAcceptanceNumber() + 1,
+            transaction.getNowMillis());
+    transaction.updateCluster(cluster -> cluster.getHistoryBuilder().setAcceptanceNumber(number));
+  }
+}
