@@ -12,7 +12,7 @@ import shutil
 import sys
 
 from common import call_api, count_documents, send_request, wait_until, write_events
-from faults import get_health, run_fault_scenario
+from faults import run_fault_scenario
 
 # A write that adds a field would ask the controllers, which do not know the index.
 MAPPINGS = {"properties": {"@timestamp": {"type": "date"}, "serial": {"type": "long"}}}
@@ -32,6 +32,15 @@ def create_index_on(port, node_name):
     raise RuntimeError(f"none of 8 indices was placed on {node_name}")
 
 
+def is_green_apart_from_orphans(port):
+    """A node reports the copy of the dropped index, which it has moved aside."""
+    health = send_request(port, "GET", "/_cluster/health")[1]
+    if not isinstance(health, dict) or "status" not in health:
+        return False
+    return health["status"] == "green" or (health["status"] == "yellow" and health["unassigned_shards"] == 0
+                                           and {problem["component"] for problem in health["problems"]} == {"orphaned_copies"})
+
+
 def run_steps(cluster):
     survivor_port, data_port = cluster.get_port("home-0"), cluster.get_port("home-3")
 
@@ -39,7 +48,7 @@ def run_steps(cluster):
         cluster.run_command("kill", "home-3")
         for _ in range(5):
             cluster.run_command("start", "home-3", check=False)
-            if wait_until(lambda: get_health(data_port) == "green", 10):
+            if wait_until(lambda: is_green_apart_from_orphans(data_port), 10):
                 return
         raise RuntimeError("home-3 is not green after 5 starts")
 

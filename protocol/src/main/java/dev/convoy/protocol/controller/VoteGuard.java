@@ -105,6 +105,12 @@ public final class VoteGuard {
     highestTerm = Math.max(highestTerm, status.getRaftTerm());
   }
 
+  /** Call when joining a revival, which overrides the logs and terms that the poll has shown. */
+  public synchronized void discardPeerLogs() {
+    minLastEntry = LogEntryId.NONE;
+    highestTerm = 0;
+  }
+
   /** Call after discarding a corrupt log, so that controllers cannot found a new, empty cluster. */
   public synchronized void requireExistingLog() {
     requireEntry(new LogEntryId(1, 0));
@@ -117,6 +123,14 @@ public final class VoteGuard {
 
   public synchronized boolean isDiskTrusted() {
     return isDiskTrusted;
+  }
+
+  /**
+   * Returns whether a vote from a log that ends at {@code lastEntry} rests on {@link #trustDisk}.
+   * It no longer does once the log has an entry of a leader that was elected after this boot.
+   */
+  public synchronized boolean reliesOnTrust(LogEntryId lastEntry) {
+    return isDiskTrusted && lastEntry.term() <= Math.max(localTerm, highestTerm);
   }
 
   public synchronized boolean isPollComplete() {

@@ -17,6 +17,10 @@ final class BootPoll {
 
   /** Completes with {@link BootDetector#isBoot}. */
   static CompletableFuture<Boolean> detectBoot(LeaderContext context) {
+    if (context.raft().wasRevivedIn(context.raftTerm())) {
+      // The processes may have kept running while their Raft files were lost.
+      return CompletableFuture.completedFuture(true);
+    }
     Set<String> members = context.raft().getMembers();
     var isBoot = new CompletableFuture<Boolean>();
     var detector = new BootDetector(members.size());

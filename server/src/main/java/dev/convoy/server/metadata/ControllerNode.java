@@ -161,6 +161,10 @@ final class ControllerNode implements Closeable {
   }
 
   private ControllerStatus handleProbe(Peer sender, ControllerHeartbeat probe) {
+    if (probe.hasBoot() && supervisor.isOnlyMember()) {
+      // The supervisor polls the sender, which this node's configuration may not list.
+      controllers.recordControllerMessage(sender.node(), sender.address());
+    }
     ControllerStatus.Builder status = closed ? null : supervisor.describeLog();
     if (status == null) {
       throw RaftRpc.createUnavailableError(

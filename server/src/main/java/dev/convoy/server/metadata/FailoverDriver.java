@@ -172,7 +172,13 @@ final class FailoverDriver {
     BiConsumer<Controller, Optional<FailoverMessage>> handler =
         (controller, response) -> {
           response.ifPresent(
-              message -> client.setControllerAddresses(message.getControllerAddressesList()));
+              message -> {
+                if (message.getCluster().equals(request.cluster())) {
+                  client.setControllerAddresses(message.getControllerAddressesList());
+                } else {
+                  client.discardLearnedAddresses();
+                }
+              });
           controller.update(
               System.currentTimeMillis(),
               transaction ->

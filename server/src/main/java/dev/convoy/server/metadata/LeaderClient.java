@@ -95,9 +95,17 @@ final class LeaderClient {
     controllerAddresses = List.copyOf(addresses);
   }
 
+  /** Returns to the seeds. Call it if a node of another cluster has answered. */
+  synchronized void discardLearnedAddresses() {
+    controllerAddresses = List.of();
+    currentAddress = null;
+  }
+
   private synchronized @Nullable String selectAddress() {
     if (currentAddress == null) {
-      List<String> candidates = listCandidates();
+      // Responses reorder the candidates, and a rotation over changing orders can skip one for
+      // good.
+      List<String> candidates = listCandidates().stream().sorted().toList();
       currentAddress =
           candidates.isEmpty()
               ? null

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CommandReceipt;
 import dev.convoy.model.proto.CommandResult;
+import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.MetadataEntry;
 import dev.convoy.storage.DurableFiles;
 import java.io.File;
@@ -52,14 +54,21 @@ final class MetadataStateMachine extends BaseStateMachine {
   private final StateHistory history;
   private final MessageParts parts = new MessageParts();
   private final CheckedConsumer<List<String>, IOException> membersWriter;
+  private final CheckedConsumer<ClusterInfo, IOException> clusterWriter;
   private final LinkedHashMap<String, CommandReceipt> receipts = new LinkedHashMap<>();
 
   private volatile boolean logFailed;
   private volatile Runnable leaderReadyListener = () -> {};
 
-  /** {@code membersWriter} durably stores the Raft members whenever an entry names them. */
+  /**
+   * {@code membersWriter} durably stores the Raft members whenever an entry names them, and {@code
+   * clusterWriter} what the files need of a committed cluster.
+   */
   MetadataStateMachine(
-      StateHistory history, CheckedConsumer<List<String>, IOException> membersWriter) {
+      StateHistory history,
+      CheckedConsumer<List<String>, IOException> membersWriter,
+      CheckedConsumer<ClusterInfo, IOException> clusterWriter) {
+    this.clusterWriter = clusterWriter;
     this.membersWriter = membersWriter;
     this.history = history;
   }
@@ -154,6 +163,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     if (isCurrent) {
       addReceipts(entry);
       if (entry.hasDelta()) {
+        writeCluster(entry.getDelta());
         history.append(entry.getDelta(), entry.getVersionTag());
       }
     }
@@ -201,10 +211,23 @@ final class MetadataStateMachine extends BaseStateMachine {
                   ByteString.copyFrom(Files.readAllBytes(info.getFile().getPath())),
                   MetadataEntry.newBuilder())
               .build();
+      writeCluster(snapshot.getDelta());
       parts.setPendingParts(snapshot.getPendingPartsList());
       addReceipts(snapshot);
       history.reset(ClusterState.EMPTY.apply(snapshot.getDelta()), snapshot.getVersionTag());
       setLastAppliedTermIndex(info.getTermIndex());
+    }
+  }
+
+  /** Call it before the delta becomes visible, so before any entry of a new feature level. */
+  private void writeCluster(MetadataDelta delta) {
+    try {
+      if (delta.hasCluster()) {
+        clusterWriter.accept(delta.getCluster());
+      }
+    } catch (IOException failure) {
+      LOGGER.error("cannot store the cluster's UUID and feature level: {}", failure.toString());
+      logFailed = true;
     }
   }
 

@@ -1,9 +1,14 @@
 package dev.convoy.server.metadata;
 
 import com.google.protobuf.Parser;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.VersionRange;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.RaftIdentity;
 import dev.convoy.model.proto.RaftMembersRecord;
+import dev.convoy.model.proto.RaftRevival;
 import dev.convoy.model.proto.RaftStopRecord;
+import dev.convoy.protocol.controller.Boots;
 import dev.convoy.server.config.ConfigException;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.storage.DurableFiles;
@@ -16,18 +21,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** A controller's Raft files, locked against a second process. */
+/** A controller's Raft files, locked against a second process. Thread-safe. */
 final class RaftDirectory implements Closeable {
   private static final String QUARANTINE_PREFIX = "raft-corrupt-";
-  private static final VersionRange MEMBERS_VERSIONS = new VersionRange("Raft member list", 1, 1);
+  private static final String ABANDONED_PREFIX = "raft-abandoned-";
+
+  /** The first release refuses a {@code raft/} with this directory, before it changes anything. */
+  private static final String UPGRADE_MARKER_NAME = "upgraded";
+
+  private static final VersionRange INITIAL_MEMBERS_VERSIONS =
+      new VersionRange("Raft member list", 1, 1);
+
+  /** Version 2 has the same content, and keeps a release of level 2 from starting Raft. */
+  private static final VersionRange MEMBERS_VERSIONS = new VersionRange("Raft member list", 1, 2);
+
   private static final VersionRange STOP_VERSIONS = new VersionRange("Raft stop record", 1, 1);
 
   /** More than Ratis writes at a start, which includes a preallocated log segment. */
@@ -39,7 +56,13 @@ final class RaftDirectory implements Closeable {
   private final RaftGroupInfo configuredGroup;
   private final FileChannel lockFile;
 
-  RaftDirectory(NodeConfig config, Set<String> configuredNames) throws IOException {
+  /** The content of the members file. Without one, only the cluster's name and UUID are set. */
+  private volatile RaftMembersRecord record;
+
+  /** {@code diskClusterUuid} applies while the Raft files name no cluster. It may be empty. */
+  RaftDirectory(NodeConfig config, String diskClusterUuid, Set<String> configuredNames)
+      throws IOException {
+    record = createEmptyRecord(config.clusterName(), diskClusterUuid);
     clusterName = config.clusterName();
     dataDirectory = config.dataDir();
     root = dataDirectory.resolve("raft");
@@ -67,14 +90,17 @@ final class RaftDirectory implements Closeable {
   }
 
   /** Returns the group whose files the directory holds, or null if it holds none. */
-  @Nullable RaftGroupInfo findGroup() throws IOException {
-    RaftMembersRecord record = readRecord(getMembersFile(), RaftMembersRecord.parser());
-    if (record != null && record.getClusterName().equals(clusterName)) {
+  synchronized @Nullable RaftGroupInfo findGroup() throws IOException {
+    RaftMembersRecord stored =
+        readRecord(getMembersFile(MEMBERS_VERSIONS), RaftMembersRecord.parser());
+    if (stored != null && stored.getClusterName().equals(clusterName)) {
+      record = record.toBuilder().clearMembers().mergeFrom(stored).build();
       return new RaftGroupInfo(
           UUID.fromString(record.getGroupUuid()), Set.copyOf(record.getMembersList()));
     }
     // The first release stored no member list, and its group UUID fixes the members.
-    Optional<Path> groupDirectory = findEntry(root, Files::isDirectory);
+    Optional<Path> groupDirectory =
+        findEntry(root, entry -> Files.isDirectory(entry) && !entry.endsWith(UPGRADE_MARKER_NAME));
     if (groupDirectory.isPresent()
         && !groupDirectory.get().equals(getGroupDirectory(configuredGroup.uuid()))) {
       throw new ConfigException(
@@ -88,32 +114,66 @@ final class RaftDirectory implements Closeable {
     Path current = getGroupDirectory(group.uuid()).resolve("current");
     RaftFileCheck.checkFiles(getGroupDirectory(group.uuid()));
     writeMembers(group.uuid(), group.members());
+    deletePartialSnapshots(group.uuid());
     // Ratis's own member lists have no checksum, and a full disk leaves the second one empty.
     Files.deleteIfExists(current.resolve("raft-meta.conf"));
     Files.deleteIfExists(current.resolve("raft-meta.bootstrap"));
   }
 
   /** Stores the members that apply once a snapshot has replaced the entries that name them. */
-  void writeMembers(UUID groupUuid, Collection<String> members) throws IOException {
-    getMembersFile()
-        .write(
-            RaftMembersRecord.newBuilder()
-                .setClusterName(clusterName)
-                .setGroupUuid(groupUuid.toString())
-                .addAllMembers(new TreeSet<>(members))
-                .build()
-                .toByteArray());
+  synchronized void writeMembers(UUID groupUuid, Collection<String> members) throws IOException {
+    writeRecord(
+        record.toBuilder()
+            .setGroupUuid(groupUuid.toString())
+            .clearMembers()
+            .addAllMembers(new TreeSet<>(members)));
   }
 
-  void writeStopRecord(RaftStopRecord record) throws IOException {
-    getStopFile().write(record.toByteArray());
+  RaftIdentity getIdentity() {
+    return record.getIdentity();
+  }
+
+  boolean isActive(FeatureLevel level) {
+    return record.getFeatureLevel() >= level.getNumber();
+  }
+
+  /** Stores the UUID and the feature level of the committed {@code cluster}, if they are new. */
+  synchronized void writeCluster(ClusterInfo cluster) throws IOException {
+    RaftMembersRecord.Builder next =
+        record.toBuilder()
+            .setFeatureLevel(
+                Math.max(record.getFeatureLevel(), FeatureLevel.getActiveNumber(cluster)));
+    next.getIdentityBuilder().setClusterUuid(Boots.getOriginalUuid(cluster));
+    if (!next.build().equals(record)) {
+      writeRecord(next);
+    }
+  }
+
+  synchronized void writeRevival(RaftRevival revival) throws IOException {
+    RaftMembersRecord.Builder next = record.toBuilder();
+    next.getIdentityBuilder().setRevival(revival);
+    writeRecord(next);
+  }
+
+  /** Throws if the latest snapshot of {@code groupUuid} is damaged. */
+  void checkSnapshot(UUID groupUuid) throws IOException {
+    RaftFileCheck.checkSnapshot(getGroupDirectory(groupUuid));
+  }
+
+  /** Deletes the received parts of snapshots, which Ratis keeps after a failed installation. */
+  void deletePartialSnapshots(UUID groupUuid) throws IOException {
+    IOUtils.rm(getGroupDirectory(groupUuid).resolve("tmp"));
+  }
+
+  void writeStopRecord(RaftStopRecord stop) throws IOException {
+    getStopFile().write(stop.toByteArray());
   }
 
   /** Returns and deletes the record of a clean stop, or returns null if there is none. */
   @Nullable RaftStopRecord takeStopRecord() throws IOException {
-    RaftStopRecord record = readRecord(getStopFile(), RaftStopRecord.parser());
+    RaftStopRecord stop = readRecord(getStopFile(), RaftStopRecord.parser());
     Files.deleteIfExists(getStopFile().path());
-    return record;
+    return stop;
   }
 
   /**
@@ -130,15 +190,12 @@ final class RaftDirectory implements Closeable {
 
   /** Moves unreadable files aside and returns their new location. */
   Path quarantineFiles() throws IOException {
-    Path quarantine =
-        Files.createDirectory(
-            dataDirectory.resolve(QUARANTINE_PREFIX + System.currentTimeMillis()));
-    try (Stream<Path> entries = Files.list(root)) {
-      for (Path entry : entries.filter(entry -> !entry.endsWith("lock")).toList()) {
-        Files.move(entry, quarantine.resolve(root.relativize(entry)));
-      }
-    }
-    return quarantine;
+    return moveFilesAside(QUARANTINE_PREFIX);
+  }
+
+  /** Moves the files of a history that the others have left aside, and returns their location. */
+  Path abandonFiles() throws IOException {
+    return moveFilesAside(ABANDONED_PREFIX);
   }
 
   boolean hasQuarantinedFiles() throws IOException {
@@ -157,8 +214,44 @@ final class RaftDirectory implements Closeable {
     return root.resolve(groupUuid.toString());
   }
 
-  private RecordFile getMembersFile() {
-    return new RecordFile(root.resolve("members"), MEMBERS_VERSIONS);
+  /** The log goes first: without the members file it would pass for one of the first release. */
+  private synchronized Path moveFilesAside(String prefix) throws IOException {
+    Path target = Files.createDirectory(dataDirectory.resolve(prefix + System.currentTimeMillis()));
+    try (Stream<Path> entries = Files.list(root)) {
+      for (Path entry :
+          entries
+              .filter(entry -> !entry.endsWith("lock"))
+              .sorted(Comparator.comparing(Files::isRegularFile))
+              .toList()) {
+        Files.move(entry, target.resolve(root.relativize(entry)));
+      }
+    }
+    DurableFiles.syncDirectory(root);
+    record = createEmptyRecord(clusterName, getIdentity().getClusterUuid());
+    return target;
+  }
+
+  private void writeRecord(RaftMembersRecord.Builder next) throws IOException {
+    if (next.getFeatureLevel() >= FeatureLevel.BRANCHES.getNumber()) {
+      DurableFiles.createDirectories(root.resolve(UPGRADE_MARKER_NAME));
+    }
+    getMembersFile(
+            next.getFeatureLevel() >= FeatureLevel.SAFETY_RULES.getNumber()
+                ? MEMBERS_VERSIONS
+                : INITIAL_MEMBERS_VERSIONS)
+        .write(next.build().toByteArray());
+    record = next.build();
+  }
+
+  private static RaftMembersRecord createEmptyRecord(String clusterName, String clusterUuid) {
+    return RaftMembersRecord.newBuilder()
+        .setClusterName(clusterName)
+        .setIdentity(RaftIdentity.newBuilder().setClusterUuid(clusterUuid))
+        .build();
+  }
+
+  private RecordFile getMembersFile(VersionRange versions) {
+    return new RecordFile(root.resolve("members"), versions);
   }
 
   private RecordFile getStopFile() {

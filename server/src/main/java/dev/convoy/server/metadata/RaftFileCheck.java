@@ -13,7 +13,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.util.MD5FileUtil;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the damage that Ratis takes for a new log or a missing snapshot. It only reads, and throws
@@ -47,9 +46,12 @@ final class RaftFileCheck {
     if (snapshots.isEmpty()) {
       return -1;
     }
+    // Ratis loads no snapshot if any digest is malformed. After a crash, one can be missing.
+    MD5Hash digest = null;
+    for (IndexedFile snapshot : snapshots) {
+      digest = MD5FileUtil.readStoredMd5ForFile(snapshot.path.toFile());
+    }
     IndexedFile latest = snapshots.getLast();
-    // The digest is written after the snapshot, so it can be missing after a crash.
-    @Nullable MD5Hash digest = MD5FileUtil.readStoredMd5ForFile(latest.path.toFile());
     if (digest != null && !digest.equals(MD5FileUtil.computeMd5ForFile(latest.path.toFile()))) {
       throw new CorruptDataException("digest mismatch in " + latest.path);
     }

@@ -1,6 +1,7 @@
 package dev.convoy.server.metadata;
 
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataEntry;
 import dev.convoy.protocol.controller.VoteGuard;
@@ -42,6 +43,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -49,6 +51,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
@@ -70,8 +73,10 @@ final class RaftMember implements Closeable {
   private static final int MAX_FOLLOWER_LAG_ENTRIES = 200;
   private static final int COMMIT_POLL_INTERVAL_MILLIS = 100;
   private static final Duration MAX_DISK_LAG = Duration.ofSeconds(3);
+  private static final Duration SNAPSHOT_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private final RaftRpc rpc;
+  private final RaftDirectory directory;
   private final Set<String> initialMembers;
 
   private final RaftServer server;
@@ -83,6 +88,7 @@ final class RaftMember implements Closeable {
   private final AtomicLong lastCallId = new AtomicLong();
   private final AtomicBoolean isChangingMembers = new AtomicBoolean();
   private volatile @Nullable LogEntryId lastEntryAtClose;
+  private long nextSnapshotCheckNanos = System.nanoTime();
 
   /** Starts the server on the files of {@code group}, which need not exist yet. */
   RaftMember(
@@ -94,6 +100,7 @@ final class RaftMember implements Closeable {
       StateHistory history)
       throws IOException {
     this.rpc = rpc;
+    this.directory = directory;
     this.voteGuard = voteGuard;
     groupId = RaftGroupId.valueOf(group.uuid());
     directory.prepareGroup(group);
@@ -110,7 +117,9 @@ final class RaftMember implements Closeable {
             .setStateMachineRegistry(
                 _ ->
                     new MetadataStateMachine(
-                        history, members -> directory.writeMembers(group.uuid(), members)))
+                        history,
+                        members -> directory.writeMembers(group.uuid(), members),
+                        directory::writeCluster))
             .setProperties(createProperties(directory.getRoot(), group.members().size()))
             .setParameters(parameters)
             .setOption(RaftStorage.StartupOption.RECOVER)
@@ -123,6 +132,45 @@ final class RaftMember implements Closeable {
     }
     division = server.getDivision(groupId);
     stateMachine = (MetadataStateMachine) division.getStateMachine();
+    // Ratis keeps such a segment open, and then refuses every entry because of the gap.
+    TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    if (logEnd != null && snapshot != null && logEnd.getIndex() < snapshot.getIndex()) {
+      server.close();
+      throw new CorruptDataException(
+          "the Raft log ends at index %d, before its snapshot at %d"
+              .formatted(logEnd.getIndex(), snapshot.getIndex()));
+    }
+  }
+
+  /** Returns whether the election of {@code term} was the latest revival. */
+  boolean wasRevivedIn(long term) {
+    return directory.getIdentity().getRevival().getTerm() == term;
+  }
+
+  void deletePartialSnapshots() throws IOException {
+    directory.deletePartialSnapshots(getGroupUuid());
+  }
+
+  /** Writes a new snapshot if the latest fails its digest. Reads it at most every few seconds. */
+  synchronized void replaceSnapshotIfDamaged() throws IOException {
+    if (System.nanoTime() - nextSnapshotCheckNanos < 0) {
+      return;
+    }
+    nextSnapshotCheckNanos = System.nanoTime() + SNAPSHOT_CHECK_INTERVAL.toNanos();
+    try {
+      directory.checkSnapshot(getGroupUuid());
+    } catch (IOException | CorruptDataException damage) {
+      LOGGER.error("replacing the Raft snapshot: {}", damage.toString());
+      server.snapshotManagement(
+          SnapshotManagementRequest.newCreate(
+              clientId,
+              server.getId(),
+              groupId,
+              lastCallId.incrementAndGet(),
+              SNAPSHOT_CHECK_INTERVAL.toMillis(),
+              /* creationGap= */ 1));
+    }
   }
 
   /** Ratis stops by itself after a disk error. */

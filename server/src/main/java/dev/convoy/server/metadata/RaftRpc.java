@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.proto.RaftIdentity;
+import dev.convoy.model.proto.RaftTrailer;
+import dev.convoy.protocol.controller.RaftIdentities.Relation;
 import dev.convoy.protocol.controller.VoteGuard;
 import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -13,12 +16,14 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -35,35 +40,44 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageOrBuilder;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
-/** Carries Ratis's server messages over {@link Action#RAFT}: a kind byte, then the message. */
+/**
+ * Carries Ratis's server messages over {@link Action#RAFT}: a kind byte, the message, and a {@link
+ * RaftTrailer}. A reply has no kind byte.
+ */
 final class RaftRpc implements RaftServerRpc, ServerFactory {
   private static final int REQUEST_VOTE = 1;
   private static final int APPEND_ENTRIES = 2;
   private static final int INSTALL_SNAPSHOT = 3;
   private static final int START_ELECTION = 4;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofMillis(200);
 
   private final Transport transport;
   private final ControllerDirectory controllers;
   private final VoteGuard voteGuard;
+  private final RaftPeerGuard peerGuard;
 
   /** Ratis's handlers block. Each peer has one request of a kind in flight. */
   private final ExecutorService handlers;
 
   private @Nullable RaftServer server;
+  private volatile @Nullable RaftMember member;
 
   RaftRpc(
       Transport transport,
       ControllerDirectory controllers,
       VoteGuard voteGuard,
+      RaftPeerGuard peerGuard,
       NodeExecutors executors) {
     handlers = executors.createCachedPool("raft-handler");
     this.transport = transport;
     this.controllers = controllers;
     this.voteGuard = voteGuard;
+    this.peerGuard = peerGuard;
   }
 
   @Override
@@ -75,6 +89,11 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   @Override
   public void start() {
     // ControllerNode owns the transport's handler, which outlives this server.
+  }
+
+  /** Requests are refused until this call. */
+  void attachMember(RaftMember startedMember) {
+    member = startedMember;
   }
 
   CompletableFuture<byte[]> handleRequest(byte[] payload) {
@@ -89,6 +108,13 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     RequestVoteReplyProto.Builder reply =
         RequestVoteReplyProto.parseFrom(sendRequest(REQUEST_VOTE, header, request)).toBuilder()
             .clearShouldShutdown();
+    RaftIdentity voter = findIdentity(reply);
+    LogEntryId lastEntry = getCandidateEntry(request);
+    if (!request.getPreVote()
+        && reply.getServerReply().getSuccess()
+        && (voteGuard.reliesOnTrust(lastEntry) || (voter != null && voter.getReliesOnTrust()))) {
+      peerGuard.recordTrustedVote(request.getCandidateTerm(), lastEntry);
+    }
     if (voteGuard.isDiskTrusted()) {
       // Ratis ignores a vote that names an empty log, but counts one that names none.
       reply.clearLastEntry();
@@ -99,6 +125,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    peerGuard.beginRevivalIfProposed(request.getLeaderTerm());
     return AppendEntriesReplyProto.parseFrom(
         sendRequest(APPEND_ENTRIES, request.getServerRequest(), request));
   }
@@ -106,8 +133,16 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        sendRequest(INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    peerGuard.beginRevivalIfProposed(request.getLeaderTerm());
+    try {
+      return InstallSnapshotReplyProto.parseFrom(
+          sendRequest(INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    } catch (RpcFailure failure) {
+      getMember().replaceSnapshotIfDamaged();
+      // Ratis repeats a failed installation at once.
+      LockSupport.parkNanos(SNAPSHOT_RETRY_DELAY.toNanos());
+      throw failure;
+    }
   }
 
   @Override
@@ -158,30 +193,76 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
           switch (kind) {
             case REQUEST_VOTE -> {
               RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(input);
+              checkPeer(request, false);
               checkCandidate(request);
               yield target.requestVote(request);
             }
             case APPEND_ENTRIES -> {
               AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(input);
+              checkPeer(request, true);
               checkLeader(request.getLeaderTerm());
               yield target.appendEntries(request);
             }
-            case INSTALL_SNAPSHOT ->
-                target.installSnapshot(InstallSnapshotRequestProto.parseFrom(input));
-            case START_ELECTION ->
-                target.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(input));
+            case INSTALL_SNAPSHOT -> {
+              InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(input);
+              checkPeer(request, true);
+              checkLeader(request.getLeaderTerm());
+              if (request.getSnapshotChunk().getRequestIndex() == 0) {
+                getMember().deletePartialSnapshots();
+              }
+              yield target.installSnapshot(request);
+            }
+            case START_ELECTION -> {
+              StartLeaderElectionRequestProto request =
+                  StartLeaderElectionRequestProto.parseFrom(input);
+              checkPeer(request, false);
+              yield target.startLeaderElection(request);
+            }
             default -> throw new IOException("unknown Raft message kind " + kind);
           };
-      return reply.toByteArray();
+      var output = new ByteArrayOutputStream();
+      reply.writeTo(output);
+      if (kind == REQUEST_VOTE && voteGuard.reliesOnTrust(getMember().getLastEntry())) {
+        writeTrailer(peerGuard.getIdentity().toBuilder().setReliesOnTrust(true).build(), output);
+      }
+      return output.toByteArray();
     } catch (IOException failure) {
       throw createUnavailableError(failure.toString());
     }
   }
 
+  private RaftMember getMember() throws RpcFailure {
+    RaftMember started = member;
+    if (started == null) {
+      throw new RpcFailure("the Raft server is starting");
+    }
+    return started;
+  }
+
+  private void checkPeer(MessageOrBuilder request, boolean isFromLeader) throws IOException {
+    Relation relation =
+        peerGuard.admitPeer(findIdentity(request), isFromLeader, getMember().getLastEntry());
+    if (relation != Relation.SAME) {
+      throw new RpcFailure("the receiver's Raft log belongs to another history: " + relation);
+    }
+  }
+
+  private static @Nullable RaftIdentity findIdentity(MessageOrBuilder message) throws IOException {
+    RaftTrailer trailer = RaftTrailer.parseFrom(message.getUnknownFields().toByteArray());
+    return trailer.hasIdentity() ? trailer.getIdentity() : null;
+  }
+
+  private static void writeTrailer(RaftIdentity identity, OutputStream output) throws IOException {
+    RaftTrailer.newBuilder().setIdentity(identity).build().writeTo(output);
+  }
+
+  private static LogEntryId getCandidateEntry(RequestVoteRequestProto request) {
+    return new LogEntryId(
+        request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
+  }
+
   private void checkCandidate(RequestVoteRequestProto request) throws RpcFailure {
-    var lastEntry =
-        new LogEntryId(
-            request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
+    LogEntryId lastEntry = getCandidateEntry(request);
     if (!voteGuard.maySupport(lastEntry, request.getCandidateTerm(), request.getPreVote())) {
       throw new RpcFailure(
           "abstaining from the election of a candidate with %s in term %d"
@@ -202,9 +283,10 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     if (address == null) {
       throw new RpcFailure("the address of controller [" + name + "] is unknown");
     }
-    var output = new ByteArrayOutputStream(request.getSerializedSize() + 1);
+    var output = new ByteArrayOutputStream(request.getSerializedSize() + 128);
     output.write(kind);
     request.writeTo(output);
+    writeTrailer(peerGuard.getIdentity(), output);
     try {
       return transport.request(address, Action.RAFT, output.toByteArray(), TIMEOUT).get();
     } catch (ExecutionException failure) {

@@ -4,8 +4,10 @@ import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.RaftBootMessage;
+import dev.convoy.model.proto.RaftIdentity;
 import dev.convoy.model.proto.RaftMemberStatus;
 import dev.convoy.model.proto.RaftStopRecord;
+import dev.convoy.protocol.controller.RaftIdentities.Relation;
 import dev.convoy.protocol.controller.VoteGuard;
 import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
 import dev.convoy.server.config.ConfigException;
@@ -18,10 +20,12 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,7 +50,6 @@ final class RaftSupervisor implements Closeable {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String nodeName;
-  private final String diskClusterUuid;
   private final ControllerDirectory controllers;
   private final Transport transport;
   private final NodeExecutors executors;
@@ -70,13 +73,12 @@ final class RaftSupervisor implements Closeable {
       throws IOException {
     this.executors = executors;
     this.nodeName = config.nodeName();
-    this.diskClusterUuid = diskClusterUuid;
     this.controllers = controllers;
     this.transport = transport;
     this.history = history;
     this.leaderReadyListener = leaderReadyListener;
-    directory = new RaftDirectory(config, controllers.getConfiguredNames());
-    boot = new Boot(nodeName);
+    directory = new RaftDirectory(config, diskClusterUuid, controllers.getConfiguredNames());
+    boot = new Boot(nodeName, directory);
     try {
       startIfWritable();
     } catch (IOException failure) {
@@ -94,6 +96,17 @@ final class RaftSupervisor implements Closeable {
   /** Returns why this controller takes no part in Raft, or null if it does. */
   @Nullable String findProblem() {
     RaftMember current = findMember();
+    if (current == null || !boot.voteGuard.isPollComplete()) {
+      for (Map.Entry<String, ControllerStatus> peer : boot.statusesByPeer.entrySet()) {
+        if (isOfOtherCluster(peer.getValue())) {
+          return "the controller's disk belongs to the cluster with UUID [%s], but that of [%s] to [%s]"
+              .formatted(
+                  directory.getIdentity().getClusterUuid(),
+                  peer.getKey(),
+                  peer.getValue().getMember().getIdentity().getClusterUuid());
+        }
+      }
+    }
     if (current == null) {
       return Objects.requireNonNullElse(
           startFailure, "the controller waits for the other controllers to name their Raft group");
@@ -116,7 +129,10 @@ final class RaftSupervisor implements Closeable {
             .setLastLogTerm(lastEntry.term())
             .setLastLogIndex(lastEntry.index());
     RaftMemberStatus.Builder description =
-        status.getMemberBuilder().setProblem(Objects.requireNonNullElse(findProblem(), ""));
+        status
+            .getMemberBuilder()
+            .setIdentity(directory.getIdentity())
+            .setProblem(Objects.requireNonNullElse(findProblem(), ""));
     if (current != null) {
       status.setRaftTerm(current.getTerm());
       description
@@ -139,18 +155,43 @@ final class RaftSupervisor implements Closeable {
     try {
       if (current != null && !current.isRunning()) {
         member = null;
-        boot = new Boot(nodeName);
+        boot = new Boot(nodeName, directory);
         recordStartFailure("Raft stopped after the error in the node's log");
         current.close();
+      } else if (current != null && isAbandoned(current)) {
+        member = null;
+        current.close();
+        abandonFiles();
+      } else if (current != null && !boot.voteGuard.isPollComplete()) {
+        for (ControllerStatus status : boot.statusesByPeer.values()) {
+          boot.peerGuard.admitPeer(findIdentity(status), false, current.getLastEntry());
+        }
       } else if (current == null && System.nanoTime() - nextStartNanos >= 0) {
         startIfWritable();
       }
     } catch (IOException failure) {
       recordStartFailure(String.valueOf(failure.getMessage()));
     }
-    if (member == null ? boot.isDirectoryEmpty : !boot.voteGuard.isPollComplete()) {
+    // Before the files are read, an answer could not be compared with their identity.
+    if (member == null
+        ? boot.isDirectoryEmpty || boot.isAwaitingPeers
+        : !boot.voteGuard.isPollComplete() || isOnlyMember()) {
       pollControllers(boot);
     }
+  }
+
+  /** Returns whether this controller sees no other member. Its disk may predate the others. */
+  boolean isOnlyMember() {
+    RaftMember current = findMember();
+    return current != null && isOnlyMember(current.getMembers());
+  }
+
+  private boolean isAbandoned(RaftMember current) {
+    // A follower that copies the log passes through the members of its first entries.
+    return boot.peerGuard.isAbandoned()
+        || (hasGroupGrown(current.getGroupUuid())
+            && current.getLeaderTerm() != 0
+            && isOnlyMember(current.getMembers()));
   }
 
   @Override
@@ -175,7 +216,7 @@ final class RaftSupervisor implements Closeable {
     try {
       startMember();
     } catch (IOException | RuntimeException failure) {
-      boot = new Boot(nodeName);
+      boot = new Boot(nodeName, directory);
       try {
         directory.checkWritable();
       } catch (IOException writeFailure) {
@@ -190,7 +231,7 @@ final class RaftSupervisor implements Closeable {
       try {
         startMember();
       } catch (IOException | RuntimeException secondFailure) {
-        boot = new Boot(nodeName);
+        boot = new Boot(nodeName, directory);
         directory.checkWritable();
         LOGGER.error(
             "moved the Raft files to {}; copying the metadata from the other controllers",
@@ -202,12 +243,30 @@ final class RaftSupervisor implements Closeable {
 
   private void startMember() throws IOException {
     RaftGroupInfo stored = directory.findGroup();
-    if (stored == null && !diskClusterUuid.isEmpty()) {
+    // The only member needs no votes, so its poll has to precede Ratis.
+    if (stored != null && isOnlyMember(stored.members())) {
+      if (hasGroupGrown(stored.uuid())) {
+        abandonFiles();
+        return;
+      }
+      Set<String> silentPeers = new TreeSet<>(controllers.getAddresses().keySet());
+      silentPeers.remove(nodeName);
+      silentPeers.removeAll(boot.statusesByPeer.keySet());
+      if (!silentPeers.isEmpty() && !boot.voteGuard.isDiskTrusted()) {
+        boot.isAwaitingPeers = true;
+        startFailure =
+            "the Raft files name no other member; the controller waits until the configured controllers %s have answered"
+                .formatted(silentPeers);
+        return;
+      }
+    }
+    String clusterUuid = directory.getIdentity().getClusterUuid();
+    if (stored == null && !clusterUuid.isEmpty()) {
       // A new group would create another cluster, in which this disk cannot register.
       if (controllers.getAddresses().size() == 1) {
         throw new IOException(
             "the files of the cluster with UUID [%s] are missing; restore them, or empty data_dir"
-                .formatted(diskClusterUuid));
+                .formatted(clusterUuid));
       }
       boot.voteGuard.requireExistingLog();
     }
@@ -222,37 +281,70 @@ final class RaftSupervisor implements Closeable {
       boot.voteGuard.requireExistingLog();
     }
     RaftStopRecord stop = directory.takeStopRecord();
-    var started =
-        new RaftMember(
-            nodeName,
-            directory,
-            group,
-            new RaftRpc(transport, controllers, boot.voteGuard, executors),
-            boot.voteGuard,
-            history);
+    var rpc = new RaftRpc(transport, controllers, boot.voteGuard, boot.peerGuard, executors);
+    var started = new RaftMember(nodeName, directory, group, rpc, boot.voteGuard, history);
     started.setLeaderReadyListener(leaderReadyListener);
     boot.voteGuard.recordLocalLog(
         started.getMembers(), started.getTerm(), started.getLastEntry(), stop);
+    rpc.attachMember(started);
     startFailure = null;
     member = started;
   }
 
-  /** Returns the group to join or to found, or null while a silent controller may have one. */
+  /** Returns the group to join or to found, or null while another controller may have one. */
   private @Nullable RaftGroupInfo discoverGroup() {
-    for (ControllerStatus status : boot.statusesByPeer.values()) {
-      if (!status.hasMember()) {
-        // The first release cannot change its controllers.
-        return directory.getConfiguredGroup();
-      }
+    List<ControllerStatus> statuses =
+        boot.statusesByPeer.values().stream()
+            .filter(status -> !isDataNode(status) && !isOfOtherCluster(status))
+            .toList();
+    for (ControllerStatus status : statuses) {
       if (!status.getMember().getGroupUuid().isEmpty()) {
         return new RaftGroupInfo(
             UUID.fromString(status.getMember().getGroupUuid()),
             Set.copyOf(status.getMember().getMembersList()));
       }
     }
-    return boot.statusesByPeer.size() + 1 == controllers.getAddresses().size()
+    // The first release names no group, and cannot change its controllers.
+    return statuses.stream().anyMatch(status -> !status.hasMember())
+            || statuses.size() + 1 == controllers.getAddresses().size()
         ? directory.getConfiguredGroup()
         : null;
+  }
+
+  /** Returns whether a peer is a member of the group, in which this controller sees only itself. */
+  private boolean hasGroupGrown(UUID groupUuid) {
+    return boot.statusesByPeer.entrySet().stream()
+        .anyMatch(
+            peer ->
+                peer.getValue().getMember().getGroupUuid().equals(groupUuid.toString())
+                    && peer.getValue().getMember().getMembersList().contains(peer.getKey())
+                    && peer.getValue().getLastLogIndex() >= 0
+                    && !isOfOtherCluster(peer.getValue()));
+  }
+
+  private boolean isOnlyMember(Set<String> members) {
+    return members.equals(Set.of(nodeName));
+  }
+
+  private boolean isOfOtherCluster(ControllerStatus status) {
+    return boot.peerGuard.findRelation(findIdentity(status), LogEntryId.NONE)
+        == Relation.OTHER_CLUSTER;
+  }
+
+  private static boolean isDataNode(ControllerStatus status) {
+    return status.equals(ControllerStatus.getDefaultInstance());
+  }
+
+  private static @Nullable RaftIdentity findIdentity(ControllerStatus status) {
+    return status.getMember().hasIdentity() ? status.getMember().getIdentity() : null;
+  }
+
+  private void abandonFiles() throws IOException {
+    boot = new Boot(nodeName, directory);
+    boot.voteGuard.requireExistingLog();
+    LOGGER.error(
+        "the other controllers continue another history; moved the Raft files to {}",
+        directory.abandonFiles());
   }
 
   private void pollControllers(Boot current) {
@@ -260,12 +352,26 @@ final class RaftSupervisor implements Closeable {
         .forEach(
             (name, response) ->
                 Async.addCallbacks(
-                    response,
-                    status -> {
-                      current.statusesByPeer.put(name, status);
-                      current.voteGuard.recordPeer(name, status);
-                    },
-                    _ -> {}));
+                    response, status -> recordAnswer(current, name, status), _ -> {}));
+  }
+
+  /** An answer counts for the poll only as far as its log belongs to the local history. */
+  private void recordAnswer(Boot current, String name, ControllerStatus status) {
+    current.statusesByPeer.put(name, status);
+    RaftMember raft = findMember();
+    if (raft != null
+        && status.getMember().getMembersList().equals(List.of(name))
+        && raft.getMembers().containsAll(List.of(name, nodeName))) {
+      // The peer's disk predates this member. The peer answers again once it has replaced it.
+      return;
+    }
+    Relation relation = current.peerGuard.findRelation(findIdentity(status), LogEntryId.NONE);
+    if (relation == Relation.SAME) {
+      current.voteGuard.recordPeer(name, status);
+    } else if (relation == Relation.PEER_OUTDATED) {
+      current.voteGuard.recordPeer(
+          name, status.toBuilder().clearRaftTerm().clearLastLogTerm().setLastLogIndex(-1).build());
+    }
   }
 
   private void recordCleanStop(RaftMember stopped) throws IOException {
@@ -330,11 +436,14 @@ final class RaftSupervisor implements Closeable {
     final long id = RANDOM.nextLong(1, Long.MAX_VALUE);
     final Map<String, ControllerStatus> statusesByPeer = new ConcurrentHashMap<>();
     final VoteGuard voteGuard;
+    final RaftPeerGuard peerGuard;
 
     volatile boolean isDirectoryEmpty;
+    boolean isAwaitingPeers;
 
-    Boot(String nodeName) {
+    Boot(String nodeName, RaftDirectory directory) {
       voteGuard = new VoteGuard(nodeName);
+      peerGuard = new RaftPeerGuard(directory, voteGuard);
     }
   }
 }

@@ -9,18 +9,27 @@ import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.model.proto.ChangeControllers;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.CreateIndex;
+import dev.convoy.model.proto.RegisterNode;
+import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
 import dev.convoy.storage.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerRepairTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -148,6 +157,213 @@ class ControllerRepairTest {
       assertThat(dataNode.getCatalogFreshAtNanos()).isLessThan(restoredAtNanos);
       await().atMost(TIMEOUT).until(() -> !dataNode.hasCatalogLease());
     }
+  }
+
+  @Test
+  void controllerOnAnotherClustersDiskReplacesNoLog() throws Exception {
+    Path foreignDisk = directory.resolve("foreign-disk");
+    try (var other = new InProcessCluster("home", directory.resolve("other"), 3)) {
+      for (int count = 0; count < 4; count++) {
+        other.stopAll();
+        other.startAll();
+        InProcessCluster.register(other.getNode(2), 0);
+        waitForEqualLogs(other, 2);
+      }
+      other.stopAll();
+      other.copyDisk(2, foreignDisk);
+    }
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      assertCommits(cluster, 0);
+      waitForEqualLogs(cluster, 0);
+      cluster.stopAll();
+      cluster.copyDisk(2, directory.resolve("own-disk"));
+      cluster.replaceDisk(2, foreignDisk);
+      cluster.startAll();
+      var registration = cluster.getNode(0).register(RegisterNode.getDefaultInstance());
+
+      assertThatThrownBy(() -> registration.get(4, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      waitForProblem(cluster, 0, "but that of [home-2] to");
+
+      cluster.stop(2);
+      cluster.replaceDisk(2, directory.resolve("own-disk"));
+      cluster.start(2);
+      assertThat(registration).succeedsWithin(TIMEOUT);
+      assertCommits(cluster, 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void controllerOnADiskFromBeforeTheGrowthCopiesTheMetadata(int configuredCount) throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 1)) {
+      cluster.stop(0);
+      cluster.copyDisk(0, directory.resolve("backup"));
+      InProcessCluster.register(cluster.start(0), 0);
+      for (int index = 1; index < 3; index++) {
+        cluster.assignNewPort(index);
+        InProcessCluster.register(cluster.start(index), 0);
+        changeControllers(cluster, index, false);
+      }
+      waitForLeaderProblem(cluster, null);
+      assertCommits(cluster, 0);
+      waitForEqualLogs(cluster, 1);
+      cluster.stopAll();
+      cluster.replaceDisk(0, directory.resolve("backup"));
+      if (configuredCount == 1) {
+        // Each start raises the term of a controller that elects itself.
+        for (int count = 0; count < 3; count++) {
+          InProcessCluster.register(cluster.start(0, 1), 0);
+          cluster.stop(0);
+        }
+        cluster.start(0, 1);
+      } else {
+        cluster.start(0);
+        waitForProblem(cluster, 0, "[home-1, home-2] have answered");
+      }
+
+      cluster.start(1);
+      cluster.start(2);
+
+      waitForEqualLogs(cluster, 1);
+      assertThat(cluster.getDataDirectory(0)).isDirectoryContaining("glob:**/raft-abandoned-*");
+      InProcessCluster.register(cluster.getNode(1), 0);
+      assertCommits(cluster, 1);
+    }
+  }
+
+  @Test
+  void controllerThatReturnsAfterARevivalCopiesTheRevivedMetadata() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      waitForEqualLogs(cluster, 0);
+      cluster.stop(0);
+      for (int count = 0; count < 10; count++) {
+        cluster.getNode(2).submit(createIndex("abandoned-" + count)).join();
+      }
+      cluster.stopAll();
+      IOUtils.rm(cluster.getDataDirectory(1));
+      cluster.start(0);
+      cluster.start(1);
+      waitForProblem(cluster, 1, "abstains");
+      cluster.getNode(0).getControllerAdministration().trustLocalLog();
+      cluster.getNode(1).getControllerAdministration().trustLocalLog();
+      InProcessCluster.register(cluster.getNode(0), 0);
+      assertCommits(cluster, 0);
+      waitForEqualLogs(cluster, 0, 2);
+
+      // The abandoned log is the longest, and every controller polls.
+      cluster.stopAll();
+      cluster.startAll();
+
+      InProcessCluster.register(cluster.getNode(2), 0);
+      assertThat(cluster.getNode(2).getState().indicesByName()).containsOnlyKeys("index-0");
+      waitForEqualLogs(cluster, 0);
+      assertThat(cluster.getDataDirectory(2)).isDirectoryContaining("glob:**/raft-abandoned-*");
+      cluster.stop(0);
+      assertCommits(cluster, 2);
+    }
+  }
+
+  @Test
+  void newControllerIgnoresTheAnswerOfADataNode() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 1)) {
+      cluster.assignNewPort(1);
+      cluster.assignNewPort(2);
+      cluster.start(2, 1);
+      cluster.stop(0);
+      cluster.start(1);
+      await()
+          .during(Duration.ofSeconds(1))
+          .atMost(TIMEOUT)
+          .until(() -> Files.notExists(cluster.getDataDirectory(1).resolve("raft/members")));
+
+      InProcessCluster.register(cluster.start(0, 1), 0);
+      InProcessCluster.register(cluster.getNode(1), 0);
+      changeControllers(cluster, 1, false);
+
+      waitForLeaderProblem(cluster, "the controllers [home-0, home-1] are an even number; add one");
+    }
+  }
+
+  @Test
+  void earlierReleasesRefuseTheFilesBeforeTheyStartRaft() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 1)) {
+      Path raft = cluster.getDataDirectory(0).resolve("raft");
+      // The first release refuses a second directory, and the next one reads only version 1.
+      assertThat(raft.resolve("upgraded")).isDirectory();
+      assertThatThrownBy(
+              new RecordFile(raft.resolve("members"), new VersionRange("old", 1, 1))::read)
+          .isInstanceOf(UnsupportedFormatException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"digest", "version", "log"})
+  void controllerWithADamagedSnapshotOrATruncatedLogCopiesTheMetadata(String damage)
+      throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      for (int count = 0; count < 20; count++) {
+        assertCommits(cluster, 0);
+      }
+      waitForEqualLogs(cluster, 0);
+      cluster.stop(2);
+      Path disk = cluster.getDataDirectory(2);
+      switch (damage) {
+        case "digest" ->
+            Files.writeString(findFile(disk, "snapshot.*md5"), "z", StandardOpenOption.WRITE);
+        case "version" ->
+            Files.write(findFile(disk, "snapshot.[0-9_]*"), new byte[1], StandardOpenOption.WRITE);
+        default -> {
+          Path segment = findFile(disk, "log_inprogress_.*");
+          byte[] content = Files.readAllBytes(segment);
+          Files.write(segment, Arrays.copyOf(content, content.length / 2));
+        }
+      }
+
+      cluster.start(2);
+
+      assertThat(disk).isDirectoryContaining("glob:**/raft-corrupt-*");
+      assertCommits(cluster, 0);
+      waitForEqualLogs(cluster, 0);
+    }
+  }
+
+  private static void waitForEqualLogs(InProcessCluster cluster, int index) {
+    waitForEqualLogs(cluster, index, 3);
+  }
+
+  /** Waits until node {@code index} sees that many controllers in one state, with one leader. */
+  private static void waitForEqualLogs(InProcessCluster cluster, int index, int controllerCount) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              List<ControllerStatus> statuses =
+                  cluster
+                      .getNode(index)
+                      .getControllerAdministration()
+                      .collectReports()
+                      .join()
+                      .stream()
+                      .map(ControllerAdministration.ControllerReport::status)
+                      .filter(status -> status.getMember().getProblem().isEmpty())
+                      .toList();
+              assertThat(statuses)
+                  .hasSize(controllerCount)
+                  .anyMatch(status -> status.getMember().getIsLeader());
+              assertThat(statuses.stream().map(LogEntryId::fromStatus).distinct()).hasSize(1);
+              assertThat(statuses)
+                  .noneMatch(status -> status.getMember().getIdentity().getClusterUuid().isEmpty());
+            });
+  }
+
+  private static void waitForProblem(InProcessCluster cluster, int index, String expected) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.getNode(index).getControllerAdministration().findLocalProblem())
+                    .contains(expected));
   }
 
   private static Path findFile(Path root, String namePattern) throws IOException {

@@ -16,7 +16,8 @@ class MetadataStateMachineTest {
             new StateHistory(),
             _ -> {
               throw new IOException("No space left on device");
-            });
+            },
+            _ -> {});
 
     stateMachine.notifyConfigurationChanged(1, 1, RaftConfigurationProto.getDefaultInstance());
 

@@ -1,0 +1,61 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.proto.RaftIdentity;
+import dev.convoy.model.proto.RaftRevival;
+import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
+
+/**
+ * Decides whether two controllers' Raft logs belong to one history. Raft takes entries of equal
+ * term and index for equal, which holds neither between clusters nor across a {@link RaftRevival}.
+ */
+public final class RaftIdentities {
+  /** How a peer's log relates to the local one. Only {@link #SAME} may take part in Raft. */
+  public enum Relation {
+    SAME,
+    OTHER_CLUSTER,
+    /** The peer has missed a revival that the local log has passed. */
+    PEER_OUTDATED,
+    /** The local log is a prefix of the peer's history, and can take over its revival. */
+    LOCAL_OUTDATED,
+    /** The peer's history was revived without entries that the local log may hold. */
+    LOCAL_ABANDONED
+  }
+
+  private RaftIdentities() {}
+
+  public static Relation findRelation(RaftIdentity local, LogEntryId lastEntry, RaftIdentity peer) {
+    if (!local.getClusterUuid().isEmpty()
+        && !peer.getClusterUuid().isEmpty()
+        && !local.getClusterUuid().equals(peer.getClusterUuid())) {
+      return Relation.OTHER_CLUSTER;
+    }
+    RaftRevival revival = peer.getRevival();
+    long missedCount = revival.getNumber() - local.getRevival().getNumber();
+    if (missedCount == 0 && revival.getId() == local.getRevival().getId()) {
+      return Relation.SAME;
+    }
+    if (missedCount < 0) {
+      return Relation.PEER_OUTDATED;
+    }
+    // The condition under which this controller could have voted in the revival's election.
+    boolean wasElectable =
+        missedCount == 1
+            && lastEntry.compareTo(new LogEntryId(revival.getBaseTerm(), revival.getBaseIndex()))
+                <= 0;
+    return wasElectable || lastEntry.index() < 0
+        ? Relation.LOCAL_OUTDATED
+        : Relation.LOCAL_ABANDONED;
+  }
+
+  /** Returns the successor of {@code previous} for a leader that won {@code term} with its log. */
+  public static RaftRevival createRevival(
+      RaftRevival previous, long id, long term, LogEntryId lastEntry) {
+    return RaftRevival.newBuilder()
+        .setNumber(previous.getNumber() + 1)
+        .setId(id)
+        .setTerm(term)
+        .setBaseTerm(lastEntry.term())
+        .setBaseIndex(lastEntry.index())
+        .build();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.convoy.server.metadata;
+
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.RaftIdentity;
+import dev.convoy.model.proto.RaftRevival;
+import dev.convoy.protocol.controller.RaftIdentities;
+import dev.convoy.protocol.controller.RaftIdentities.Relation;
+import dev.convoy.protocol.controller.VoteGuard;
+import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
+import java.io.IOException;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies {@link RaftIdentities} to the files of one boot: it begins and joins revivals, and finds
+ * out that the files were abandoned. Thread-safe.
+ */
+final class RaftPeerGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftPeerGuard.class);
+
+  private final RaftDirectory directory;
+  private final VoteGuard voteGuard;
+
+  /** Applies if this controller wins the election of its term. */
+  private volatile @Nullable RaftRevival proposedRevival;
+
+  private volatile boolean isAbandoned;
+
+  RaftPeerGuard(RaftDirectory directory, VoteGuard voteGuard) {
+    this.directory = directory;
+    this.voteGuard = voteGuard;
+  }
+
+  RaftIdentity getIdentity() {
+    return directory.getIdentity();
+  }
+
+  /** Returns whether a Raft leader has shown that the local files must be replaced. */
+  boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  /** Does not block. {@code peer} is null for an earlier release, which is never refused. */
+  Relation findRelation(@Nullable RaftIdentity peer, LogEntryId lastEntry) {
+    return peer == null
+        ? Relation.SAME
+        : RaftIdentities.findRelation(getIdentity(), lastEntry, peer);
+  }
+
+  /** As {@link #findRelation}, after joining the peer's revival if the local log allows it. */
+  Relation admitPeer(@Nullable RaftIdentity peer, boolean isLeader, LogEntryId lastEntry)
+      throws IOException {
+    if (peer == null || findRelation(peer, lastEntry) == Relation.SAME) {
+      return Relation.SAME;
+    }
+    synchronized (this) {
+      Relation relation = findRelation(peer, lastEntry);
+      if (relation == Relation.LOCAL_OUTDATED) {
+        directory.writeRevival(peer.getRevival());
+        voteGuard.discardPeerLogs();
+        return Relation.SAME;
+      }
+      isAbandoned |= isLeader && relation == Relation.LOCAL_ABANDONED;
+      return relation;
+    }
+  }
+
+  /** Records that this controller's election in {@code term} may rest on an operator's word. */
+  synchronized void recordTrustedVote(long term, LogEntryId lastEntry) {
+    RaftRevival known = proposedRevival;
+    if (directory.isActive(FeatureLevel.SAFETY_RULES)
+        && (known == null || known.getTerm() < term)) {
+      proposedRevival =
+          RaftIdentities.createRevival(
+              getIdentity().getRevival(), new SecureRandom().nextLong(), term, lastEntry);
+    }
+  }
+
+  /** Call it before each message that this controller sends as the leader of {@code term}. */
+  void beginRevivalIfProposed(long term) throws IOException {
+    RaftRevival revival = proposedRevival;
+    if (revival != null && revival.getTerm() == term) {
+      synchronized (this) {
+        if (revival.getNumber() > getIdentity().getRevival().getNumber()) {
+          directory.writeRevival(revival);
+          LOGGER.warn("reviving the metadata from Raft entry {}", revival.getBaseIndex());
+        }
+      }
+    }
+  }
+}
