@@ -38,7 +38,7 @@ def is_green_apart_from_orphans(port):
     if not isinstance(health, dict) or "status" not in health:
         return False
     return health["status"] == "green" or (health["status"] == "yellow" and health["unassigned_shards"] == 0
-                                           and {problem["component"] for problem in health["problems"]} == {"orphaned_copies"})
+                                           and {problem["check"] for problem in health["problems"]} == {"orphaned_copies"})
 
 
 def run_steps(cluster):
