@@ -1,6 +1,6 @@
 # operator-10: a refused rollback has already discarded the Raft files
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: hang. Trigger: operator action.
 
@@ -18,15 +18,20 @@ the cluster still answers 503 after 35 s.
 
 The earlier release starts Raft before it reads the boot record, and takes level 2 files for corrupt.
 
-## Proposed fix, untested
+## Fix
 
-The released code cannot change. Its RaftDirectory refuses any extra directory in `raft/` before it changes anything, so create one before
-the first level 2 entry is stored. RaftDirectory.findGroup and Ratis must ignore it.
+A controller creates `raft/upgraded/` before it applies a state of level 2 or above. The first release refuses any second directory there before it changes
+anything. Ratis and the release of level 2 ignore it.
 
 ## Same mistake
 
-Node.startComponents still starts Raft first.
+The release of level 2 also starts Raft first, and could lead on a state of level 3. From that level on, `raft/members` has version 2, which it refuses without
+moving anything. This release reads the boot record before it starts Raft.
+
+## Cost
+
+None. A cluster that the release of level 2 upgraded has no such directory until it runs this release.
 
 ## Test
 
-`system-tests/cases/operator/operator_10_refused_rollback_discards_raft_files.py`
+`ControllerRepairTest.earlierReleasesRefuseTheFilesBeforeTheyStartRaft`, and `system-tests/cases/operator/operator_10_refused_rollback_discards_raft_files.py`.

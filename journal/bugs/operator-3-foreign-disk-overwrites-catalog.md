@@ -1,6 +1,6 @@
 # operator-3: a controller on another cluster's disk overwrites the catalog
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: lost data. Trigger: operator action.
 
@@ -20,15 +20,20 @@ disk back, nodes still exit with 70 or answer 503, and 0 of 500 events are reada
 RaftDirectory derives the group UUID from names alone. VoteGuard.recordPeer takes the foreign log for the best one, so only it can be
 elected.
 
-## Proposed fix, untested
+## Fix
 
-Send the disk's original cluster UUID in probes and Raft messages, and refuse a peer with another one. Empty disks and the first release
-have none.
+`raft/members` stores the cluster's original UUID, for which the boot record stands in until then. Probes and Raft requests carry it. An answer with
+another UUID does not count for the poll or for the discovery of a group, and a request with one is refused. `Nodes.register` refuses the disk too.
 
 ## Same mistake
 
-operator-7 and operator-10 also check the boot record too late.
+A snapshot installation skipped the term check of appends, and now has it. Within a cluster, the transport already refuses controller requests from another
+cluster name. Between clusters, answers were checked by name, but `FailoverDriver` kept the addresses from a wrong cluster's answer and never returned to the seeds.
+
+## Cost
+
+A cluster that boots with a foreign disk waits until it is replaced. Peers of earlier releases send no UUID and are not checked.
 
 ## Test
 
-`system-tests/cases/operator/operator_3_foreign_disk_overwrites_catalog.py`
+`ControllerRepairTest.controllerOnAnotherClustersDiskReplacesNoLog`, and `system-tests/cases/operator/operator_3_foreign_disk_overwrites_catalog.py`.

@@ -1,6 +1,6 @@
 # operator-4: `_trust_local_log` splits the controllers' state
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: lost data. Trigger: operator action.
 
@@ -20,15 +20,25 @@ node for 25 s, while two count 500. The run did not show the files being deleted
 VoteGuard.trustDisk lets the revived group reuse the abandoned history's terms and indices, and nothing resets the returning controller's
 snapshot. MetadataStateMachine.applyTransaction silently skips entries with another base version.
 
-## Proposed fix, untested
+## Fix
 
-Give a revived history a new id. A controller with the old id sets its Raft files aside and copies the metadata. A higher term alone is not
-enough: with different terms the third stayed at index 17 of 43, with green health.
+A leader that is elected with a trusted vote stores a `RaftRevival` with its last entry before it sends anything, and every Raft request carries it
+(`RaftIdentities`). A controller whose log does not exceed that entry joins the revival. Any other moves its files to `raft-abandoned-*` when the leader reaches
+it. Until then its log counts as empty in polls, and its requests are refused, so it cannot be elected over the revived history either.
 
 ## Same mistake
 
-StateReplica.fetchFrom identifies a state by its version alone.
+store-5 is the same mistake between a controller and a node.
+
+## Rejected
+
+A new id at the time of the call. The call may go to an empty or lagging controller, whose id would then displace the best log.
+
+## Cost
+
+Revivals are recorded from feature level 3 on. After `_trust_local_log`, a controller with a longer log than the winner's copies the metadata again, even
+if its surplus was uncommitted.
 
 ## Test
 
-`system-tests/cases/operator/operator_4_trust_local_log_splits_state.py`
+`ControllerRepairTest.controllerThatReturnsAfterARevivalCopiesTheRevivedMetadata`, and `system-tests/cases/operator/operator_4_trust_local_log_splits_state.py`.

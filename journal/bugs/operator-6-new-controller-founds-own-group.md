@@ -1,6 +1,6 @@
 # operator-6: a new controller founds its own Raft group
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: operator action.
 
@@ -18,14 +18,18 @@ only the original controller replicates. Listing only the existing ones and the 
 MetadataNode.answerHeartbeat on a data node returns an empty status. RaftSupervisor.discoverGroup takes that for a first-release controller
 and uses the configured group.
 
-## Proposed fix, untested
+## Fix
 
-Prefer any answer that names a group, and let a data node answer that it is no controller.
+`RaftSupervisor.discoverGroup` prefers an answer that names a group, and ignores a data node's, which is empty. A controller of the first release always names its log's end.
 
 ## Same mistake
 
 None found.
 
+## Cost
+
+None.
+
 ## Test
 
-`system-tests/cases/operator/operator_6_new_controller_founds_own_group.py`
+`ControllerRepairTest.newControllerIgnoresTheAnswerOfADataNode`, and `system-tests/cases/operator/operator_6_new_controller_founds_own_group.py`.

@@ -1,6 +1,6 @@
 # operator-7: a misnamed node halts the healthy node of that name
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: crash. Trigger: operator action.
 
@@ -16,14 +16,19 @@ Home-2 restarts on its own disk as `home-1`. Both exit with 70, and 0 of 10 late
 
 DataNode.start registers before BootRecord.checkSuccessor runs. The healthy node then fails BootRecord.checkRegistered.
 
-## Proposed fix, untested
+## Fix
 
-Compare the boot record's name with `node_name` before the transport and Raft start. Let Nodes.register refuse a foreign cluster UUID.
+`DiskIdentity` reads the boot record before the transport and Raft start, and refuses another `node_name` or a later feature level. `Nodes.register`
+refuses another cluster's disk without a change.
 
 ## Same mistake
 
-Nodes.register also lets an empty disk displace a live node at another address.
+A registration from another address now waits while the node of that name counts as alive, so an empty or cloned disk displaces nobody.
+
+## Cost
+
+A node that restarts at a new address joins up to 2 s later.
 
 ## Test
 
-`system-tests/cases/operator/operator_7_misnamed_node_halts_healthy_node.py`
+`MetadataRollbacksTest.foreignDiskOrSecondProcessDoesNotDisplaceANode`, `DiskIdentityTest`, and `system-tests/cases/operator/operator_7_misnamed_node_halts_healthy_node.py`.

@@ -1,6 +1,6 @@
 # store-1: a zeroed sector in the only controller's Raft log deletes indices
 
-Status: open
+Status: fixed
 
 Found by a model tester of the controllers, who read the code against the sources of Apache Ratis 3.3.1.
 
@@ -13,10 +13,24 @@ Found by a model tester of the controllers, who read the code against the source
   1. Ratis (`SegmentedRaftLogReader.verifyHeader`) takes a zero header for a partly written one, and deletes the segment. `RaftMember` gets no error.
   2. `BootRecord.checkSuccessor` detects metadata that is older than the disk only by `sessionId < next.sessionId`. Each refused start has
      already registered and raised `last_session_id`, so a restart loop always passes the check in the end. The node then deletes its copies as unknown.
-- Suggested fix: before Ratis starts, treat an open segment with a zero header and later nonzero bytes as corrupt. Make the boot check
-  independent of attempts: `Nodes.register` can refuse, without any change, a `previous_session_id` that the controllers never issued to that node, until an
-  operator accepts the loss. Set unknown copies aside in that case, and collect none of their objects.
-- Same mistake: part 2 applies to every rollback of the metadata under current data disks, such as store-2 or restored dedicated
-  controllers. Session ids are cluster-wide, so a node with a low one passes at once. A log that is truncated or zeroed from an entry boundary also opens without
-  an error (read, not run). With three controllers the zero header was repaired from the leader.
-- Script: system-tests/cases/controllers/store_1_zeroed_raft_log_header.py
+
+## Fix
+
+`RaftFileCheck` runs before Ratis and only reads. A segment with data after a zero header is corrupt, so the only controller refuses
+to start, and one of several moves its files aside. `Nodes.register` refuses, without a change, a disk whose session the controllers never
+issued to that node, or whose recorded state they do not follow (journal-9). The node waits until an operator sends `_trust_local_log`.
+
+## Same mistake
+
+A truncated log and restored controllers pass the file check, and meet the refusal. The only controller no longer founds a new cluster on a disk
+that has a boot record and no Raft files, and several such controllers wait for one with a log.
+
+## Cost
+
+A power loss that persists a later sector of a new segment's first write, but not its header, now stops the only controller.
+A restore from disk snapshots of different moments can need `_trust_local_log`.
+
+## Test
+
+`ControllerRepairTest.onlyControllerKeepsALogSegmentWithAZeroedHeader`, `MetadataRollbacksTest`, and
+`system-tests/cases/controllers/store_1_zeroed_raft_log_header.py`.

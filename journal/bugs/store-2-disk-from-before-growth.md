@@ -1,6 +1,6 @@
 # store-2: a controller on a disk from before the growth to three replaces the catalog
 
-Status: open
+Status: fixed
 
 Found by a model tester of the controllers, who read the code against the sources of Apache Ratis 3.3.1.
 
@@ -13,8 +13,23 @@ Found by a model tester of the controllers, who read the code against the source
 - Cause: `VoteGuard.recordLocalLog` takes the members from the old disk. With one member `getRequiredPeerCount` is 0, so the poll is complete before it is sent.
   Ratis also sends no vote request in a group of one, so `RaftRpc.checkCandidate` never runs. Both histories have the same group UUID and reuse terms and indices.
   The boot check of the intact nodes passes after a restart (store-1).
-- Suggested fix: if the configuration names controllers that the stored members lack, poll them before Ratis starts, and adopt the members of the best log. A node that
-  answers that it is no controller counts as an answer. Let a controller refuse a leader that is outside its members' history.
-- Same mistake: the first node, started empty with a file that lists only itself, founds a group with the same UUID in `RaftSupervisor.discoverGroup` (read, not run).
-  Ratis's single mode also elects the old member alone during the change from one member to two (`LeaderElection.waitForResults`; read, not run).
-- Script: system-tests/cases/controllers/store_2_disk_from_before_growth.py
+
+## Fix
+
+The only stored member polls the configured controllers before Ratis starts. If one is a member of the same group, it moves its files to
+`raft-abandoned-*` and copies the metadata. Adopting the others' members would not do, since the entries of the old log override them. While it leads alone, it also polls
+each controller that has probed it, which covers a restored configuration file. Members of a larger group do not count the answer of a peer that sees only itself.
+
+## Same mistake
+
+The first node, started empty with its old file, founds a cluster with another UUID, which the others refuse (operator-3). The old member's lone election during the
+change to two members is safe on a current disk, since no entry commits without it.
+
+## Cost
+
+The only member waits for the other controllers in its file, or for `_trust_local_log`. If it crashes within the milliseconds between a new member's storing the change and
+its own applying it, it moves current files aside, and the new member needs `_trust_local_log`.
+
+## Test
+
+`ControllerRepairTest.controllerOnADiskFromBeforeTheGrowthCopiesTheMetadata`, and `system-tests/cases/controllers/store_2_disk_from_before_growth.py`.

@@ -1,6 +1,6 @@
 # store-6: a Raft leader's corrupt snapshot blocks a new controller and fills its disk
 
-Status: open
+Status: fixed
 
 Found by a model tester of the controllers, who read the code against the sources of Apache Ratis 3.3.1.
 
@@ -11,8 +11,24 @@ Found by a model tester of the controllers, who read the code against the source
 - Cause: the leader reads its snapshot only at a start. The receiver finds the MD5 mismatch, renames the file to `*.corrupt*` in a new temporary
   directory, and keeps it. `LogAppenderDefault.run` repeats the installation without a delay. Nothing tells `RaftSupervisor` on the leader, and the next snapshot is
   up to 4,096 entries away.
-- Suggested fix: when `RaftRpc.installSnapshot` fails, verify the local snapshot. If it is corrupt, write it again from the state in memory, or restart the member so that its
-  files are moved aside. Delay the retry, and delete `tmp/` on the receiver after a failed installation and at a start.
-- Same mistake: a digest file with another valid hexadecimal digit is never compared at a start, and has the same effect. Every other failed installation, such as on a
-  full disk, also repeats without a delay (both read, not run).
-- Script: system-tests/cases/controllers/store_6_corrupt_leader_snapshot.py
+
+## Fix
+
+After a failed installation the leader checks its snapshot, at most every 5 s, and writes a new one from memory if it is damaged. It retries after 200 ms. The
+receiver deletes `tmp/` at a start and before each installation.
+
+## Same mistake
+
+A wrong digest is found by the same check, and the delay applies to every failed installation.
+
+## Rejected
+
+Restarting the leader's member, so that its files are moved aside: together with the empty controller, a majority would have no log.
+
+## Cost
+
+The leader reads its snapshot every 5 s while a controller that needs it is down.
+
+## Test
+
+`ControllerRepairTest.leaderReplacesADamagedSnapshotThatAnEmptyControllerNeeds`, and `system-tests/cases/controllers/store_6_corrupt_leader_snapshot.py`.

@@ -192,6 +192,8 @@ public final class Controller {
       case SET_FAILOVER_GROUP ->
           Leadership.setGroup(transaction, command.getSetFailoverGroup().getClustersList());
       case CHECK_BOOT -> Boots.checkBoot(transaction, command.getCheckBoot());
+      case RECORD_ORPHANED_INDICES ->
+          MetadataRollbacks.recordOrphans(transaction, command.getRecordOrphanedIndices());
       case ACCEPT_METADATA_ROLLBACK -> MetadataRollbacks.acceptRollback(transaction);
       case ACCEPT_LOSS -> TailSources.acceptLoss(transaction);
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the command has no known kind");

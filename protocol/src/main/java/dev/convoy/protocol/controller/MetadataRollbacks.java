@@ -4,6 +4,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.MetadataHistory;
 import dev.convoy.model.proto.MetadataPosition;
+import dev.convoy.model.proto.RecordOrphanedIndices;
 
 /**
  * Detects that the controllers have lost committed metadata, after which they reuse its versions.
@@ -92,10 +93,38 @@ public final class MetadataRollbacks {
                       .setLastVersion(transaction.getPendingVersion() - 1))
               .setBranchNumber(history.getBranchNumber() + 1)
               .setBranchId(branchId);
+          // A new cluster's objects have a prefix of their own.
+          if (!history.hasUnsweptBootVersion() && transaction.getPendingVersion() > 1) {
+            history.setUnsweptBootVersion(transaction.getPendingVersion() - 1);
+          }
           if (history.getEndedBranchesCount() > MAX_ENDED_BRANCHES) {
             history.removeEndedBranches(0);
           }
         });
+  }
+
+  /**
+   * Returns whether the objects of an index that {@code state} lacks must be kept, because it may
+   * have been forgotten and not deleted.
+   *
+   * @param maxGeneration the highest generation among its objects, a state version of the uploader
+   */
+  public static boolean isOrphaned(ClusterState state, long indexUuid, long maxGeneration) {
+    MetadataHistory history = state.cluster().getHistory();
+    return history.getOrphanedIndicesList().contains(indexUuid)
+        || (history.hasUnsweptBootVersion() && maxGeneration > history.getUnsweptBootVersion());
+  }
+
+  static void recordOrphans(Transaction transaction, RecordOrphanedIndices sweep) {
+    if (sweep.getBranchId() == transaction.getCluster().getHistory().getBranchId()) {
+      transaction.updateCluster(
+          cluster ->
+              cluster
+                  .getHistoryBuilder()
+                  .clearUnsweptBootVersion()
+                  .clearOrphanedIndices()
+                  .addAllOrphanedIndices(sweep.getIndexUuidsList()));
+    }
   }
 
   /** The wall clock orders this acceptance after those that the rollback has undone. */

@@ -147,15 +147,7 @@ final class MetadataStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logEntry = transaction.getLogEntry();
-    ByteString bytes =
-        parts.add(
-            ByteString.copyFrom(
-                logEntry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer()));
-    // Only the last part of a large entry has an effect.
-    MetadataEntry entry =
-        bytes == null
-            ? MetadataEntry.getDefaultInstance()
-            : MetadataCodec.decompress(bytes, MetadataEntry.newBuilder()).build();
+    MetadataEntry entry = decodeEntry(logEntry);
     boolean isCurrent =
         entry.getRaftTerm() == logEntry.getTerm()
             && (!entry.hasDelta()
@@ -216,6 +208,24 @@ final class MetadataStateMachine extends BaseStateMachine {
       addReceipts(snapshot);
       history.reset(ClusterState.EMPTY.apply(snapshot.getDelta()), snapshot.getVersionTag());
       setLastAppliedTermIndex(info.getTermIndex());
+    }
+  }
+
+  /** Returns an entry without effect for a part other than the last, and for an undecodable one. */
+  private MetadataEntry decodeEntry(LogEntryProto logEntry) {
+    try {
+      ByteString bytes =
+          parts.add(
+              ByteString.copyFrom(
+                  logEntry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer()));
+      return bytes == null
+          ? MetadataEntry.getDefaultInstance()
+          : MetadataCodec.decompress(bytes, MetadataEntry.newBuilder()).build();
+    } catch (RuntimeException failure) {
+      // Raft stops as after a failed write. Later deltas lack their base, and are not applied.
+      LOGGER.error("cannot decode Raft entry {}", logEntry.getIndex(), failure);
+      logFailed = true;
+      return MetadataEntry.getDefaultInstance();
     }
   }
 

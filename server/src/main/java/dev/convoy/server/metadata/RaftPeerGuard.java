@@ -24,7 +24,10 @@ final class RaftPeerGuard {
   private final VoteGuard voteGuard;
 
   /** Applies if this controller wins the election of its term. */
-  private volatile @Nullable RaftRevival proposedRevival;
+  private @Nullable RaftRevival proposedRevival;
+
+  /** The highest term in which this controller has sent a message as the leader. */
+  private volatile long lastLedTerm;
 
   private volatile boolean isAbandoned;
 
@@ -67,11 +70,14 @@ final class RaftPeerGuard {
     }
   }
 
-  /** Records that this controller's election in {@code term} may rest on an operator's word. */
+  /**
+   * Records that this controller's election in {@code term} may rest on an operator's word. A vote
+   * that arrives after the election was won has not contributed to it.
+   */
   synchronized void recordTrustedVote(long term, LogEntryId lastEntry) {
-    RaftRevival known = proposedRevival;
     if (directory.isActive(FeatureLevel.SAFETY_RULES)
-        && (known == null || known.getTerm() < term)) {
+        && term > lastLedTerm
+        && (proposedRevival == null || proposedRevival.getTerm() < term)) {
       proposedRevival =
           RaftIdentities.createRevival(
               getIdentity().getRevival(), new SecureRandom().nextLong(), term, lastEntry);
@@ -80,14 +86,16 @@ final class RaftPeerGuard {
 
   /** Call it before each message that this controller sends as the leader of {@code term}. */
   void beginRevivalIfProposed(long term) throws IOException {
-    RaftRevival revival = proposedRevival;
-    if (revival != null && revival.getTerm() == term) {
-      synchronized (this) {
-        if (revival.getNumber() > getIdentity().getRevival().getNumber()) {
-          directory.writeRevival(revival);
-          LOGGER.warn("reviving the metadata from Raft entry {}", revival.getBaseIndex());
-        }
+    if (term <= lastLedTerm) {
+      return;
+    }
+    synchronized (this) {
+      RaftRevival revival = proposedRevival;
+      if (revival != null && revival.getTerm() == term && term > lastLedTerm) {
+        directory.writeRevival(revival);
+        LOGGER.warn("reviving the metadata from Raft entry {}", revival.getBaseIndex());
       }
+      lastLedTerm = Math.max(lastLedTerm, term);
     }
   }
 }

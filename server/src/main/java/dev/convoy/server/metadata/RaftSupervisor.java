@@ -213,6 +213,7 @@ final class RaftSupervisor implements Closeable {
 
   private void startIfWritable() throws IOException {
     boolean hasNoFiles = boot.isDirectoryEmpty;
+    boolean hasOnlyLog = boot.isAwaitingPeers || controllers.getAddresses().size() == 1;
     try {
       startMember();
     } catch (IOException | RuntimeException failure) {
@@ -223,7 +224,7 @@ final class RaftSupervisor implements Closeable {
         recordStartFailure("cannot write to " + directory.getRoot() + ": " + writeFailure);
         return;
       }
-      if (hasNoFiles || controllers.getAddresses().size() == 1 || isIntact(failure)) {
+      if (hasNoFiles || hasOnlyLog || isIntact(failure)) {
         throw new IOException(
             "cannot use the Raft files in " + directory.getRoot() + ": " + failure, failure);
       }

@@ -2,7 +2,10 @@ package dev.convoy.server.store;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.MetadataHistory;
+import dev.convoy.model.proto.RecordOrphanedIndices;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.MetadataRollbacks;
 import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;
 import java.io.IOException;
@@ -10,12 +13,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lists the store and deletes what {@link GarbageRules} selects. Every method blocks. */
 record GarbageCollector(StoreControl control, CommitRepository repository) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
   private static final int MAX_SHARDS_PER_DELETION = 200;
   private static final Pattern SHARD_DIRECTORY = Pattern.compile(".*/([0-9a-f]{16}-\\d{1,9})/");
 
@@ -30,10 +37,13 @@ record GarbageCollector(StoreControl control, CommitRepository repository) {
     repository.getStore().deleteObjects(garbage.stream().map(ObjectKey::toString).toList());
   }
 
-  /** Lists the whole cluster's shards, and deletes the objects of those that no longer exist. */
+  /**
+   * Lists the whole cluster's shards, and deletes the objects of those that no longer exist, unless
+   * a boot may only have forgotten them.
+   */
   void collectDeletedShards() throws IOException, InterruptedException {
     ClusterState state = control.getState();
-    collectDeletedShards(
+    List<ShardId> unknownShards =
         repository
             .getStore()
             .listDirectories(ObjectKey.formatClusterDirectory(state.cluster()))
@@ -42,7 +52,44 @@ record GarbageCollector(StoreControl control, CommitRepository repository) {
             .filter(Matcher::matches)
             .map(matcher -> ShardId.parse(matcher.group(1)))
             .filter(shardId -> !state.shards().containsKey(shardId))
-            .toList());
+            .toList();
+    Set<Long> orphans = recordOrphans(state, unknownShards);
+    collectDeletedShards(
+        unknownShards.stream().filter(shardId -> !orphans.contains(shardId.indexUuid())).toList());
+  }
+
+  /** Returns the UUIDs of the indices to keep, once the catalog lists them. */
+  private Set<Long> recordOrphans(ClusterState state, List<ShardId> unknownShards)
+      throws IOException, InterruptedException {
+    MetadataHistory history = state.cluster().getHistory();
+    Set<Long> orphans = new TreeSet<>();
+    for (ShardId shardId : unknownShards) {
+      long maxGeneration = history.hasUnsweptBootVersion() ? findMaxGeneration(shardId) : 0;
+      if (MetadataRollbacks.isOrphaned(state, shardId.indexUuid(), maxGeneration)) {
+        orphans.add(shardId.indexUuid());
+      }
+    }
+    if (history.hasUnsweptBootVersion() || orphans.size() != history.getOrphanedIndicesCount()) {
+      TransferPool.waitForResult(
+          control.recordOrphans(
+              RecordOrphanedIndices.newBuilder()
+                  .setBranchId(history.getBranchId())
+                  .addAllIndexUuids(orphans)));
+    }
+    if (!orphans.isEmpty()) {
+      LOGGER.warn(
+          "keeping the objects under [{}] of the indices {}, which the controllers have no record of",
+          ObjectKey.formatClusterDirectory(state.cluster()),
+          orphans.stream().map(ShardId::formatUuid).toList());
+    }
+    return orphans;
+  }
+
+  private long findMaxGeneration(ShardId shardId) throws IOException {
+    return repository.listObjects(formatDirectory(shardId)).keySet().stream()
+        .mapToLong(ObjectKey::generation)
+        .max()
+        .orElse(0);
   }
 
   /** A batch that cannot be deleted does not stop the others. Its failure is thrown last. */

@@ -6,6 +6,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.RecordOrphanedIndices;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
@@ -68,6 +69,10 @@ final class StoreControl {
             () ->
                 CompletableFuture.failedFuture(
                     new TransportException("no primary is known in cluster " + cluster, false)));
+  }
+
+  CompletableFuture<?> recordOrphans(RecordOrphanedIndices.Builder sweep) {
+    return metadata.submit(Command.newBuilder().setRecordOrphanedIndices(sweep).build());
   }
 
   /** Returns an empty placement, with term 0, for a shard that does not exist. */

@@ -166,11 +166,13 @@ final class StoreMaintenance implements MetadataService.Listener {
     if (!planner.isSweeper(control.getState())) {
       return;
     }
-    if (nextSweepNanos - scheduledNanos >= 0) {
+    store.getCollector().collectDeletedShards(removedShards);
+    // The sooner a listing follows a boot, the fewer deleted indices can pass for forgotten ones.
+    if (nextSweepNanos - scheduledNanos >= 0
+        || control.getState().cluster().getHistory().hasUnsweptBootVersion()) {
       store.getCollector().collectDeletedShards();
       nextSweepNanos = nanoClock.getAsLong() + SWEEP_INTERVAL.toNanos();
     } else {
-      store.getCollector().collectDeletedShards(removedShards);
       nextSweepNanos = scheduledNanos;
     }
   }

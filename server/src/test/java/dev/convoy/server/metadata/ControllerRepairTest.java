@@ -328,6 +328,34 @@ class ControllerRepairTest {
     }
   }
 
+  @Test
+  void leaderReplacesADamagedSnapshotThatAnEmptyControllerNeeds() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 3)) {
+      // Enough entries for the snapshots at shutdown to purge the log.
+      for (int count = 0; count < 1_100; count++) {
+        cluster.getNode(0).synchronizeState().join();
+      }
+      for (int round = 0; round < 2; round++) {
+        cluster.stopAll();
+        cluster.startAll();
+        InProcessCluster.register(cluster.getNode(0), 0);
+        waitForEqualLogs(cluster, 0);
+      }
+      cluster.stop(2);
+      IOUtils.rm(cluster.getDataDirectory(2));
+      for (int index = 0; index < 2; index++) {
+        for (Path snapshot : listFiles(cluster.getDataDirectory(index), "snapshot.[0-9_]*")) {
+          Files.write(snapshot, new byte[16], StandardOpenOption.WRITE);
+        }
+      }
+
+      cluster.start(2);
+
+      waitForEqualLogs(cluster, 0);
+      assertThat(listFiles(cluster.getDataDirectory(2), ".*corrupt.*")).isEmpty();
+    }
+  }
+
   private static void waitForEqualLogs(InProcessCluster cluster, int index) {
     waitForEqualLogs(cluster, index, 3);
   }
@@ -367,11 +395,12 @@ class ControllerRepairTest {
   }
 
   private static Path findFile(Path root, String namePattern) throws IOException {
+    return listFiles(root, namePattern).getFirst();
+  }
+
+  private static List<Path> listFiles(Path root, String namePattern) throws IOException {
     try (Stream<Path> files = Files.walk(root)) {
-      return files
-          .filter(file -> file.getFileName().toString().matches(namePattern))
-          .findFirst()
-          .orElseThrow();
+      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
     }
   }
 

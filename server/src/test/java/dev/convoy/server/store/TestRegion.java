@@ -7,6 +7,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.StoreCommands;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.transport.NettyTransport;
@@ -14,6 +15,7 @@ import dev.convoy.transport.TransportSettings;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -77,7 +79,11 @@ final class TestRegion implements AutoCloseable {
 
   private synchronized CommandResult executeCommand(Command command) {
     outdatedState = null;
-    if (state.shards().containsKey(SHARD)) {
+    if (command.hasRecordOrphanedIndices()) {
+      var controller = new Controller("", state, (current, _, _, _) -> current, new Random(1));
+      controller.execute(command, 0);
+      applyDelta(MetadataDelta.newBuilder().setCluster(controller.getState().cluster()));
+    } else if (state.shards().containsKey(SHARD)) {
       applyDelta(
           MetadataDelta.newBuilder()
               .addShards(StoreCommands.apply(getPlacement(), command.getStore(), 0)));
