@@ -1,28 +1,24 @@
 # journal-14: reads claim to be complete after restores, `force` or `accept_loss`
 
-Status: suspected
+Status: open
 
-Found by a model tester at commit 034bf420, by reading, and not reproduced. Kind: wrong answer. Trigger: operator action.
-
-## Promises
-
-- While the leader may lack acknowledged writes, every read reports `incomplete`, and `max_staleness` gets 503 without `allow_incomplete`.
-- A `max_staleness=T` read holds every write acknowledged more than T before it, or gets 503.
-- A follower whose history is gone reports stale, refuses reads that promise freshness, and never serves a silent gap.
-
-## How it shows
-
-By reading. A complete read may lack (a) a write lost in an undetected or second restore, (b) what an excluded member writes after
-`accept_loss`, (c) a forced leader's writes, on the group's side, and (d) a follower's writes, on a cluster restored from before it had one.
-
-## Cause
-
-CompletenessMonitor waits only for the members and epochs that the leader's own state names.
-
-## Proposed fix, untested
-
-None for (a) to (c) while the clusters cannot reach each other. For (d), keep the member list in the object store beside the boot marker.
-
-## Same mistake
-
-journal-25.
+- **Found by** a model tester's reading of the admitted limits, at 034bf420, and then shown on real processes.
+- **Kind.** Wrong answer. Trigger: an operator's action.
+- **Promise.** While the leader may lack acknowledged writes, every read reports `incomplete`.
+- **How it shows.** Home is backed up, cut off, acknowledges a write, and is restored without `mark_restored`. Once east is reachable again, a
+  `max_staleness` read is complete and lacks the write.
+- **Cause.** A leader can wait only for the members and epochs that something within its reach names.
+- **Fixed parts.**
+  - A cluster that was restored from before it had a follower answered as complete until that follower reached it. Its object store now lists the
+    members (`LeaderRecords`, `MembershipWithoutGroupTest.leaderAwaitsAFollowerThatOnlyItsStoreRemembers`). The store answers about a second after the
+    boot. Waiting for it would make every cluster without followers `incomplete` whenever it boots while its store is down.
+  - `mark_restored` had no effect at feature level 1 (operator-5).
+- **Why no fix is possible for the rest.**
+  - *An undetected restore, two lost clusters, or a lost manual leader that nobody heard of.* Every disk that knew of the write is gone. The remaining
+    disks, stores and members are in a state that a crash without that write produces too, after which reads must become complete. Only a record
+    outside the cluster before each acknowledgement would tell the two apart, and that is synchronous replication between regions.
+  - *Writes beside a forced leader, or of an excluded member after `accept_loss`.* Both calls exist to go on without a cluster that cannot be reached.
+    Whether that cluster is down or cut off and writing looks the same, so reads would have to stay `incomplete` for good.
+  - *Writes before a join.* The leader does not know that the other cluster exists.
+- **Checks.** The simulator's `Exemptions` waive exactly these writes, so they stay.
+- **Script.** `system-tests/cases/journal/journal_14_undetected_restore_reads_complete.py`

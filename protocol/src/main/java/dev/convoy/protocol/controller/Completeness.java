@@ -158,7 +158,10 @@ public final class Completeness {
     if (!isTracked(transaction.getCluster())) {
       return;
     }
-    LeaderRecords.endWait(transaction);
+    // A restored leader that succeeds itself may still be below an epoch that it has forgotten.
+    if (!Leadership.isLeader(before)) {
+      LeaderRecords.endWait(transaction);
+    }
     EpochProofs.recordCurrent(transaction, before.getUuid());
     Members.addUnseenMembers(transaction);
     MemberReports.restartAll(transaction);

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Recovers after a boot the incarnation and the members that a restored leader may have forgotten.
+ * Recovers after a boot the epoch, the incarnation and the members that a restored leader may have forgotten.
  * Its object store keeps them in a {@link LeaderRecord}.
  *
  * <p>Only the wall clock orders a new incarnation after forgotten ones, whose deletions would
@@ -19,17 +19,28 @@ public final class LeaderRecords {
 
   private LeaderRecords() {}
 
-  /** Returns whether {@code cluster} maintains and checks its record. */
+  /** A follower maintains the record too, because its backup can be from when it led. */
   public static boolean isMaintained(ClusterInfo cluster) {
     return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        && Completeness.isTracked(cluster)
-        && Leadership.isLeader(cluster);
+        && Completeness.isTracked(cluster);
+  }
+
+  /**
+   * Returns whether {@code cluster} must keep waiting although it has {@code record}, which shows a
+   * later epoch. Only the members know who leads that one.
+   */
+  public static boolean isSuperseded(ClusterInfo cluster, LeaderRecord record) {
+    return cluster.getBoot().getIsUnconfirmed()
+        && Leadership.isLeader(cluster)
+        && record.getLineage().equals(cluster.getCatalog().getLineage())
+        && record.getEpoch() > cluster.getEpoch();
   }
 
   public static LeaderRecord createRecord(ClusterInfo cluster) {
     return LeaderRecord.newBuilder()
         .setLineage(cluster.getCatalog().getLineage())
-        .setIncarnation(cluster.getIncarnation())
+        .setEpoch(cluster.getEpoch())
+.setIncarnation(cluster.getIncarnation())
         .addAllMembers(Members.listAll(cluster).stream().sorted().toList())
         .build();
   }
@@ -40,7 +51,7 @@ public final class LeaderRecords {
    */
   public static void beginCheck(Transaction transaction) {
     ClusterInfo current = transaction.getCluster();
-    if (!isMaintained(current) || current.getBoot().getFirst()) {
+    if (!isMaintained(current) || !Leadership.isLeader(current) || current.getBoot().getFirst()) {
       return;
     }
     boolean mustWait =
@@ -70,13 +81,13 @@ public final class LeaderRecords {
   /** Applies the record that a node has read during the boot {@code stamp}. */
   static void applyRecord(Transaction transaction, BootStamp stamp) {
     ClusterInfo current = transaction.getCluster();
-    if (!isMaintained(current) || stamp.getId() != Boots.getId(current.getBoot())) {
+    LeaderRecord record = stamp.getLeaderRecord();
+    if (!isMaintained(current) || stamp.getId() != Boots.getId(current.getBoot()) || isSuperseded(current, record)) {
       return;
     }
-    LeaderRecord record = stamp.getLeaderRecord();
     if (record.getLineage().equals(current.getCatalog().getLineage())) {
       Incarnations.observeIncarnation(transaction, record.getIncarnation());
-      if (current.getBoot().getAwaitsLeaderRecord()) {
+      if (current.getBoot().getAwaitsLeaderRecord() && Leadership.isLeader(current)) {
         addForgottenMembers(transaction, record.getMembersList());
       }
     }

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.failover;
 
+import dev.convoy.model.Epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -149,6 +150,29 @@ class MembershipWithoutGroupTest {
     assertThat(Leadership.isFenced(home.getInfo())).isFalse();
     assertThat(home.getInfo().getIncarnation() > forgotten)
         .isEqualTo(!confirmer.equals("accept_loss"));
+  }
+
+  @Test
+  void leaderWhoseStoreShowsALaterEpochWaitsForItsFollowersAlsoAfterMarkRestored() {
+    var home = new Cluster("home", "east");
+    Cluster east = startFollower("east");
+    runSeconds(5);
+    LeaderRecord record = LeaderRecords.createRecord(home.getInfo());
+    home.submitRecord(record);
+    clusters.remove("east");
+    long forgottenEpoch = Epochs.pack(3, 1);
+    east.commit(transaction -> Leadership.promote(transaction, forgottenEpoch, Leadership.Handover.NONE));
+
+    home.boot();
+    home.submitRecord(record.toBuilder().setEpoch(forgottenEpoch).build());
+    home.fixture.execute(
+        Command.newBuilder().setCheckBoot(Boots.createRestoreEvidence(home.getInfo().getUuid())));
+    runSeconds(20);
+    assertThat(home.getInfo()).matches(Leadership::isWaitingAfterBoot);
+
+    clusters.put("east", east);
+    runSeconds(2);
+    assertFollows(home, east);
   }
 
   @Test

@@ -41,13 +41,16 @@ final class LeaderMarker {
     }
     String key = ObjectKey.formatClusterDirectory(cluster) + "boot-leader";
     LeaderRecord stored = readRecord(key);
+    if (LeaderRecords.isSuperseded(cluster, stored)) {
+      return;
+    }
     if (isAwaited
         || (stored.getLineage().equals(record.getLineage())
             && stored.getIncarnation() > record.getIncarnation())) {
       submitRecord(cluster, stored);
       return;
     }
-    // A leader that has never had a member needs no record.
+    // A cluster that has never had a member needs no record.
     if (record.getMembersCount() > 0 || !stored.getLineage().isEmpty()) {
       if (!stored.equals(record)) {
         store.putObject(key, record.toByteArray());
