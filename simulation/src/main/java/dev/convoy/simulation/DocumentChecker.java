@@ -229,7 +229,9 @@ final class DocumentChecker {
     writes.sort(
         Comparator.comparing(
                 (Write write) ->
-                    Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet()))
+                    write.operation.origin.branch().equals(write.log.branch.dropTerm())
+                        ? Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet())
+                        : write.operation.origin.branch())
             .thenComparing(write -> !write.generation.getCreatedOutsideCatalog())
             .thenComparing(write -> write.generation.getOrigin(), CatalogMarks.ORIGIN_ORDER)
             .thenComparingInt(write -> findGeneration(state, write.shardId)));

@@ -30,6 +30,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Plans the next log record of a {@link History}, from client writes or from a step of a merge. */
@@ -47,6 +50,7 @@ final class SimulatedRecord implements MergeWriter {
   private final IndexInfo index;
   private final History log;
   private final Branch branch;
+  private final Set<Branch> joinBranches;
   private final long purgeEnd;
   private final boolean precedesJoin;
   private final boolean awaitsTail;
@@ -64,6 +68,13 @@ final class SimulatedRecord implements MergeWriter {
     shardId = copy.shardId;
     index = copy.getIndex();
     precedesJoin = world.exemptions.precedesJoin(copy);
+    joinBranches =
+        index.getMergedUuidsList().stream()
+            .flatMap(uuid -> Stream.ofNullable(copy.node.getState().indices().get(uuid)))
+            .filter(IndexInfo::hasJoinBranch)
+            .map(IndexInfo::getJoinBranch)
+            .map(origin -> new Branch(origin.getEpoch(), origin.getIncarnation()))
+            .collect(Collectors.toSet());
     ClusterInfo cluster = copy.node.getState().cluster();
     awaitsTail = OutstandingTails.mayChangeDocuments(cluster, index);
     guardsConditions = FeatureLevel.SAFETY_RULES.isActive(cluster) && !precedesJoin;
@@ -161,6 +172,15 @@ final class SimulatedRecord implements MergeWriter {
     world.countEvent(isDuplicate ? "removed duplicates" : "joined records");
     if (isDuplicate) {
       world.documents.checkRemoval(shardId, record.id());
+    }
+    Origin base = record.origins().base();
+    if (joinBranches.contains(base.branch())
+        && !base.equals(findRecord(record.id()).origins().base())) {
+      // A joiner's document counts as a put at the time of its index's adoption.
+      world.countEvent("documents of joiners");
+      JsonNode source = Json.MAPPER.readTree(record.source().toByteArray());
+      operations.add(
+          new DocumentChecker.Operation(WriteItem.Type.INDEX, record.id(), base, source, false));
     }
     changes.put(record.id(), record);
     operationCount++;

@@ -88,7 +88,7 @@ public final class CatalogExport {
           case RESOURCE -> resources.add(state.findResource(key.getResourceKind(), key.item()));
           case ALIAS -> resources.add(state.findResource(Resource.Kind.ALIAS, key.item()));
           case SETTING -> indices.add(state.indices().get(key.getIndexUuid()));
-          case DELETION -> {}
+          case DELETION, JOIN -> {}
         }
       }
     }

@@ -20,7 +20,9 @@ final class ChangeKeys {
      * The owner is the name of a stream or an index that a user deleted. An item limits the
      * deletion to one index UUID, under whatever name.
      */
-    DELETION
+    DELETION,
+    /** The owner is the UUID of a joiner's index, and the item a shard. See {@link JoinRecords}. */
+    JOIN
   }
 
   record Parts(Type type, String owner, String item) {
@@ -65,6 +67,10 @@ final class ChangeKeys {
   /** No name starts with an underscore, so no index or stream has this key as its tombstone. */
   static String forInitialDeletion(long indexUuid) {
     return formatKey(Type.DELETION, "_initial", Long.toString(indexUuid));
+  }
+
+  static String forJoin(long indexUuid, int shard) {
+    return formatKey(Type.JOIN, indexUuid, Integer.toString(shard));
   }
 
   static Parts parse(String key) {

@@ -51,6 +51,11 @@ final class IndexAdoption {
     for (IndexInfo remote : source.indices().values()) {
       if (!transaction.getState().indices().containsKey(remote.getUuid())) {
         selectForAdoption(inheritPendingDeletion(remote))
+            .map(
+                index ->
+                    isOffered(index)
+                        ? JoinRecords.applyEarlierDeletion(transaction.getState(), index)
+                        : index)
             .ifPresent(index -> missingIndices.put(index.getUuid(), index));
       }
     }
@@ -122,6 +127,7 @@ final class IndexAdoption {
   }
 
   void adoptIndices() {
+    source.indices().values().forEach(this::renewJoinBranch);
     if (missingIndices.values().stream().anyMatch(this::mayHaveBeenDeclined)) {
       ClusterInfo cluster = transaction.getCluster();
       Members.listAll(cluster).stream()
@@ -175,6 +181,20 @@ final class IndexAdoption {
       if (isOffered(remote) && !Branch.mayRepeatOrigins(remote)) {
         transaction.listShards(local).forEach(this::addJoinedSource);
       }
+    }
+  }
+
+  /** A restored joiner offers its index again, and its new writes follow those of the target. */
+  private void renewJoinBranch(IndexInfo remote) {
+    IndexInfo local = transaction.getState().indices().get(remote.getUuid());
+    if (local != null
+        && local.hasJoinBranch()
+        && isOffered(remote)
+        && !CatalogMarks.covers(
+            transaction.getCluster().getCatalog().getSeenVersionsMap(), remote.getOrigin())) {
+      IndexInfo.Builder renewed = local.toBuilder();
+      JoinRecords.assignBranch(transaction, renewed);
+      transaction.putIndex(renewed.build());
     }
   }
 
@@ -304,6 +324,9 @@ final class IndexAdoption {
     IndexInfo target = findMergeTarget(index.build(), remote.getMergedInto());
     if (target != null) {
       index.setName(target.getName()).setMergedInto(target.getUuid()).clearPendingDeletion();
+      if (isOffered(remote)) {
+        JoinRecords.assignBranch(transaction, index);
+      }
       addIndex(IndexRenames.recordRename(transaction, index, remote), remote, target);
       transaction.putIndex(target.toBuilder().addMergedUuids(remote.getUuid()).build());
       mergeMapping(target.getUuid(), remote);

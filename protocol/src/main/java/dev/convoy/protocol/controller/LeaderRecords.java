@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Recovers after a boot the epoch, the incarnation and the members that a restored leader may have forgotten.
- * Its object store keeps them in a {@link LeaderRecord}.
+ * Recovers after a boot the epoch, the incarnation and the members that a restored leader may have
+ * forgotten. Its object store keeps them in a {@link LeaderRecord}.
  *
  * <p>Only the wall clock orders a new incarnation after forgotten ones, whose deletions would
  * otherwise outrank its writes. A leader therefore acknowledges nothing until the store or every
@@ -21,8 +21,7 @@ public final class LeaderRecords {
 
   /** A follower maintains the record too, because its backup can be from when it led. */
   public static boolean isMaintained(ClusterInfo cluster) {
-    return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        && Completeness.isTracked(cluster);
+    return FeatureLevel.SAFETY_RULES.isActive(cluster) && Completeness.isTracked(cluster);
   }
 
   /**
@@ -40,7 +39,7 @@ public final class LeaderRecords {
     return LeaderRecord.newBuilder()
         .setLineage(cluster.getCatalog().getLineage())
         .setEpoch(cluster.getEpoch())
-.setIncarnation(cluster.getIncarnation())
+        .setIncarnation(cluster.getIncarnation())
         .addAllMembers(Members.listAll(cluster).stream().sorted().toList())
         .build();
   }
@@ -82,7 +81,9 @@ public final class LeaderRecords {
   static void applyRecord(Transaction transaction, BootStamp stamp) {
     ClusterInfo current = transaction.getCluster();
     LeaderRecord record = stamp.getLeaderRecord();
-    if (!isMaintained(current) || stamp.getId() != Boots.getId(current.getBoot()) || isSuperseded(current, record)) {
+    if (!isMaintained(current)
+        || stamp.getId() != Boots.getId(current.getBoot())
+        || isSuperseded(current, record)) {
       return;
     }
     if (record.getLineage().equals(current.getCatalog().getLineage())) {

@@ -37,6 +37,7 @@ final class Reports {
       case TAIL_RECOVERED -> {
         if (report.getReportRound()
             == TailSources.getRound(transaction.getCluster(), current, report.getTailRecovered())) {
+          JoinRecords.recordStoredLog(transaction, current, report);
           TailSources.recordRecovered(
               transaction, current, report.getTailRecovered(), report.getLackingEpochsList());
         }

@@ -1,11 +1,14 @@
 package dev.convoy.protocol.merge;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.MergeWriter;
 import java.util.List;
 import java.util.SortedMap;
@@ -85,7 +88,7 @@ final class PageJoin {
         DocumentRecord ownAtHorizon = Purges.applyHorizon(own, findOwnHorizon(offered, ownMarks));
         DocumentRecord offeredAtHorizon =
             Purges.applyHorizon(offered, findHolderHorizon(own, writer.getLineage()));
-        planJoin(writer, ownAtHorizon, offeredAtHorizon, ownMarks, conflicts);
+        planJoin(writer, ownAtHorizon, offeredAtHorizon, ownMarks, holderMarks, conflicts);
         // A version that the holder only merged came from this index, and its source must stay
         // erased.
         if (offered.origins().streamOrigins().anyMatch(origin -> mayHaveWritten(holder, origin))) {
@@ -93,7 +96,15 @@ final class PageJoin {
         }
         conflicts.add(findPurgeConflict(own, offered, offeredAtHorizon));
       } else if (offered.isLive() && entry.getKey() >= storedEnd) {
-        conflicts.add(planNewWrite(writer, own, offered));
+        Branch branch = progress.findBranch();
+        if (branch == null) {
+          conflicts.add(planNewWrite(writer, own, offered));
+        } else {
+          DocumentOrigins put =
+              DocumentOrigins.NONE.applyPut(new Origin(branch, entry.getKey()), EventVersion.NONE);
+          HighWaterMarks seen = HighWaterMarks.EMPTY.raise(branch, entry.getKey());
+          planJoin(writer, own, offered.withOrigins(put), ownMarks, seen, conflicts);
+        }
       }
     }
     if (!ownMarks.covers(marksToLog)) {
@@ -161,6 +172,7 @@ final class PageJoin {
       DocumentRecord own,
       DocumentRecord offered,
       HighWaterMarks ownMarks,
+      HighWaterMarks offeredMarks,
       List<@Nullable Conflict> conflicts) {
     DocumentRecord joined = RecordJoin.joinRecords(own, offered);
     try {
@@ -170,7 +182,7 @@ final class PageJoin {
         conflicts.add(findSourceConflict(offered, joined));
         return;
       }
-      conflicts.add(RecordJoin.findConflict(shardId, own, joined, holderMarks));
+      conflicts.add(RecordJoin.findConflict(shardId, own, joined, offeredMarks));
       conflicts.add(RecordJoin.findConflict(shardId, offered, joined, ownMarks));
     } catch (ConvoyException invalid) {
       // The holder's deletes hold even though its document cannot be stored.

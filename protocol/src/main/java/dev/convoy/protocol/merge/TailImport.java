@@ -8,6 +8,7 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.Origin;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentRecord;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits on a leader's primary the effect of every operation of one holder's log. The holder's
@@ -90,8 +92,30 @@ final class TailImport {
    */
   private boolean storesNewWrites() {
     return task.isFromJoiner()
+        || hasDeletedRecords()
         || (holder.getLastBranch().epoch() > task.epoch()
             && task.getIndex(host.getState()).getMergedInto() == 0);
+  }
+
+  /** Recognizes the log of a joiner's deleted index also on a leader that has not adopted it. */
+  private boolean hasDeletedRecords() {
+    return !task.isFromOtherIndex()
+        && task.getIndex(host.getState()).hasPendingDeletion()
+        && createProgress().findStoredEnd(HighWaterMarks.EMPTY) > 0;
+  }
+
+  private JoinerProgress createProgress() {
+    ShardId source = task.sourceShardId();
+    IndexInfo unlisted = IndexInfo.newBuilder().setUuid(source.indexUuid()).build();
+    return new JoinerProgress(
+        host.getState().indices().getOrDefault(source.indexUuid(), unlisted),
+        source.shard(),
+        holder);
+  }
+
+  /** Returns the record ends of the holder's log if it is a joiner's, and otherwise null. */
+  @Nullable HighWaterMarks findJoinedEnds() {
+    return storesNewWrites() ? holder.getRecordEnds() : null;
   }
 
   private void importPage(TailResponse page, MergeHost.Continuation next) throws IOException {
@@ -178,8 +202,7 @@ final class TailImport {
     HighWaterMarks holderMarks = HighWaterMarks.parse(page.getMarks().toByteArray());
     HighWaterMarks marksToLog =
         page.getHasMore() ? HighWaterMarks.EMPTY : computeFinalMarks(holderMarks);
-    JoinerProgress progress =
-        storesNewWrites() ? new JoinerProgress(task.sourceShardId(), holder) : null;
+    JoinerProgress progress = storesNewWrites() ? createProgress() : null;
     if (progress != null) {
       long storedEnd = progress.findStoredEnd(openPrimary().getLineage().getMarks());
       if (storedEnd > page.getFirstSeqNo()) {

@@ -1,6 +1,8 @@
 package dev.convoy.protocol.merge;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardReport;
@@ -35,6 +37,10 @@ public final class TailRecovery {
             // A holder that led one of these epochs was restored, so it cannot prove that epoch's
             // end.
             report.addAllLackingEpochs(tailImport.listLostEpochs());
+            HighWaterMarks joinedEnds = tailImport.findJoinedEnds();
+            if (joinedEnds != null) {
+              report.setJoinedEnds(ByteString.copyFrom(joinedEnds.toBytes()));
+            }
             submitReport.run();
           } else if (task.getSource(state).hasRecoveryStart()) {
             // A controller of the first release would not schedule the removal.

@@ -1,9 +1,9 @@
 package dev.convoy.protocol.failover;
 
-import dev.convoy.model.Epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.BootStamp;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
@@ -161,7 +161,8 @@ class MembershipWithoutGroupTest {
     home.submitRecord(record);
     clusters.remove("east");
     long forgottenEpoch = Epochs.pack(3, 1);
-    east.commit(transaction -> Leadership.promote(transaction, forgottenEpoch, Leadership.Handover.NONE));
+    east.commit(
+        transaction -> Leadership.promote(transaction, forgottenEpoch, Leadership.Handover.NONE));
 
     home.boot();
     home.submitRecord(record.toBuilder().setEpoch(forgottenEpoch).build());

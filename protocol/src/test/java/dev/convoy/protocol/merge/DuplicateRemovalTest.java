@@ -386,7 +386,11 @@ class DuplicateRemovalTest implements MergeHost {
 
     void markJoined() {
       index.setCreatedOutsideCatalog(true);
-      lineage = lineage.addMarks(new JoinerProgress(shardId, lineage).computeMarks(IDS.size()));
+      lineage =
+          lineage.addMarks(
+              new JoinerProgress(
+                      IndexInfo.newBuilder().setUuid(shardId.indexUuid()).build(), 0, lineage)
+                  .computeMarks(IDS.size()));
     }
 
     void deleteEvents(Branch branch) {

@@ -2,6 +2,7 @@ package dev.convoy.server.reconcile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.convoy.index.CompactionSpec;
 import dev.convoy.index.ShardIndex;
@@ -24,6 +25,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.PendingDeletion;
 import dev.convoy.model.proto.RecordRequest;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.TailRequest;
@@ -76,6 +78,7 @@ final class Region implements MergeHost, Closeable {
   private final List<RecordBatch> unappliedRecords = new ArrayList<>();
   private IndexInfo catalogEntry;
   private ShardWriter writer;
+  private IndexInfo hiddenEntry;
   private Region holder;
 
   Region(Path directory, ShardId shardId) throws IOException {
@@ -98,6 +101,32 @@ final class Region implements MergeHost, Closeable {
 
   void markCreatedOutsideCatalog() {
     catalogEntry = catalogEntry.toBuilder().setCreatedOutsideCatalog(true).build();
+  }
+
+  /** Lists the index of {@code joiner} as hidden, with the incarnation after the current one. */
+  void hideIndexOf(Region joiner) {
+    IndexInfo.Builder entry = joiner.catalogEntry.toBuilder().setMergedInto(shardId.indexUuid());
+    entry
+        .getJoinBranchBuilder()
+        .setEpoch(cluster.getEpoch())
+        .setIncarnation(cluster.getIncarnation() + 1);
+    hiddenEntry = entry.build();
+    cluster.setIncarnation(cluster.getIncarnation() + 2);
+    startTerm(cluster.getEpoch(), cluster.getIncarnation());
+  }
+
+  void copyHiddenEntry(Region leader) {
+    hiddenEntry = leader.hiddenEntry;
+  }
+
+  /** Marks the current log of {@code joiner} as stored by an adoption that was deleted. */
+  void markDeleted(Region joiner) throws IOException {
+    byte[] ends = joiner.index.getLineage().getRecordEnds().toBytes();
+    catalogEntry =
+        catalogEntry.toBuilder()
+            .putDeletedEnds(0, ByteString.copyFrom(ends))
+            .setPendingDeletion(PendingDeletion.getDefaultInstance())
+            .build();
   }
 
   void mergeMapping(String json) {
@@ -233,6 +262,9 @@ final class Region implements MergeHost, Closeable {
   public ClusterState getState() {
     MetadataDelta.Builder delta =
         MetadataDelta.newBuilder().setVersion(1).setCluster(cluster).addIndices(catalogEntry);
+    if (hiddenEntry != null) {
+      delta.addIndices(hiddenEntry);
+    }
     delta.addShardsBuilder().setKey(shardId.toKey()).addTailSourcesBuilder().setCluster("holder");
     return ClusterState.EMPTY.apply(delta.build());
   }

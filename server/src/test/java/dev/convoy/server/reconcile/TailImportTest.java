@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.model.Branch;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.Origin;
@@ -15,6 +16,9 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.catalog.DeletionCheck;
 import dev.convoy.protocol.merge.Purges;
 import java.io.IOException;
 import java.util.HashMap;
@@ -302,6 +306,63 @@ class TailImportTest extends ThreeRegionTestCase {
       expectedSources.putAll(Map.of("kept", "{'v':0}", "a", "{'v':1}"));
       assertContents(home);
     }
+  }
+
+  @Test
+  void repeatedMergeOfAJoinerUndoesNoLaterWriteAndVoidsNoDeletion() throws IOException {
+    try (var joiner = new Region(directory, new ShardId(77, 0))) {
+      joiner.startEpoch(1);
+      for (String id : List.of("kept", "deleted", "updated", "replaced")) {
+        joiner.write(INDEX, id, "{'v':1}");
+      }
+      home.startEpoch(1);
+      home.write(INDEX, "replaced", "{'v':0}");
+      east.follow(home, ALL_RECORDS);
+      home.hideIndexOf(joiner);
+      home.importTail(joiner, /* isFromJoiner= */ true);
+      home.write(DELETE, "deleted", "");
+      home.write(UPDATE, "updated", "{'doc':{'w':2}}");
+
+      east.startEpoch(2);
+      east.copyHiddenEntry(home);
+      east.importTail(joiner, /* isFromJoiner= */ true);
+
+      Branch deleter = home.index.getLineage().getLastBranch();
+      IndexInfo.Builder deleted = IndexInfo.newBuilder();
+      deleted
+          .getPendingDeletionBuilder()
+          .getOriginBuilder()
+          .setEpoch(deleter.epoch())
+          .setIncarnation(deleter.incarnation());
+      assertThat(
+              DeletionCheck.createReport(
+                      deleted.build(), ShardPlacement.getDefaultInstance(), east.index)
+                  .getWrittenAfterDeletion())
+          .isFalse();
+      east.importTail(home);
+      expectedSources.putAll(
+          Map.of("kept", "{'v':1}", "updated", "{'v':1,'w':2}", "replaced", "{'v':1}"));
+      assertContents(east);
+      assertThat(east.listConflicts()).containsExactly("replaced{'v':0}");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedIndexOfARestoredJoinerGetsOnlyTheLaterWrites(boolean isAdopter) throws IOException {
+    west.startEpoch(1);
+    west.write(INDEX, "deleted", "{'v':1}");
+    home.markDeleted(west);
+    west.startEpoch(2);
+    west.write(INDEX, "later", "{'v':2}");
+    home.startEpoch(3);
+
+    home.importTail(west, /* isFromJoiner= */ isAdopter);
+
+    expectedSources.put("later", "{'v':2}");
+    assertContents(home);
+    west.follow(home, ALL_RECORDS);
+    assertContents(west);
   }
 
   @Test
