@@ -72,8 +72,8 @@ public final class EpochProofs {
       // or has forgotten it if it was that leader.
       Upgrades.raiseLevel(transaction, FeatureLevel.BRANCHES.getNumber());
       Completeness.trackLineage(transaction);
-      String uuid = transaction.getCluster().getUuid();
-      if (records.stream().anyMatch(record -> record.getLeaderUuid().equals(uuid))) {
+      String ownUuid = transaction.getCluster().getUuid();
+      if (records.stream().anyMatch(record -> record.getLeaderUuid().equals(ownUuid))) {
         Boots.markRestored(transaction);
       }
     }
