@@ -5,6 +5,8 @@ import java.util.SplittableRandom;
 
 /** A test event. Its content is a function of its number, which is unique in a history. */
 public record Event(long number, String stream) {
+  static final int TOKEN_BOUND = 1 << 30;
+
   private static final long FIRST_TIMESTAMP_MILLIS = 1_800_000_000_000L;
 
   /** Its messages are long enough to be stored as words of a vocabulary that keeps growing. */
@@ -19,7 +21,7 @@ public record Event(long number, String stream) {
    * probability, and stays exact in a {@code double} for 8 million events.
    */
   public static long computeToken(long number) {
-    return new SplittableRandom(number).nextInt(1 << 30);
+    return new SplittableRandom(number).nextInt(TOKEN_BOUND);
   }
 
   public static boolean hasClientId(long number) {

@@ -1,5 +1,6 @@
 package dev.convoy.system.history;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.convoy.system.history.FinalState.Copy;
@@ -13,12 +14,12 @@ import dev.convoy.system.history.History.Position;
 import dev.convoy.system.history.History.Read;
 import dev.convoy.system.history.History.StreamSample;
 import dev.convoy.system.history.History.Write;
-import dev.convoy.system.history.RegisterOperation.Kind;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /** Checks a history against each {@link Promise}. It shares no code with the server. */
@@ -28,6 +29,11 @@ public final class HistoryChecker {
   private final Violations violations = new Violations();
   private final List<Write> acknowledgedWrites;
   private final boolean leaderChanged;
+  private final List<LeadershipPeriod> leadershipPeriods;
+
+  /** The events that two leaders may both have stored, by stream. A merge deletes one copy. */
+  private final Map<String, Long> retriedEventCounts;
+
   private final Map<Long, Document> storedEvents = new HashMap<>();
   private final Map<String, ShardHistory> shardsByIndex = new HashMap<>();
 
@@ -42,12 +48,16 @@ public final class HistoryChecker {
       acknowledgedNanos.merge(write.event().number(), write.answeredNanos(), Math::min);
     }
     for (Copy copy : finalState.leaderCopies()) {
-      List<Document> documents =
-          copy.documents().stream()
-              .filter(document -> isPermanent(document.eventNumber()))
-              .toList();
-      shardsByIndex.put(copy.index(), new ShardHistory(documents, acknowledgedNanos));
+      shardsByIndex.put(copy.index(), new ShardHistory(copy.documents(), acknowledgedNanos));
     }
+    leadershipPeriods = LeadershipPeriod.listPeriods(acknowledgedWrites);
+    Set<Event> sentEvents = new HashSet<>();
+    retriedEventCounts =
+        history.writes().stream()
+            .filter(write -> leaderChanged && write.outcome() != Outcome.REFUSED)
+            .map(Write::event)
+            .filter(event -> !sentEvents.add(event))
+            .collect(groupingBy(Event::stream, counting()));
   }
 
   public static Violations findViolations(History history, FinalState finalState) {
@@ -124,32 +134,51 @@ public final class HistoryChecker {
 
   private void checkRead(Read read) {
     for (EventGroup group : read.fingerprints().keySet()) {
-      ShardHistory shard = shardsByIndex.get(group.index());
-      if (shard == null || !shard.hasPrefix(getFingerprint(read, group.index()))) {
+      if (findPrefixLength(read, group.index()).isEmpty()) {
         violations.add(Promise.READS_ARE_PREFIXES, "no prefix of " + group.index() + ": " + read);
       }
     }
-    checkStalenessBound(read, read.maxStaleness(), Promise.MAX_STALENESS_HOLDS);
-    if (!(read.incomplete() && leaderChanged)) {
-      checkStalenessBound(read, read.reportedStaleness(), Promise.REPORTED_STALENESS_HOLDS);
-    }
+    List<String> indices = listBackingIndices(read.stream());
+    checkStalenessBound(read, indices, read.maxStaleness(), Promise.MAX_STALENESS_HOLDS);
+    checkStalenessBound(
+        read,
+        read.incomplete() && leaderChanged ? listLastLeaderIndices(read) : indices,
+        read.reportedStaleness(),
+        Promise.REPORTED_STALENESS_HOLDS);
     for (Event event : read.checkpointEvents()) {
       Document stored = storedEvents.get(event.number());
-      if (stored != null && isPermanent(event.number()) && !isVisible(stored, read)) {
+      if (stored != null && !isVisible(stored, read)) {
         violations.add(Promise.READ_YOUR_WRITES, stored + " is missing from " + read);
       }
     }
   }
 
-  private void checkStalenessBound(Read read, Duration bound, Promise promise) {
+  /** An incomplete read may lack a former leader's writes, but not those of a leader it knows. */
+  private List<String> listLastLeaderIndices(Read read) {
+    List<String> indices = listBackingIndices(read.stream());
+    List<String> lastIndices =
+        indices.stream().filter(index -> haveSameLeader(index, indices.getLast())).toList();
+    return read.fingerprints().keySet().stream()
+            .anyMatch(group -> lastIndices.contains(group.index()))
+        ? lastIndices
+        : List.of();
+  }
+
+  /** What follows the generation in a backing index's name tells the leaders apart. */
+  private static boolean haveSameLeader(String index, String otherIndex) {
+    return index.replaceFirst("-\\d{6}", "").equals(otherIndex.replaceFirst("-\\d{6}", ""));
+  }
+
+  private void checkStalenessBound(
+      Read read, List<String> indices, Duration bound, Promise promise) {
     if (bound == null) {
       return;
     }
-    for (String index : listBackingIndices(read.stream())) {
+    for (String index : indices) {
       long omittedNanos =
           shardsByIndex
               .get(index)
-              .getEarliestOmittedAcknowledgementNanos(getFingerprint(read, index).eventCount());
+              .getEarliestOmittedAcknowledgementNanos(getVisibleCount(read, index));
       Duration age = Duration.ofNanos(read.sentNanos()).minusNanos(omittedNanos);
       if (age.compareTo(bound) > 0) {
         violations.add(
@@ -160,15 +189,19 @@ public final class HistoryChecker {
     }
   }
 
-  /**
-   * After a region failover a sample may lack indices that are adopted later, but never reorder.
-   */
+  /** After a region failover a sample may lack the last generations of each leader. */
   private void checkStreamSample(StreamSample sample) {
     List<String> expected = listBackingIndices(sample.stream());
     List<String> actual = sample.backingIndices();
     List<String> comparable =
         leaderChanged
-            ? expected.stream().filter(actual::contains).toList()
+            ? expected.stream()
+                .filter(
+                    index ->
+                        expected.subList(expected.indexOf(index), expected.size()).stream()
+                            .anyMatch(
+                                later -> actual.contains(later) && haveSameLeader(index, later)))
+                .toList()
             : expected.stream().limit(actual.size()).toList();
     if (actual.isEmpty() || !actual.equals(comparable)) {
       violations.add(Promise.STREAMS_MATCH_LEADER, sample + " but the leader has " + expected);
@@ -195,28 +228,15 @@ public final class HistoryChecker {
     }
   }
 
-  /**
-   * Promotion rolls every stream over, so a region led without interruption from its first to its
-   * last write into one backing index. No other region's write may fall inside that interval.
-   */
   private void checkSingleWritableRegion() {
-    acknowledgedWrites.stream()
-        .filter(write -> write.position() != null)
-        .collect(groupingBy(write -> List.of(write.region(), write.position().index())))
-        .forEach(
-            (regionAndIndex, writes) -> {
-              long fromNanos = writes.stream().mapToLong(Write::answeredNanos).min().orElseThrow();
-              long toNanos = writes.stream().mapToLong(Write::sentNanos).max().orElseThrow();
-              acknowledgedWrites.stream()
-                  .filter(other -> other.sentNanos() > fromNanos && other.answeredNanos() < toNanos)
-                  .filter(other -> !other.region().equals(regionAndIndex.getFirst()))
-                  .findFirst()
-                  .ifPresent(
-                      other ->
-                          violations.add(
-                              Promise.SINGLE_WRITABLE_REGION,
-                              other + " is between two writes of " + regionAndIndex));
-            });
+    for (LeadershipPeriod period : leadershipPeriods) {
+      acknowledgedWrites.stream()
+          .filter(write -> period.containsRequest(write.sentNanos(), write.answeredNanos()))
+          .filter(write -> !write.region().equals(period.region()))
+          .findFirst()
+          .ifPresent(
+              write -> violations.add(Promise.SINGLE_WRITABLE_REGION, write + " is in " + period));
+    }
   }
 
   private void checkIncrements() {
@@ -237,14 +257,27 @@ public final class HistoryChecker {
     }
   }
 
-  /** After a region failover, a client cannot know whether a leader answered its get. */
   private void checkRegisters() {
     RegisterChecker.checkRegisters(
-        history.registerOperations().stream()
-            .filter(operation -> !leaderChanged || operation.kind() != Kind.REALTIME_GET)
-            .toList(),
+        history.registerOperations().stream().filter(this::isBinding).toList(),
         finalState.registersByNode(),
         violations);
+  }
+
+  /** A get promises to be current only on the leader, and only if it is complete. */
+  private boolean isBinding(RegisterOperation operation) {
+    return switch (operation.kind()) {
+      case WRITE, CURRENT_READ -> true;
+      case INCOMPLETE_GET -> !leaderChanged;
+      case REALTIME_GET ->
+          !leaderChanged
+              || leadershipPeriods.stream()
+                  .anyMatch(
+                      period ->
+                          operation.node().startsWith(period.region() + "-")
+                              && period.containsRequest(
+                                  operation.sentNanos(), operation.answeredNanos()));
+    };
   }
 
   private void checkPagedRead(PagedRead read) {
@@ -259,25 +292,31 @@ public final class HistoryChecker {
   }
 
   /**
-   * An event that a client retried on a new leader is deleted from the former leader's index. The
-   * final history then no longer shows its position, so reads are compared without such events.
+   * Returns how many events of the final history {@code read} saw in {@code index}, or nothing if
+   * they are no prefix. It may also have seen copies of retried events that a merge has deleted.
    */
-  private boolean isPermanent(long eventNumber) {
-    return !leaderChanged || !Event.hasClientId(eventNumber);
+  private OptionalInt findPrefixLength(Read read, String index) {
+    ShardHistory shard = shardsByIndex.get(index);
+    return shard == null
+        ? OptionalInt.empty()
+        : shard.findPrefixLength(
+            getFingerprint(read, index, false),
+            getFingerprint(read, index, true),
+            retriedEventCounts.getOrDefault(read.stream(), 0L));
   }
 
-  /** Returns the fingerprint of the permanent events that {@code read} saw in {@code index}. */
-  private Fingerprint getFingerprint(Read read, String index) {
-    Fingerprint generatedIds =
-        read.fingerprints().getOrDefault(new EventGroup(index, false), Fingerprint.EMPTY);
-    Fingerprint clientIds =
-        read.fingerprints().getOrDefault(new EventGroup(index, true), Fingerprint.EMPTY);
-    return leaderChanged ? generatedIds : generatedIds.add(clientIds);
+  private static Fingerprint getFingerprint(Read read, String index, boolean hasClientIds) {
+    return read.fingerprints().getOrDefault(new EventGroup(index, hasClientIds), Fingerprint.EMPTY);
+  }
+
+  /** A read that is no prefix has its own violation. */
+  private int getVisibleCount(Read read, String index) {
+    return findPrefixLength(read, index).orElse(Integer.MAX_VALUE);
   }
 
   private boolean isVisible(Document document, Read read) {
     String index = document.position().index();
     return shardsByIndex.get(index).getOffset(document.eventNumber())
-        < getFingerprint(read, index).eventCount();
+        < getVisibleCount(read, index);
   }
 }

@@ -20,11 +20,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants one violation at a time in a correct history of events 0 to 4, one per second. */
 class HistoryCheckerTest {
@@ -186,6 +188,47 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsOutdatedGetOfALeaderInARunWithAFailover() {
+    addFailover();
+    addRegisterOperation(1, Kind.WRITE, "v1", Outcome.ACKNOWLEDGED);
+    registers = Map.of("id", "v1");
+    addRegisterOperation(2, Kind.INCOMPLETE_GET, ABSENT, Outcome.ACKNOWLEDGED);
+    addRegisterOperation(9, Kind.REALTIME_GET, ABSENT, Outcome.ACKNOWLEDGED);
+    assertBrokenPromises();
+
+    addRegisterOperation(2, Kind.REALTIME_GET, ABSENT, Outcome.ACKNOWLEDGED);
+    assertBrokenPromises(Promise.DOCUMENT_READS_ARE_CURRENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3})
+  void detectsAnyGapInARunWithAFailover(long omittedNumber) {
+    addFailover();
+    addRead(
+        null,
+        null,
+        List.of(),
+        LongStream.range(0, 5).filter(number -> number != omittedNumber).toArray());
+    assertBrokenPromises(Promise.READS_ARE_PREFIXES);
+  }
+
+  @Test
+  void acceptsADeletedCopyOnlyIfAnEventWasRetried() {
+    addFailover();
+    long number =
+        LongStream.iterate(6, next -> next + 1)
+            .filter(Event::hasClientId)
+            .findFirst()
+            .orElseThrow();
+    addWrite(number, Outcome.UNKNOWN);
+    addRead(null, null, List.of(), 0, 1, 2, 3, 4, number);
+    assertBrokenPromises(Promise.READS_ARE_PREFIXES);
+
+    addWrite(number, Outcome.UNKNOWN);
+    assertBrokenPromises();
+  }
+
+  @Test
   void detectsLostDelete() {
     addRegisterOperation(1, Kind.WRITE, "v1", Outcome.UNKNOWN);
     addRegisterOperation(2, Kind.WRITE, "v2", Outcome.ACKNOWLEDGED);
@@ -200,6 +243,22 @@ class HistoryCheckerTest {
   void detectsPagesThatOmitEvents() {
     history.pagedReads().add(new PagedRead(history.reads().element(), Map.of()));
     assertBrokenPromises(Promise.PAGES_MATCH_SNAPSHOT);
+  }
+
+  /** East acknowledges the only attempt of event 5 after all other requests. */
+  private void addFailover() {
+    leaderDocuments.add(createDocument(5, 5));
+    long sentNanos = 8 * SECOND_NANOS;
+    history
+        .writes()
+        .add(
+            new Write(
+                new Event(5, STREAM),
+                "east",
+                sentNanos,
+                sentNanos + 1,
+                Outcome.ACKNOWLEDGED,
+                null));
   }
 
   private void addRegisterOperation(int second, Kind kind, String value, Outcome outcome) {

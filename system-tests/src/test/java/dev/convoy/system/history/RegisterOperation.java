@@ -26,6 +26,8 @@ public record RegisterOperation(
     /** A read with {@code max_staleness=0}, or the 404 or 409 of a write. */
     CURRENT_READ,
     /** A get without parameters, which promises to be current only on the leader. */
-    REALTIME_GET
+    REALTIME_GET,
+    /** Such a get whose response was {@code incomplete}. */
+    INCOMPLETE_GET
   }
 }

@@ -78,7 +78,9 @@ final class RegisterClients {
               response.parseJson().findValues("_source").stream()
                   .map(source -> source.required("value").asString())
                   .toList());
-      Kind kind = isRealtime ? Kind.REALTIME_GET : Kind.CURRENT_READ;
+      boolean isIncomplete = response.parseJson().at("/_freshness/incomplete").asBoolean(false);
+      Kind getKind = isIncomplete ? Kind.INCOMPLETE_GET : Kind.REALTIME_GET;
+      Kind kind = isRealtime ? getKind : Kind.CURRENT_READ;
       recordRead(node, target.id, kind, value.isEmpty() ? ABSENT : value, sentNanos);
     }
   }
