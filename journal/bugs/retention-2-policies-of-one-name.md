@@ -24,17 +24,18 @@ Status: fixed
 `RetentionChecker` records what each user's cluster held, and reads no origins. It took several attempts to state what a user asks for,
 and its first versions reported these wrongly: a policy that a user creates for indices that already name it, a shortening followed
 by a smaller extension in one step, a later version of a shared policy, and a template that a user changes while holding the
-generation. The last leaves one limit. If a leader builds a generation from a replaced template, its user then changes that template,
-and another cluster leads, that generation keeps the policy with which it was created.
+generation. The last left a limit, which [residual-10](residual-10-generation-keeps-replaced-policy.md) has closed.
 
 The check also found two more cases, which are fixed. A generation of a replaced template stayed short if the newer template lost the
 merge to a third change. And the first step of a report lacked the unchanged policy that a changed setting names.
 
-## What `RetentionChecker` misses
+## What `RetentionChecker` missed
 
-A model that did not write the checker read it, and found that it accepts these cases:
+A model that did not write the checker read it, and found four cases that it accepted. It now rejects them:
 
-- Any retention that was ever requested stays permitted, so a merge that undoes a user's extension can pass.
-- An index that once named a missing policy may have any retention afterwards.
-- Any change of a template exempts all of that cluster's indices from the check for replaced templates.
-- A refused rollover skips the check of generations.
+| It accepted | Now |
+|---|---|
+| Any retention that was ever requested, so a merge could undo a user's extension | A request ends when a user who holds it replaces it |
+| Any retention of an index that once named a missing policy | Only the versions of a policy of that name |
+| Every index of a cluster in which any template had changed | Only the generations whose successors get that template. A follower's local template does not count as a replacement of a shared one |
+| Every generation of a stream whose rollover is refused | It uses the rollover of a recovery, which no invalid template prevents |

@@ -16,6 +16,7 @@ import dev.convoy.protocol.controller.LifecyclePolicies;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,10 @@ final class RetentionChecker {
   private final Map<Target, Set<String>> clustersByTarget = new HashMap<>();
 
   private final Map<Integer, String> templateNamesBySerial = new HashMap<>();
+
+  /** The templates that users stored on followers. They replace none of the shared catalog. */
+  private final Set<Integer> localSerials = new HashSet<>();
+
   private int latestSerial;
 
   /**
@@ -55,6 +60,8 @@ final class RetentionChecker {
       Set<Target> knownTargets,
       Set<Target> heldTargets) {}
 
+  private record Replacement(long formerMillis, long millis) {}
+
   /** A plain index, or the generations that descend from one creation of a stream. */
   private record Target(long firstUuid, boolean wasLocal) {}
 
@@ -66,6 +73,15 @@ final class RetentionChecker {
     final Set<Long> requestedMillis = new HashSet<>();
     boolean hasOwnPolicy;
 
+    /** The missing policies that a user has named for it. */
+    final Set<String> awaitedNames = new HashSet<>();
+
+    /** By retention: the requests for it, less the users' commands that have replaced it. */
+    final Map<Long, Integer> requestCountsByMillis = new HashMap<>();
+
+    /** In the order in which users made them. */
+    final Set<Replacement> replacements = new LinkedHashSet<>();
+
     /** Whether it had a policy of the shared catalog, and not only as a local index. */
     boolean hasSharedPolicy;
 
@@ -76,6 +92,17 @@ final class RetentionChecker {
       this.target = target;
       hasSharedPolicy = !target.wasLocal;
       this.serialAtCreation = serialAtCreation;
+    }
+
+    /** Returns whether users have replaced each request for {@code millis}, up to {@code later}. */
+    boolean isSuperseded(long millis, long later) {
+      Set<Long> reached = new HashSet<>(Set.of(millis));
+      for (Replacement replacement : replacements) {
+        if (reached.contains(replacement.formerMillis)) {
+          reached.add(replacement.millis);
+        }
+      }
+      return reached.contains(later) && requestCountsByMillis.getOrDefault(millis, 1) <= 0;
     }
   }
 
@@ -93,6 +120,7 @@ final class RetentionChecker {
 
   private void recordCommand(Command command, ClusterState before, ClusterState after) {
     recordState(before);
+    recordReplacements(command, before, after);
     recordState(after);
     Set<Target> targets =
         listIndices(after).stream()
@@ -118,17 +146,22 @@ final class RetentionChecker {
                   .collect(Collectors.toCollection(HashSet::new)),
               targets));
     } else if (command.hasPutResource() && put.getKind() == Resource.Kind.INDEX_TEMPLATE) {
-      latestSerial =
-          Json.MAPPER
-              .readTree(put.getJson())
-              .at("/template/settings/" + PolicyCommands.SERIAL_SETTING)
-              .asInt();
+      latestSerial = getSerial(put);
       templateNamesBySerial.put(latestSerial, put.getName());
+      if (!Leadership.isLeader(after.cluster())) {
+        localSerials.add(latestSerial);
+      }
     }
     Resource.Kind kind = Resource.Kind.INDEX_TEMPLATE;
     if (!before.listResources(kind).equals(after.listResources(kind))) {
-      // A user who has these generations chooses a template only for their successors.
-      listIndices(after).forEach(index -> getRecord(index).newestSerial = Integer.MAX_VALUE);
+      // A user who has these generations chooses this template only for their successors.
+      for (StreamInfo stream : after.streams().values()) {
+        ClusterState next = tryRollOver(after, stream.getName());
+        int serial = next == null ? 0 : getTemplateSerial(next, stream.getName());
+        stream.getIndexUuidsList().stream()
+            .map(uuid -> requireNonNull(recordsByUuid.get(uuid)))
+            .forEach(record -> record.newestSerial = Math.max(record.newestSerial, serial));
+      }
     }
     if (command.hasCreateStream()) {
       IndexInfo first = getWriteIndex(after, command.getCreateStream());
@@ -138,15 +171,39 @@ final class RetentionChecker {
       }
     }
     for (IndexInfo index : listIndices(after)) {
-      if (command
-          .getUpdateIndexSettings()
-          .getIndexUuidsList()
-          .contains(getVisibleIndex(after, index).getUuid())) {
+      if (namesPolicy(command, after, index)) {
+        if (getRetentionMillis(after, index) == Long.MAX_VALUE) {
+          getRecord(index).awaitedNames.add(getPolicyName(after, index));
+        }
         getRecord(index).requestedMillis.add(getRetentionMillis(after, index));
         getRecord(index).hasOwnPolicy = true;
         getRecord(index).hasSharedPolicy |= Leadership.isLeader(after.cluster());
       }
     }
+  }
+
+  private void recordReplacements(Command command, ClusterState before, ClusterState after) {
+    for (IndexInfo index : listIndices(before)) {
+      IndexRecord record = getRecord(index);
+      long formerMillis = getRetentionMillis(before, index);
+      long millis = getRetentionMillis(after, index);
+      if (namesPolicy(command, after, index) && record.heldMillis.contains(millis)) {
+        int count = Math.max(0, record.requestCountsByMillis.getOrDefault(millis, 1));
+        record.requestCountsByMillis.put(millis, count + 1);
+      }
+      if (millis != formerMillis
+          && record.replacements.add(new Replacement(formerMillis, millis))) {
+        record.requestCountsByMillis.put(
+            formerMillis, record.requestCountsByMillis.getOrDefault(formerMillis, 1) - 1);
+      }
+    }
+  }
+
+  private static boolean namesPolicy(Command command, ClusterState state, IndexInfo index) {
+    return command
+        .getUpdateIndexSettings()
+        .getIndexUuidsList()
+        .contains(getVisibleIndex(state, index).getUuid());
   }
 
   /**
@@ -168,7 +225,7 @@ final class RetentionChecker {
         long millis = getRetentionMillis(after, index);
         check(
             millis >= formerMillis
-                || isPermitted(after, others, index)
+                || isPermitted(after, others, index, formerMillis)
                 || isAwaited(former, index, millis),
             after,
             index,
@@ -246,7 +303,8 @@ final class RetentionChecker {
   }
 
   /** A step can shorten a retention on request, and extend it again by less. */
-  private boolean isPermitted(ClusterState state, List<ClusterState> others, IndexInfo index) {
+  private boolean isPermitted(
+      ClusterState state, List<ClusterState> others, IndexInfo index, long formerMillis) {
     IndexRecord record = getRecord(index);
     long millis = getRetentionMillis(state, index);
     Stream<Long> versions =
@@ -256,6 +314,7 @@ final class RetentionChecker {
                     holder.listResources(Resource.Kind.LIFECYCLE_POLICY).stream()
                         .map(policy -> getRetentionMillis(holder, policy.getName())));
     return Stream.concat(record.requestedMillis.stream(), versions)
+        .filter(candidate -> !record.isSuperseded(candidate, formerMillis))
         .anyMatch(candidate -> candidate <= millis && isRequested(record, candidate));
   }
 
@@ -265,12 +324,12 @@ final class RetentionChecker {
    * counts too.
    */
   private boolean isRequested(IndexRecord record, long millis) {
+    PolicyChange change = policyChanges.get(millis);
     // A user who names a missing policy asks for whichever one gets that name.
     if (record.requestedMillis.contains(millis)
-        || record.requestedMillis.contains(Long.MAX_VALUE)) {
+        || (change != null && record.awaitedNames.contains(change.policyName))) {
       return true;
     }
-    PolicyChange change = policyChanges.get(millis);
     if (change != null
         && record.hasSharedPolicy
         && record.heldMillis.stream()
@@ -300,13 +359,14 @@ final class RetentionChecker {
     IndexInfo successor = getWriteIndex(next, stream.getName());
     long nextMillis = getRetentionMillis(next, successor);
     IndexInfo writeIndex = getWriteIndex(after, stream.getName());
-    int serial = getSerial(successor);
+    int serial = getTemplateSerial(next, stream.getName());
     for (long uuid : stream.getIndexUuidsList()) {
       IndexInfo index = requireNonNull(after.indices().get(uuid));
       IndexRecord record = getRecord(index);
       boolean isStale =
           Math.max(getSerial(index), record.newestSerial) < serial
               && serial <= record.serialAtCreation
+              && !localSerials.contains(serial)
               && Objects.equals(
                   templateNamesBySerial.get(getSerial(index)), templateNamesBySerial.get(serial));
       record.newestSerial = Math.max(record.newestSerial, serial);
@@ -333,7 +393,9 @@ final class RetentionChecker {
       }
       if (!stream.getTemplateProblem().isEmpty()) {
         // It has the serial of its predecessor.
-        getRecord(getWriteIndex(state, stream.getName())).newestSerial = Integer.MAX_VALUE;
+        IndexRecord record = getRecord(getWriteIndex(state, stream.getName()));
+        record.newestSerial =
+            Math.max(record.newestSerial, getTemplateSerial(state, stream.getName()));
       }
     }
     listIndices(state).forEach(index -> recordIndex(state, index, null));
@@ -357,14 +419,20 @@ final class RetentionChecker {
     return requireNonNull(recordsByUuid.get(index.getUuid()));
   }
 
-  /** Returns the state after a user's rollover, or null if that is refused. */
+  /**
+   * Returns the state after a rollover, which no invalid template prevents. Returns null if the
+   * cluster may not change the stream.
+   */
   private static @Nullable ClusterState tryRollOver(ClusterState state, String stream) {
     Controller controller =
         SimulatedMappings.createController(
             state.cluster().getName(), state, new SplittableRandom(0));
     try {
       controller.execute(
-          Command.newBuilder().setRollover(Rollover.newBuilder().setStream(stream)).build(), 1);
+          Command.newBuilder()
+              .setRollover(Rollover.newBuilder().setStream(stream).setForRecovery(true))
+              .build(),
+          1);
       return controller.getState();
     } catch (ConvoyException refusal) {
       return null;
@@ -392,6 +460,22 @@ final class RetentionChecker {
   private static IndexInfo getVisibleIndex(ClusterState state, IndexInfo index) {
     IndexInfo entry = state.indices().getOrDefault(index.getUuid(), index);
     return state.indices().getOrDefault(entry.getMergedInto(), entry);
+  }
+
+  /** Returns the serial of the template of the write index, also if that template was invalid. */
+  private static int getTemplateSerial(ClusterState state, String streamName) {
+    StreamInfo stream = requireNonNull(state.streams().get(streamName));
+    Resource template = state.findResource(Resource.Kind.INDEX_TEMPLATE, stream.getTemplate());
+    return stream.getTemplateProblem().isEmpty() || template == null
+        ? getSerial(getWriteIndex(state, streamName))
+        : getSerial(template);
+  }
+
+  private static int getSerial(Resource template) {
+    return Json.MAPPER
+        .readTree(template.getJson())
+        .at("/template/settings/" + PolicyCommands.SERIAL_SETTING)
+        .asInt(0);
   }
 
   private static int getSerial(IndexInfo index) {

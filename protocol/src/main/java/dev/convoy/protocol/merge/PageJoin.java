@@ -28,6 +28,7 @@ final class PageJoin {
   private final HighWaterMarks marksToLog;
   private final @Nullable JoinerProgress progress;
   private final boolean hasRepeatedOrigins;
+  private SeparateDeletes separateDeletes = new SeparateDeletes(Branch.NONE);
 
   /**
    * Creates the join of one page.
@@ -57,6 +58,7 @@ final class PageJoin {
   }
 
   void joinPage(MergeHost host, MergeHost.Continuation next) {
+    separateDeletes = SeparateDeletes.fromIndex(task.getIndex(host.getState()));
     new DisplacingStep<>(host, shardId, task.term(), this::planStep)
         .runStep(
             joinedEnd -> {
@@ -174,9 +176,18 @@ final class PageJoin {
       HighWaterMarks ownMarks,
       HighWaterMarks offeredMarks,
       List<@Nullable Conflict> conflicts) {
+    DocumentRecord stored = own;
+    if (!task.isFromOtherIndex()) {
+      own =
+          separateDeletes.limitDelete(
+              stored, offered, origin -> !hasRepeatedOrigins && ownMarks.covers(origin));
+      offered =
+          separateDeletes.limitDelete(
+              offered, stored, origin -> !hasRepeatedOrigins && holderMarks.covers(origin));
+    }
     DocumentRecord joined = RecordJoin.joinRecords(own, offered);
     try {
-      putIfChanged(writer, own, joined);
+      putIfChanged(writer, stored, joined);
       if (hasRepeatedOrigins) {
         conflicts.add(findSourceConflict(own, joined));
         conflicts.add(findSourceConflict(offered, joined));

@@ -23,7 +23,6 @@ public final class BulkItem {
   private @Nullable Destination destination;
   private @Nullable WriteResult result;
   private @Nullable String forwardedTo;
-  private boolean hasRefreshFailed;
 
   /** The shard that gave an item its result. */
   public record Destination(String indexName, ShardId shardId, int voterCount) {}
@@ -98,15 +97,6 @@ public final class BulkItem {
 
   void setForwardedTo(String leader) {
     forwardedTo = leader;
-  }
-
-  /** Returns whether the requested refresh ended although a serving copy may lack the write. */
-  public boolean hasRefreshFailed() {
-    return hasRefreshFailed;
-  }
-
-  public void markRefreshFailed() {
-    hasRefreshFailed = true;
   }
 
   public void fail(ConvoyException error) {

@@ -127,7 +127,13 @@ public final class ForwardedWrite {
   /** Returns the items to forward, out of those that {@code cluster} has run itself. */
   public static List<BulkItem> listForwardedItems(ClusterInfo cluster, List<BulkItem> items) {
     List<BulkItem> refused = listReadOnlyItems(items);
-    return refused.isEmpty() || isEnabled(cluster) ? refused : List.of();
+    if (refused.isEmpty() || !isEnabled(cluster)) {
+      return List.of();
+    }
+    // A leader of the last release ignores the UUID, and would write to any index of that name.
+    return FeatureLevel.SAFETY_RULES.isActive(cluster)
+        ? refused
+        : refused.stream().filter(item -> item.getIndexUuid() == BulkItem.ANY_INDEX).toList();
   }
 
   public void start() {

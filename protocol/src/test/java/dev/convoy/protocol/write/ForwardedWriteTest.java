@@ -9,8 +9,10 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.write.ForwardedWrite.Answered;
 import dev.convoy.protocol.write.ForwardedWrite.Lost;
 import dev.convoy.protocol.write.ForwardedWrite.Request;
@@ -51,6 +53,18 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
         .setLeader("home")
         .setLeaderUuid(home.getUuid());
     write.start();
+  }
+
+  @Test
+  void itemOfAPinnedIndexIsNotSentToALeaderThatMayIgnoreItsUuid() {
+    BulkItem unpinned = createItem();
+    List<BulkItem> refused = List.of(unpinned, new BulkItem("orders", 7, unpinned.getWrite()));
+    refused.forEach(item -> item.fail(Following.createWriteError(east.build(), "orders")));
+
+    east.setFeatureLevel(FeatureLevel.BRANCHES.getNumber());
+    assertThat(ForwardedWrite.listForwardedItems(east.build(), refused)).containsExactly(unpinned);
+    east.setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber());
+    assertThat(ForwardedWrite.listForwardedItems(east.build(), refused)).isEqualTo(refused);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.WriteItem;
+import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.protocol.controller.Leadership;
 import dev.convoy.protocol.write.BulkItem;
@@ -84,9 +85,21 @@ public final class LeaderForwarder {
         .thenCompose(token -> refreshIfRequested(items, token, options, executor));
   }
 
-  /** Completes with {@code token} once this cluster's copies show it, or at a timeout. */
+  /** Completes with {@code token} once this cluster's copies show it, and fails at a timeout. */
   public CompletableFuture<CheckpointToken> refreshCopies(CheckpointToken token) {
-    return tryRefreshCopies(token).thenApply(_ -> token);
+    return tryRefreshCopies(token)
+        .thenApply(
+            isRefreshed -> {
+              if (!isRefreshed) {
+                throw createRefreshError();
+              }
+              return token;
+            });
+  }
+
+  private static ConvoyException createRefreshError() {
+    return ConvoyException.shardUnavailable(
+        "the write is stored, but [refresh] timed out before every serving copy showed it");
   }
 
   /** Completes with whether this cluster's copies have reached {@code token}. Never fails. */
@@ -113,7 +126,10 @@ public final class LeaderForwarder {
             .thenApplyAsync(
                 isRefreshed -> {
                   if (!isRefreshed) {
-                    items.forEach(BulkItem::markRefreshFailed);
+                    ConvoyException error = createRefreshError();
+                    items.stream()
+                        .filter(item -> item.getResult() instanceof WriteResult.Success)
+                        .forEach(item -> item.fail(error));
                   }
                   return token;
                 },

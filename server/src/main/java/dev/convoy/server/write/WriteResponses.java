@@ -102,9 +102,7 @@ final class WriteResponses {
       }
       case WriteResult.Success success -> {
         appendSuccess(json, Objects.requireNonNull(destination), id, success);
-        if (forcedRefresh
-            && !item.hasRefreshFailed()
-            && success.outcome() != WriteResult.Outcome.NOOP) {
+        if (forcedRefresh && success.outcome() != WriteResult.Outcome.NOOP) {
           json.append(",\"forced_refresh\":true");
         }
       }

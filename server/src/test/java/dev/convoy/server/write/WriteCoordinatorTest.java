@@ -17,13 +17,16 @@ import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.ScriptedMetadata;
 import dev.convoy.server.runtime.TestRuntime;
+import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -260,6 +263,30 @@ class WriteCoordinatorTest {
     assertThat(writes)
         .map(write -> write.items().getFirst().isSourceOmitted())
         .containsExactly(false, true, false);
+  }
+
+  @Test
+  void storedWriteGetsA503IfItsRefreshFails() throws InterruptedException {
+    var unusedTransport =
+        (Transport)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Transport.class}, (_, _, _) -> null);
+    var forwarder =
+        new LeaderForwarder(
+            coordinator,
+            metadata,
+            unusedTransport,
+            _ -> CompletableFuture.failedFuture(new TimeoutException()),
+            TestRuntime.createBudgets().writeItems,
+            TestRuntime.createExecutors());
+    items = BulkParser.parse("{\"index\":{}}\n{}\nmalformed\n".getBytes(UTF_8), "plain", 2);
+
+    completion = forwarder.write(items, new WriteOptions(timeout, true, _ -> true), Runnable::run);
+    attempts.take().commit(1);
+
+    assertThat(awaitStatuses()).containsExactly(503, 400);
+    assertThat(getFirstError()).hasMessageContaining("is stored");
+    assertThat(forwarder.refreshCopies(completion.join())).failsWithin(Duration.ofSeconds(30));
   }
 
   private void startWrite(String... targets) {
