@@ -47,4 +47,4 @@ fsync would do nothing. Opening the log therefore writes the last group again be
 
 Two cases remain that the log does not detect. The loss of the oldest segments looks like a deletion by the log itself, and the boot finds
 it as a gap in each copy. Damage to the last group passes if a power loss also dropped both records of its sync, which is why a shard's only
-copy [syncs the second file](bugs/journal-6-last-log-group-lost-silently.md).
+copy [syncs the second file](bugs/journal-6-last-log-group-lost-silently.md), as every voter of the leader cluster [now does](bugs/residual-15-two-disk-faults-lose-last-group.md).

@@ -25,7 +25,7 @@ Counting each copy's own bytes left the same loss for a copy with many records, 
 
 ## Cost
 
-pages-1 is open again.
+pages-1 was open again, until the replay was made to stream.
 
 ## Same mistake
 

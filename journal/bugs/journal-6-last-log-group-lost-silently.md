@@ -20,7 +20,7 @@ for that voter. A write is still lost unnoticed if that voter's disk fails as we
 
 - *Treating a valid tag with a bad checksum as an unknown loss.* An ordinary power loss would then need an operator.
 - *Syncing when the log goes idle.* That only narrows the window.
-- *A second sync for every frame.* Every write would wait for two fsyncs, to cover two simultaneous disk faults.
+- *A second sync for every frame.* Every write would wait for two fsyncs, to cover two simultaneous disk faults. [residual-15](residual-15-two-disk-faults-lose-last-group.md) later adopted it.
 
 ## Cost
 
@@ -28,4 +28,4 @@ A write to a shard without replicas waits for two fsyncs, as do the other frames
 
 ## Test
 
-`DataNodeTest.onlyCopySyncsTheLogPositionBeforeItAcknowledges`.
+`DataNodeTest.voterSyncsTheLogPositionBeforeItAcknowledges`.

@@ -1,5 +1,5 @@
 # pages-1: a missing segment file makes a small node run out of memory at every start
-Status: open
+Status: fixed
 
 The model that fixed [memory-1](memory-1-replay-of-deleted-index.md) found it while looking for the same mistake. On a 1 GiB node whose log held
 640 MiB of one copy's records, the copy's first segment file was deleted. The start ended with `OutOfMemoryError`.
@@ -15,10 +15,21 @@ counted the whole log, which caused [diskcheck-1](diskcheck-1-missing-file-disca
 review showed that it still dropped records with which 034bf420 replaces the missing file of a shard's only copy. This bug loses nothing, since
 the node starts with a larger heap, so it is the lesser one.
 
-## Proposed fix, untested
+## Fix
 
-The streaming replay of [pages-2](pages-2-lost-directory-replays-whole-log.md), which is the case without any file.
+No record is dropped. A replay that has loaded as much as the memory tail budget evicts the committed records, which no later entry can change
+(`LogReplay.limitLoadedBytes`). The boot needs none of a failed copy's records. Setting the copy aside passes them through a temporary file into the saved
+log, which is now written and read as a stream, and the salvage flushes while it replays. The saved log's format is unchanged.
+
+## Same mistake
+
+[pages-2](pages-2-lost-directory-replays-whole-log.md), and every read of a saved log, which loaded it whole.
+
+## Cost
+
+While a copy with many records is set aside, the disk holds them twice.
 
 ## Test
 
-`system-tests/cases/memory/pages_1_lost_file_replays_whole_log.py`
+`ObsoleteLogTest.logThatExceedsTheHeapReplacesLostFiles`, which also requires every document, `SavedLogTest`, and
+`system-tests/cases/memory/pages_1_lost_file_replays_whole_log.py`.

@@ -38,14 +38,25 @@ public final class RecordCursor {
     }
     firstSeqNo += operationCount;
     recordOffset = reader.position();
+    bodyOffset = reader.skip(readHeader());
+    return true;
+  }
+
+  /** Returns the length of the record whose header is at the start of {@code bytes}. */
+  public static int readRecordLength(byte[] bytes) {
+    var cursor = new RecordCursor(0, bytes, 0, bytes.length);
+    return cursor.readHeader() + cursor.reader.position();
+  }
+
+  /** Returns the length of the body. */
+  private int readHeader() {
     int bodyLength = reader.readVarInt();
     operationCount = reader.readVarInt();
     epoch = reader.readVarLong();
     term = continuesBranch() ? 0 : reader.readVarLong();
     sessionId = reader.readVarLong();
     requestNumber = reader.readVarLong();
-    bodyOffset = reader.skip(bodyLength);
-    return true;
+    return bodyLength;
   }
 
   /** Returns the history digest after this record, given the digest before it (0 at the start). */

@@ -209,7 +209,7 @@ final class NodeProcess implements ReplicationHost {
   }
 
   @Override
-  public void writeLog(byte[] frame, long ticket, boolean holdsOnlyCopy) {
+  public void writeLog(byte[] frame, long ticket, boolean syncsPosition) {
     log.append(frame, ticket);
   }
 

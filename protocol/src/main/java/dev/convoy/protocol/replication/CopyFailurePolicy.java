@@ -20,6 +20,14 @@ public final class CopyFailurePolicy {
     return isOnlyVoter(placement, nodeName) && !hasUpstream(placement, index);
   }
 
+  /**
+   * Returns whether {@code nodeName} must be able to tell damage to the records that it has
+   * acknowledged from an interrupted write. No other voter need hold them intact.
+   */
+  static boolean shouldSyncLogPosition(ShardPlacement placement, IndexInfo index, String nodeName) {
+    return !hasUpstream(placement, index) && Quorum.isVoterOrLearner(placement, nodeName);
+  }
+
   /** Returns whether the copy is set aside. Otherwise it stays {@link CopyHealth#DEGRADED}. */
   static boolean shouldSetAside(
       CopyFailure failure,

@@ -1,5 +1,8 @@
 package dev.convoy.protocol.replication;
 
+import java.util.function.BiConsumer;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
@@ -15,6 +18,13 @@ public final class LogReplay {
   private final Map<Long, RecoveredCopy> copiesById = new TreeMap<>();
   private final boolean discoversCopies;
   private final LongPredicate loadsRecords;
+
+  /** The copies with an entry since the last eviction, and the bytes that those entries added. */
+  private final Set<RecoveredCopy> changedCopies = new LinkedHashSet<>();
+
+  private long loadedBytes;
+  private long maxLoadedBytes = Long.MAX_VALUE;
+  private BiConsumer<RecoveredCopy, List<RecordBatch>> evictionListener = (_, _) -> {};
 
   /**
    * Creates a replay of every copy that the log mentions. A deleted or replaced copy has no files,
@@ -39,6 +49,17 @@ public final class LogReplay {
     copiesById.put(copy.getCopyId(), copy);
   }
 
+  /**
+   * Bounds the heap: whenever {@code maxBytes} of records are loaded, the committed ones are passed
+   * to {@code listener} in order and released. A copy's records are consecutive except after lost
+   * files or frames. A copy with evicted records cannot be restored until they are flushed.
+   */
+  public void limitLoadedBytes(
+      long maxBytes, BiConsumer<RecoveredCopy, List<RecordBatch>> listener) {
+    maxLoadedBytes = maxBytes;
+    evictionListener = listener;
+  }
+
   /** Replays the next frame that was given to {@link ReplicationHost#writeLog}. */
   public void replay(byte[] frame) {
     var input = new ByteReader(frame);
@@ -53,7 +74,7 @@ public final class LogReplay {
           long committedEnd = batch.end() - input.readVarLong();
           RecoveredCopy copy = copiesById.get(copyId);
           if (copy != null && loadsRecords.test(copyId)) {
-            copy.replayAppend(batch, committedEnd);
+            changeCopy(copy, () -> copy.replayAppend(batch, committedEnd));
           }
         }
         case LogWriter.RESET -> {
@@ -61,9 +82,9 @@ public final class LogReplay {
           long end = input.readVarLong();
           TermHistory history = TermHistory.read(input);
           if (discoversCopies || copiesById.containsKey(copyId)) {
-            copiesById
-                .computeIfAbsent(copyId, _ -> new RecoveredCopy(shardId, copyId, 0, 0))
-                .replayReset(end, history);
+            RecoveredCopy copy =
+                copiesById.computeIfAbsent(copyId, _ -> new RecoveredCopy(shardId, copyId, 0, 0));
+            changeCopy(copy, () -> copy.replayReset(end, history));
           }
         }
         default -> throw new CorruptDataException("unknown log entry type " + type);
@@ -83,5 +104,22 @@ public final class LogReplay {
       newest.put(copy.getShardId(), copy);
     }
     return List.copyOf(newest.values());
+  }
+
+  private void changeCopy(RecoveredCopy copy, Runnable change) {
+    long previousBytes = copy.window.getByteCount();
+    change.run();
+    loadedBytes = Math.max(0, loadedBytes + copy.window.getByteCount() - previousBytes);
+    changedCopies.add(copy);
+    if (loadedBytes >= maxLoadedBytes) {
+      for (RecoveredCopy changed : changedCopies) {
+        List<RecordBatch> batches = changed.evictCommittedRecords();
+        if (!batches.isEmpty()) {
+          evictionListener.accept(changed, batches);
+        }
+      }
+      changedCopies.clear();
+      loadedBytes = 0;
+    }
   }
 }

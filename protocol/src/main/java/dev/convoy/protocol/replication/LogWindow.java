@@ -60,6 +60,11 @@ final class LogWindow {
         || (seqNo >= start && seqNo < end && batches.get(findBatch(seqNo)).findOffset(seqNo) >= 0);
   }
 
+  /** Lists the batches that end at or before {@code seqNo}. */
+  List<RecordBatch> listBatchesBefore(long seqNo) {
+    return batches.stream().takeWhile(batch -> batch.end() <= seqNo).toList();
+  }
+
   /** Releases the batches that end at or before {@code seqNo}. */
   void evictBefore(long seqNo) {
     int count = 0;

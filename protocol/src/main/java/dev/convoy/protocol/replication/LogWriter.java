@@ -25,7 +25,7 @@ final class LogWriter {
   private long durableTicket;
   private long writtenBytes;
   private long nextSummaryOffset;
-  private boolean holdsOnlyCopy;
+  private boolean syncsPosition;
 
   private record Waiter(long ticket, Runnable action) {}
 
@@ -41,9 +41,9 @@ final class LogWriter {
     frame.writeVarLong(batch.end() - committedEnd);
   }
 
-  /** Notes that the open frame has records that no other node will hold. */
-  void markOnlyCopy() {
-    holdsOnlyCopy = true;
+  /** Notes that the open frame has records whose acknowledgement relies on this node. */
+  void requestPositionSync() {
+    syncsPosition = true;
   }
 
   void writeReset(long copyId, ShardId shardId, long end, TermHistory history) {
@@ -80,9 +80,9 @@ final class LogWriter {
   void flush() {
     if (frame.length() > 0) {
       writtenBytes += frame.length();
-      host.writeLog(frame.toByteArray(), nextTicket++, holdsOnlyCopy);
+      host.writeLog(frame.toByteArray(), nextTicket++, syncsPosition);
       frame.truncate(0);
-      holdsOnlyCopy = false;
+      syncsPosition = false;
     }
   }
 

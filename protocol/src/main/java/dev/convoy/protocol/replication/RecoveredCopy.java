@@ -1,5 +1,7 @@
 package dev.convoy.protocol.replication;
 
+import java.util.Objects;
+import java.util.List;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 
@@ -7,10 +9,15 @@ import dev.convoy.model.ShardId;
 public final class RecoveredCopy {
   private final ShardId shardId;
   private final long copyId;
-  private final long flushedEnd;
-  private final long flushedDigest;
+  private long flushedEnd;
+  private long flushedDigest;
 
-  /** Starts at the flushed end, unless files are missing. */
+  /** The last consecutive run of committed records that the replay has released from the heap. */
+  private long evictedStart;
+
+  private long evictedEnd;
+
+  /** Starts at the flushed end, unless files are missing or records were evicted. */
   LogWindow window;
 
   TermHistory history = TermHistory.EMPTY;
@@ -51,7 +58,15 @@ public final class RecoveredCopy {
     return window.getEnd();
   }
 
-  /** Returns whether the log proves that the disk has lost committed operations of this copy. */
+  /** Returns whether the replay has evicted records that directly follow the flushed ones. */
+  public boolean hasEvictedUnflushedRecords() {
+    return hasEvictedRecords() && evictedStart == flushedEnd;
+  }
+
+  /**
+   * Returns whether the log proves that the disk has lost committed operations of this copy, or the
+   * replay has evicted some that are not flushed.
+   */
   public boolean hasLostOperations() {
     return window.getStart() > flushedEnd || committedEnd > window.getEnd();
   }
@@ -64,6 +79,34 @@ public final class RecoveredCopy {
         true,
         null,
         0);
+  }
+
+  /** Returns whether the last run of evicted records directly precedes the window. */
+  boolean hasEvictedRecords() {
+    return evictedStart < evictedEnd && evictedEnd == window.getStart();
+  }
+
+  /** Returns where the consecutive records start, evicted ones included. */
+  long getLogStart() {
+    return hasEvictedRecords() ? evictedStart : window.getStart();
+  }
+
+  /** Removes and returns the committed batches, which no later entry of the log can change. */
+  List<RecordBatch> evictCommittedRecords() {
+    List<RecordBatch> batches = window.listBatchesBefore(committedEnd);
+    if (!batches.isEmpty()) {
+      evictedStart = getLogStart();
+      window.evictBefore(committedEnd);
+      evictedEnd = window.getStart();
+    }
+    return batches;
+  }
+
+  /** Notes that the files now hold every record of the window. */
+  void recordFlush() {
+    flushedEnd = getEnd();
+    window.evictBefore(flushedEnd);
+    flushedDigest = Objects.requireNonNull(window.findDigest(flushedEnd));
   }
 
   void recordGap() {
@@ -89,8 +132,8 @@ public final class RecoveredCopy {
     hasAppendAfterGap = true;
     // Such a batch follows lost files or frames, or else a later entry truncates it.
     if (batch.firstSeqNo() > window.getEnd()
-        || (batch.firstSeqNo() < window.getEnd() && window.getEnd() > flushedEnd)) {
-      restartWindow(Math.max(batch.firstSeqNo(), flushedEnd));
+        || (batch.firstSeqNo() < window.getEnd() && window.getEnd() > getImmutableEnd())) {
+      restartWindow(Math.max(batch.firstSeqNo(), getImmutableEnd()));
     }
     long end = window.getEnd();
     if (batch.end() > end && batch.findOffset(end) >= 0) {
@@ -100,7 +143,7 @@ public final class RecoveredCopy {
 
   void replayReset(long end, TermHistory loggedHistory) {
     if (!window.isRecordBoundary(end)) {
-      restartWindow(Math.max(end, flushedEnd));
+      restartWindow(Math.max(end, getImmutableEnd()));
     } else {
       window.truncate(end);
     }
@@ -116,11 +159,19 @@ public final class RecoveredCopy {
   void detachFromDamagedLog() {
     isLogged = false;
     if (committedEnd < flushedEnd || hasLostOperations()) {
+      evictedStart = 0;
+      evictedEnd = 0;
       replayReset(flushedEnd, TermHistory.EMPTY);
       committedEnd = flushedEnd;
     }
   }
 
+  /** The log can repeat records below this, but cannot replace them. */
+  private long getImmutableEnd() {
+    return Math.max(flushedEnd, evictedEnd);
+  }
+
+  /** The digest is valid only at the flushed end. */
   private void restartWindow(long start) {
     window = new LogWindow(start, flushedDigest);
   }

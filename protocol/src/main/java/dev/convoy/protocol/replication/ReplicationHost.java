@@ -27,10 +27,10 @@ public interface ReplicationHost {
   /**
    * Appends one atomic frame to the log; answered by {@link ReplicationNode#onDurable}.
    *
-   * @param holdsOnlyCopy whether no other voter would reveal the loss of the frame, so that the
-   *     disk itself must, even after a power loss
+   * @param syncsPosition whether the disk must reveal damage to the frame even after a power
+   *     loss, when it would otherwise look like an interrupted write
    */
-  void writeLog(byte[] frame, long ticket, boolean holdsOnlyCopy);
+  void writeLog(byte[] frame, long ticket, boolean syncsPosition);
 
   /** Submits reports to the controller. They are repeated for as long as they are needed. */
   void report(List<ShardReport> reports);

@@ -233,8 +233,8 @@ final class ShardCopy {
   void append(RecordBatch batch) {
     checkActive();
     log.append(batch, durableListener);
-    if (CopyFailurePolicy.isOnlyCopy(placement, getIndex(), node.nodeName)) {
-      node.logWriter.markOnlyCopy();
+    if (CopyFailurePolicy.shouldSyncLogPosition(placement, getIndex(), node.nodeName)) {
+      node.logWriter.requestPositionSync();
     }
     for (Feed feed : feeds) {
       // Other feeds are pulled by their probes, which batches them.

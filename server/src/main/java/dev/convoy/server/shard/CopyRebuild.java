@@ -1,13 +1,15 @@
 package dev.convoy.server.shard;
 
+import java.io.UncheckedIOException;
+import dev.convoy.protocol.replication.RecordRequest;
+import dev.convoy.model.RecordCursor;
+import dev.convoy.model.HistorySlice;
+import dev.convoy.index.engine.segment.IntactHistory;
 import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.engine.segment.CommitVerifier;
-import dev.convoy.index.engine.segment.IntactHistory;
 import dev.convoy.model.HighWaterMarks;
-import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
-import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardPlacement;
@@ -17,7 +19,6 @@ import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
-import dev.convoy.protocol.replication.RecordRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
 import dev.convoy.protocol.replication.SavedLog;
 import dev.convoy.server.copy.FailStop;
@@ -161,18 +162,19 @@ final class CopyRebuild implements RebuildHost {
 
   @Override
   public void replaySavedLog(RecoveredCopy base, Callback<RecoveredCopy> callback) {
-    Path directory = stagingDirectory;
+    Path directory = takeStagingDirectory();
     deliverResult(
         runAsync(
             context.mergers,
             () -> {
+              moveToSalvageDirectory(directory);
               DamageDirectory.SetAsideCopy source =
                   context.directory.getDamageDirectory().findNewestCopy(shardId);
               SavedLog log = source == null ? null : source.log();
               if (source != null && log != null) {
-                try (ShardIndex index = context.openIndex(directory, shardId)) {
+                try (ShardIndex index = context.openIndex(salvageDirectory, shardId)) {
                   if (!isOtherHistory(index, source.path())) {
-                    log.replayInto(base, record -> tryApply(index, record));
+                    log.replayInto(base, record -> tryApply(index, record), () -> flushIfDue(index));
                   }
                 }
               }
@@ -270,9 +272,7 @@ final class CopyRebuild implements RebuildHost {
         }
         digest = cursor.extendDigest(digest);
       }
-      if (index.shouldFlush()) {
-        index.flush();
-      }
+      flushIfDue(index);
     }
     index.flush();
   }
@@ -281,6 +281,19 @@ final class CopyRebuild implements RebuildHost {
   private boolean isOtherHistory(ShardIndex index, Path setAsideFiles) throws IOException {
     HistorySlice own = IntactHistory.readSlice(setAsideFiles, shardId, index.getAppliedEnd(), 0);
     return own != null && own.digestBefore() != readEndDigest(index);
+  }
+
+  /** Returns whether everything that {@code index} has applied is now flushed. */
+  private static boolean flushIfDue(ShardIndex index) {
+    if (!index.shouldFlush()) {
+      return false;
+    }
+    try {
+      index.flush();
+      return true;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private static long readEndDigest(ShardIndex index) throws IOException {

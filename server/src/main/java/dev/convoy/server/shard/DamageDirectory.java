@@ -1,5 +1,6 @@
 package dev.convoy.server.shard;
 
+import java.io.BufferedOutputStream;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
@@ -60,20 +61,21 @@ final class DamageDirectory {
    * Moves {@code source} here together with {@code records}. If {@code source} cannot be written or
    * moved, it stays in place and only the records are saved here. Atomic, and idempotent.
    *
+   * @param evictedRecords see {@link SavedLog#write}
    * @param cluster below {@code SAFETY_RULES} that case fails instead, because the node can return
    *     to a release that deletes such files as obsolete
    */
-  void addCopy(Path source, RecoveredCopy records, ClusterInfo cluster) throws IOException {
+  void addCopy(Path source, RecoveredCopy records, SavedLog.Content evictedRecords, ClusterInfo cluster) throws IOException {
     Path target = resolveShard(records.getShardId()).resolve(source.getFileName());
     if (Files.notExists(target)) {
       try {
-        moveWithSavedLog(source, records, target);
+        moveWithSavedLog(source, records, evictedRecords, target);
       } catch (IOException failure) {
         if (!FeatureLevel.SAFETY_RULES.isActive(cluster)) {
           throw failure;
         }
         LOGGER.warn("the files of {} stay in place: {}", source, failure.toString());
-        moveWithSavedLog(scratchDirectory.resolve(source.getFileName()), records, target);
+        moveWithSavedLog(scratchDirectory.resolve(source.getFileName()), records, evictedRecords, target);
       }
     }
     DurableFiles.syncDirectory(resolveShard(records.getShardId()));
@@ -177,10 +179,14 @@ final class DamageDirectory {
     }
   }
 
-  private void moveWithSavedLog(Path source, RecoveredCopy records, Path target)
+  private void moveWithSavedLog(Path source, RecoveredCopy records, SavedLog.Content evictedRecords, Path target)
       throws IOException {
     DurableFiles.createDirectories(source);
-    IOUtils.fsync(Files.write(source.resolve(SAVED_LOG_NAME), SavedLog.encode(records)), false);
+    Path savedLog = source.resolve(SAVED_LOG_NAME);
+    try (var output = new BufferedOutputStream(Files.newOutputStream(savedLog))) {
+      SavedLog.write(records, evictedRecords, output);
+    }
+    IOUtils.fsync(savedLog, false);
     DurableFiles.syncDirectory(source);
     DurableFiles.createDirectories(resolveShard(records.getShardId()));
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
@@ -202,7 +208,8 @@ final class DamageDirectory {
     for (DataDirectory.CopyLocation location : DataDirectory.listCopies(resolveShard(shardId))) {
       SavedLog log = null;
       try {
-        log = SavedLog.decode(Files.readAllBytes(location.path().resolve(SAVED_LOG_NAME)));
+        Path file = location.path().resolve(SAVED_LOG_NAME);
+        log = SavedLog.read(new SavedLog.Content(Files.size(file), () -> Files.newInputStream(file)));
       } catch (IOException | CorruptDataException failure) {
         LOGGER.warn("cannot read the saved log in {}: {}", location.path(), failure.toString());
       }

@@ -1,5 +1,12 @@
 package dev.convoy.server.shard;
 
+import dev.convoy.protocol.replication.CopyFailurePolicy;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.ClusterState;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.stream.Stream;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
@@ -91,7 +98,7 @@ final class DiskRecovery implements Closeable {
       throws IOException {
     BootValidator validator = createValidator.apply(contents);
     // On a faulty disk, a replay can find other copies than the previous one.
-    while (loadedCopyIds.addAll(validator.listCurrentCopyIds())) {
+    while (loadedCopyIds.addAll(validator.listCurrentCopyIds()) || flushEvictedRecords(validator)) {
       contents = replayLog();
       validator = createValidator.apply(contents);
     }
@@ -167,9 +174,91 @@ final class DiskRecovery implements Closeable {
     IOUtils.closeWhileHandlingException(indicesByCopyId.values());
   }
 
+  /**
+   * Flushes the committed records of the intact copies for which the last replay had no room.
+   * Returns whether there were any, so that {@link #contents} is outdated.
+   */
+  private boolean flushEvictedRecords(BootValidator validator) throws IOException {
+    Set<Long> currentCopyIds = validator.listCurrentCopyIds();
+    Map<Long, RecoveredCopy> copies = new HashMap<>();
+    Stream.concat(
+            contents.copies().stream(), contents.scannedCopies().stream().filter(this::isOnlyCopy))
+        .filter(
+            copy ->
+                copy.hasEvictedUnflushedRecords()
+                    && currentCopyIds.contains(copy.getCopyId())
+                    && !unreadableCopies.containsKey(copy.getCopyId()))
+        .forEach(copy -> copies.put(copy.getCopyId(), copy.copyFlushedPrefix()));
+    if (copies.isEmpty()) {
+      return false;
+    }
+    LOGGER.info("flushing {} copies whose log records exceed the heap budget", copies.size());
+    // If this fails, the next attempt starts with a replay.
+    loadedCopyIds.clear();
+    try {
+      flushCommittedRecords(copies.values());
+    } catch (UncheckedIOException fullDisk) {
+      deleteObsoleteCopies(validator);
+      throw fullDisk;
+    } finally {
+      copies.values().forEach(this::reopenCopy);
+    }
+    for (RecoveredCopy flushed : flushedCopies) {
+      RecoveredCopy previous = copies.get(flushed.getCopyId());
+      if (previous != null && flushed.getFlushedEnd() <= previous.getFlushedEnd()) {
+        unreadableCopies.putIfAbsent(flushed.getCopyId(), "its log records cannot be flushed");
+      }
+    }
+    loadedCopyIds.addAll(currentCopyIds);
+    return true;
+  }
+
+  private void flushCommittedRecords(Collection<RecoveredCopy> copies) throws IOException {
+    copies.forEach(this::reopenCopy);
+    var flusher = new BootFlusher(context, indicesByCopyId);
+    var replay = new LogReplay(copies);
+    replay.limitLoadedBytes(0, flusher::applyRecords);
+    try {
+      FileWriteAheadLog.replay(directory.getLogDirectory(), (_, frame) -> replay.replay(frame));
+    } catch (CorruptDataException corruption) {
+      // A lost frame may have truncated any copy but an only one.
+      var scan =
+          new LogReplay(
+              copies.stream().filter(this::isOnlyCopy).map(RecoveredCopy::copyFlushedPrefix).toList());
+      scan.limitLoadedBytes(0, flusher::applyRecords);
+      FileWriteAheadLog.scanDamagedLog(
+          directory.getLogDirectory(), (_, frame) -> scan.replay(frame), scan::recordGap);
+    }
+    flusher.flushCopies();
+    unreadableCopies.putAll(flusher.getFailures());
+  }
+
+  private boolean isOnlyCopy(RecoveredCopy copy) {
+    ClusterState state = context.metadata.getState();
+    ShardPlacement placement = state.shards().get(copy.getShardId());
+    IndexInfo index = state.indices().get(copy.getShardId().indexUuid());
+    return placement != null
+        && index != null
+        && CopyFailurePolicy.isOnlyCopy(placement, index, context.nodeName);
+  }
+
+  private void reopenCopy(RecoveredCopy copy) {
+    ShardId shardId = copy.getShardId();
+    long copyId = copy.getCopyId();
+    IOUtils.closeWhileHandlingException(indicesByCopyId.remove(copyId));
+    flushedCopies.removeIf(flushed -> flushed.getCopyId() == copyId);
+    flushedCopies.add(
+        openCopy(
+            new DataDirectory.CopyLocation(
+                shardId, copyId, directory.getCopyDirectory(shardId, copyId))));
+  }
+
   private DiskContents replayLog() throws IOException {
     var replay = new LogReplay(loadedCopyIds::contains);
     var scan = new LogReplay(loadedCopyIds::contains);
+    // The records of a failed copy are read again when it is set aside, and others are flushed.
+    replay.limitLoadedBytes(context.budgets.tailFlushBytes, (_, _) -> {});
+    scan.limitLoadedBytes(context.budgets.tailFlushBytes, (_, _) -> {});
     for (RecoveredCopy copy : flushedCopies) {
       replay.addFlushedCopy(copy.copyFlushedPrefix());
       scan.addFlushedCopy(copy.copyFlushedPrefix());

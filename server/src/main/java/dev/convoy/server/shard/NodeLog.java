@@ -35,10 +35,10 @@ final class NodeLog implements LogRetention.Host {
         new LogRetention(context.protocol.getReplication(), this, SEGMENT_BYTES, maxLogBytes));
   }
 
-  void writeFrame(byte[] frame, long ticket, boolean holdsOnlyCopy) {
+  void writeFrame(byte[] frame, long ticket, boolean syncsPosition) {
     context.memory.addQueuedBytes(frame.length);
     pendingFrames.add(new PendingFrame(ticket, frame.length));
-    log.append(frame, ticket, /* syncsPosition= */ holdsOnlyCopy);
+    log.append(frame, ticket, syncsPosition);
   }
 
   void onDurable(long ticket) {

@@ -67,8 +67,8 @@ final class NodeReplicationHost implements ReplicationHost {
   }
 
   @Override
-  public void writeLog(byte[] frame, long ticket, boolean holdsOnlyCopy) {
-    log.writeFrame(frame, ticket, holdsOnlyCopy);
+  public void writeLog(byte[] frame, long ticket, boolean syncsPosition) {
+    log.writeFrame(frame, ticket, syncsPosition);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.convoy.server.shard;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.protocol.replication.SavedLog;
+import java.util.HashMap;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.replication.LogReplay;
 import dev.convoy.protocol.replication.LostLog;
@@ -82,17 +86,32 @@ final class SetAsideQueue {
                 request,
                 new RecoveredCopy(request.shardId, request.copyId, request.flushedEnd, 0)));
     requests.clear();
+    Map<RecoveredCopy, EvictedRecords> evictedRecords = new HashMap<>();
+    for (RecoveredCopy records : batch.values()) {
+      String name = "records-" + records.getShardId() + "." + records.getCopyId();
+      evictedRecords.put(
+          records, new EvictedRecords(context.directory.getScratchDirectory().resolve(name)));
+    }
+    var replay = new LogReplay(batch.values());
+    replay.limitLoadedBytes(
+        context.budgets.tailFlushBytes / 4,
+        (records, batches) -> requireNonNull(evictedRecords.get(records)).appendRecords(batches));
     var _ =
-        log.replayInto(new LogReplay(batch.values()))
+        log.replayInto(replay)
             .whenCompleteAsync(
                 (_, logFailure) -> {
-                  batch.forEach((request, records) -> moveCopy(request, records, logFailure));
+                  batch.forEach(
+                      (request, records) -> {
+                        try (EvictedRecords evicted = requireNonNull(evictedRecords.get(records))) {
+                          moveCopy(request, records, evicted.getContent(), logFailure);
+                        }
+                      });
                   context.loop.execute(() -> isRunning = false);
                 },
                 diskThread);
   }
 
-  private void moveCopy(Request request, RecoveredCopy records, @Nullable Throwable logFailure) {
+  private void moveCopy(Request request, RecoveredCopy records, SavedLog.Content evictedRecords, @Nullable Throwable logFailure) {
     try {
       if (request.copy != null) {
         request.copy.closeIndex();
@@ -110,6 +129,7 @@ final class SetAsideQueue {
       damage.addCopy(
           context.directory.getCopyDirectory(request.shardId, request.copyId),
           records,
+          evictedRecords,
           context.metadata.getState().cluster());
       LostLog lostLog = damage.readLostLog(request.shardId);
       context.loop.execute(() -> request.callback.accept(lostLog));

@@ -122,7 +122,7 @@ class DataNodeTest {
   /** A power loss could otherwise make damage to the last batch look like an interrupted write. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void onlyCopySyncsTheLogPositionBeforeItAcknowledges(boolean isOnlyCopy, @TempDir Path directory)
+  void voterSyncsTheLogPositionBeforeItAcknowledges(boolean isOnlyCopy, @TempDir Path directory)
       throws IOException {
     DataNode node = startNode("a", directory);
     addShard(SHARD_ID, isOnlyCopy ? List.of(node) : List.of(node, startNode("b", directory)));
@@ -139,7 +139,7 @@ class DataNodeTest {
     assertThat(
             RecordingFile.readAllEvents(events).stream()
                 .anyMatch(event -> event.hasField("path") && path.equals(event.getString("path"))))
-        .isEqualTo(isOnlyCopy);
+        .isTrue();
   }
 
   @Test

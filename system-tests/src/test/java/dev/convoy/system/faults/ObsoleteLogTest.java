@@ -3,6 +3,13 @@ package dev.convoy.system.faults;
 import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.convoy.cli.client.RestClient;
+import org.apache.lucene.util.IOUtils;
+import java.util.Comparator;
+import java.util.Base64;
+import java.util.Random;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
@@ -47,6 +54,52 @@ class ObsoleteLogTest {
     appendRecords(new ShardId(1, 0), 1);
 
     assertNodeStarts();
+  }
+
+  /** The store is down, so only the log can replace the files. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logThatExceedsTheHeapReplacesLostFiles(boolean losesDirectory) throws IOException {
+    cluster.getControl().kill("home-store");
+    Path dataDirectory = cluster.getDataDirectory("home-0");
+    Path archive = Files.createDirectory(dataDirectory.resolveSibling("log-archive"));
+    RestClient client = cluster.getClient("home");
+    client.put("/large", Map.of("mappings", Map.of("dynamic", false)));
+    var random = new Random(1);
+    byte[] filler = new byte[256 << 10];
+    int documentCount = (HEAP_MEBIBYTES << 20) / filler.length;
+    for (int id = 0; id < documentCount; id++) {
+      random.nextBytes(filler);
+      String path = "/large/_doc/" + id;
+      Map<String, String> document = Map.of("value", Base64.getEncoder().encodeToString(filler));
+      waitUntilAsserted(() -> client.put(path, document));
+      linkLogSegments(dataDirectory.resolve("wal"), archive);
+    }
+    cluster.getControl().kill("home-0");
+    linkLogSegments(archive, dataDirectory.resolve("wal"));
+    Path firstFile =
+        DiskFaults.listFiles(dataDirectory.resolve("shards")).stream()
+            .filter(file -> file.getFileName().toString().matches("0-.*segment"))
+            .max(Comparator.comparingLong(file -> file.toFile().length()))
+            .orElseThrow();
+    IOUtils.rm(losesDirectory ? firstFile.getParent() : firstFile);
+
+    cluster.getControl().start("home-0");
+
+    waitUntilAsserted(
+        () ->
+            assertThat(client.get("/large/_count").path("count").asInt()).isEqualTo(documentCount));
+  }
+
+  /** Keeps the segments that a node with a larger heap would not have deleted yet. */
+  private static void linkLogSegments(Path source, Path target) throws IOException {
+    try (var files = Files.newDirectoryStream(source, "*.wal")) {
+      for (Path file : files) {
+        if (Files.notExists(target.resolve(file.getFileName()))) {
+          Files.createLink(target.resolve(file.getFileName()), file);
+        }
+      }
+    }
   }
 
   private void assertNodeStarts() {
