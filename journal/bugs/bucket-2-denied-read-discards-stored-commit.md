@@ -1,6 +1,6 @@
 # bucket-2: a few seconds of `AccessDenied` make a repair discard an intact stored commit
 
-Status: open
+Status: fixed
 
 Found by a model tester of the object store. Kind: lost data. Trigger: operator action while the store denies reads.
 
@@ -20,17 +20,21 @@ next upload deletes the intact objects. With 503 instead of 403 it waits, and st
 failed download, `Candidate.restoreOrDiscardCommit` discards a commit that has such a report. A bucket policy that does not admit the
 replacement machine yet is enough.
 
-## Proposed fix, untested
+## Fix
 
-Treat `AccessDenied` from the cluster's own store as an outage. For a remote store, report it only if a listing is denied too or lacks the
-key. Discard a commit only if the download that has just failed found an object missing or corrupt, because a report outlives its cause.
+A candidate discards a stored commit only if its own download has just found an object missing or corrupt. A denied read is still reported, so that a
+primary uploads the object again, but it proves nothing, and neither does the placement's report.
 
 ## Same mistake
 
-- With tail sources, any failed download discards the commit: [bucket-7](bucket-7-store-outage-discards-stored-commit.md).
-- `Rebuild.salvageCopy` and `Primary.isBlockedByStoredCommit` also take a report for proof.
-- [bucket-4](bucket-4-denied-manifest-unpins-commit.md) has the same cause.
+- [bucket-7](bucket-7-store-outage-discards-stored-commit.md) and [bucket-4](bucket-4-denied-manifest-unpins-commit.md).
+- `Rebuild.salvageCopy` fell back to the local files on a report. It now needs the same proof.
+- `Primary.isBlockedByStoredCommit` also acts on a report. That is safe, because an elected primary's log reaches the commit's end, and it uploads again.
+
+## Cost
+
+A cluster without `ListBucket` on its own bucket cannot prove that an object is missing, so its repair waits until it has that permission.
 
 ## Test
 
-`system-tests/cases/objects/bucket_2_denied_read_discards_stored_commit.py`
+`CandidateTest.repairDiscardsTheStoredCommitOnlyOnceTheStoreHasShownItsDamage`, and `system-tests/cases/objects/bucket_2_denied_read_discards_stored_commit.py`.

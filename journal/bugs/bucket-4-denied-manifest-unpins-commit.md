@@ -1,6 +1,6 @@
 # bucket-4: one `AccessDenied` lets garbage collection delete a pinned commit
 
-Status: open
+Status: fixed
 
 Found by a model tester of the object store. Kind: broken promise. Trigger: one denied read after a change of the primary.
 
@@ -18,11 +18,18 @@ A search replica downloads a commit, and a later commit replaces that one. A new
 `CommitRepository.readObject` turns `AccessDenied` into a `DamagedObjectException`, so `findChunkKeys` returns null. `GarbageRules.listGarbage`
 then ignores the pin.
 
-## Proposed fix, untested
+## Fix
 
-Treat `AccessDenied` from the cluster's own store as an outage, as in [bucket-2](bucket-2-denied-read-discards-stored-commit.md). Delete nothing
-if a pinned manifest is listed but cannot be read.
+`findChunkKeys` fails if the read is denied, so the collection deletes nothing and is retried.
+
+## Same mistake
+
+[bucket-2](bucket-2-denied-read-discards-stored-commit.md). An upload reads the current manifest with the same method.
+
+## Cost
+
+An upload whose read of the current manifest is denied now fails and is retried, instead of storing every file again.
 
 ## Test
 
-`system-tests/cases/objects/bucket_4_denied_manifest_unpins_commit.py`
+`CommitRepositoryTest`, and `system-tests/cases/objects/bucket_4_denied_manifest_unpins_commit.py`.

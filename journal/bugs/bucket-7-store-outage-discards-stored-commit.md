@@ -1,6 +1,6 @@
 # bucket-7: after a region was lost, a repair during a store outage discards an intact stored commit
 
-Status: open
+Status: fixed
 
 Found by a model tester of the object store. Kind: lost data. Trigger: operator action while the store is down.
 
@@ -20,15 +20,20 @@ starts empty within seconds. With the store running, or without a promotion, it 
 `Candidate.restoreOrDiscardCommit` discards the commit after one failed download if the shard has a tail source, because that cluster is
 assumed to hold its operations. A former leader stays a tail source after `accept_loss`, and never had the later writes.
 
-## Proposed fix, untested
+## Fix
 
-Discard such a commit only if it was imported and its source can still report. Never discard one that ends in an epoch which this cluster has
-led, unless the store has answered that an object is missing or corrupt.
+Only a follower with an upstream still discards a commit after any failed download. Every other candidate needs the
+[proof of damage](bucket-2-denied-read-discards-stored-commit.md). Without `accept_data_loss`, a leader also keeps a damaged commit that has writes of its
+current epoch.
 
 ## Same mistake
 
-[bucket-2](bucket-2-denied-read-discards-stored-commit.md) and [bucket-8](bucket-8-corrupt-chunk-discards-whole-commit.md) concern the same method.
+A follower without an upstream, whose commit may hold a tail, discarded it in the same way.
+
+## Cost
+
+If a cluster is promoted after it has imported a commit and before any copy has installed it, that shard waits for the store.
 
 ## Test
 
-`system-tests/cases/objects/bucket_7_store_outage_discards_stored_commit.py`
+`CandidateTest.repairDiscardsTheStoredCommitOnlyOnceTheStoreHasShownItsDamage`, and `system-tests/cases/objects/bucket_7_store_outage_discards_stored_commit.py`.

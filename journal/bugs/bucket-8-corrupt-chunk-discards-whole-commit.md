@@ -1,6 +1,6 @@
 # bucket-8: one corrupt chunk makes a repair discard the whole stored commit
 
-Status: open
+Status: fixed
 
 Found by a model tester of the object store. Kind: lost data. Trigger: a lost node and a corrupt object.
 
@@ -18,14 +18,21 @@ only copy is lost. After `_remove` and `_repair?accept_data_loss=true`, the shar
 A download yields the whole commit or nothing, and `Candidate.restoreOrDiscardCommit` then discards it. Only local files are salvaged up to
 the first damaged one.
 
-## Proposed fix, untested
+## Fix
 
-Before discarding, download every intact file, and install the run that `CommitVerifier.listIntactPrefix` selects.
+A download continues past a missing or corrupt chunk, and fails at its end. Before a candidate discards the commit, it installs the longest intact run of
+the downloaded files, if that is longer than its log and covers its marks.
+
+Nothing is left of a commit whose manifest is lost, since only the manifest orders the chunks.
 
 ## Same mistake
 
-A salvage falls back from a damaged stored commit to the local files alone: [journal-8](journal-8-salvage-discards-intact-segments.md).
+A salvage fell back from a damaged stored commit to the local files alone. It now takes the longer of the two intact runs.
+
+## Cost
+
+A bootstrap reports a damaged chunk only after it has fetched the others. A repair downloads the intact run twice.
 
 ## Test
 
-`system-tests/cases/objects/bucket_8_corrupt_chunk_discards_whole_commit.py`
+`DamageRepairTest.shardWithoutACopyKeepsTheStoredFilesBeforeACorruptOne`, and `system-tests/cases/objects/bucket_8_corrupt_chunk_discards_whole_commit.py`.

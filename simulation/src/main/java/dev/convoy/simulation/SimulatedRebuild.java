@@ -10,6 +10,7 @@ import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.protocol.replication.RecordRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.protocol.store.UploadPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,31 @@ final class SimulatedRebuild implements RebuildHost {
         history -> {
           world.countEvent("bootstraps");
           stageHistory(history, callback);
+        });
+  }
+
+  /** The model's objects are no files, so nothing is intact of a damaged commit. */
+  @Override
+  public void stageIntactStoredFiles(Callback<StagedCommit> callback) {
+    stageStoredCommit(
+        new Callback<>() {
+          @Override
+          public void onSuccess(StagedCommit result) {
+            callback.onSuccess(result);
+          }
+
+          @Override
+          public void onFailure(String cause) {
+            ObjectKey manifestKey =
+                ObjectKey.tryParse(copy.getPlacement().getCommit().getManifestKey());
+            List<ObjectKey> chunks =
+                manifestKey == null ? List.of() : store.findChunkKeys(manifestKey);
+            if (store.available && (chunks == null || !chunks.stream().allMatch(store::isIntact))) {
+              stageHistory(CopyContents.EMPTY, callback);
+            } else {
+              callback.onFailure(cause);
+            }
+          }
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.protocol.replication;
 
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -25,6 +26,7 @@ final class Candidate implements CopyRole {
   private boolean blockedByLoss;
   private @Nullable ShardReport incarnationRequest;
   private boolean restoreAttempted;
+  private @Nullable StoredCommit damagedCommit;
   private boolean discardsCommit;
 
   Candidate(NodeContext node, ShardCopy copy) {
@@ -128,17 +130,33 @@ final class Candidate implements CopyRole {
   }
 
   /**
-   * No copy can upload a stored commit again that is beyond every log. After a failed download it
-   * is discarded if another region has its operations, or if it is damaged and an operator has
-   * accepted the loss.
+   * Returns whether an operator has accepted the loss of the stored commit, or it was imported from
+   * another region. A leader's own writes are in no other store.
+   */
+  boolean mayDiscardDamagedCommit() {
+    ShardPlacement placement = copy.getPlacement();
+    if (placement.getAcceptsDataLoss() || copy.getIndex().hasFollow()) {
+      return true;
+    }
+    return placement.getTailSourcesCount() > 0
+        && readMarks(placement.getCommit()).getEnds().keySet().stream()
+            .noneMatch(branch -> branch.epoch() == node.state.cluster().getEpoch());
+  }
+
+  /** A download has just found objects missing or corrupt, and this log has all that is intact. */
+  void recordDamagedCommit(StoredCommit commit) {
+    damagedCommit = commit;
+  }
+
+  /**
+   * No copy can upload a stored commit again that is beyond every log. It is discarded after any
+   * failed download if the upstream has its operations, and otherwise only on proof of its damage:
+   * an outage passes, and the placement's report of damage may have outlived its cause.
    */
   private void restoreOrDiscardCommit() {
     ShardPlacement placement = copy.getPlacement();
-    boolean isDispensable =
-        copy.getIndex().hasFollow()
-            || placement.getTailSourcesCount() > 0
-            || (placement.getAcceptsDataLoss() && placement.getDamagedObjectsCount() > 0);
-    if (restoreAttempted && isDispensable) {
+    if ((restoreAttempted && CopyFailurePolicy.hasUpstream(placement, copy.getIndex()))
+        || (placement.getCommit().equals(damagedCommit) && mayDiscardDamagedCommit())) {
       reportDue |= !discardsCommit;
       discardsCommit = true;
     } else {
@@ -174,6 +192,13 @@ final class Candidate implements CopyRole {
       // repetition.
       reportDue |= formerLog != null || !isAlive(formerPrimary);
     }
+  }
+
+  /** The first release records none. */
+  private static HighWaterMarks readMarks(StoredCommit commit) {
+    return commit.hasMarks()
+        ? HighWaterMarks.parse(commit.getMarks().toByteArray())
+        : HighWaterMarks.EMPTY;
   }
 
   private boolean isAlive(String nodeName) {

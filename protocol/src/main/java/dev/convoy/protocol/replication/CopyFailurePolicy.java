@@ -104,7 +104,7 @@ public final class CopyFailurePolicy {
   }
 
   /** Until it has an upstream, a follower's copy may hold a tail that the leader lacks. */
-  private static boolean hasUpstream(ShardPlacement placement, IndexInfo index) {
+  static boolean hasUpstream(ShardPlacement placement, IndexInfo index) {
     return index.hasFollow() && placement.hasUpstream();
   }
 }

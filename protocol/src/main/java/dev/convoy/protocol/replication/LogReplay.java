@@ -1,16 +1,16 @@
 package dev.convoy.protocol.replication;
 
-import java.util.function.BiConsumer;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 
 /** Rebuilds the copies of a node from their flushed prefixes and the frames of its log. */

@@ -3,7 +3,7 @@ package dev.convoy.protocol.replication;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StoredCommit;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -64,7 +64,9 @@ final class Rebuild {
         (request.diverged() ? "the history diverged" : "the needed history is not retained")
             + "; the source's stored commit has end "
             + request.commit().getEnd());
-    if (request.remoteCluster() == null) {
+    if (copy.getRole() instanceof Candidate candidate && candidate.mayDiscardDamagedCommit()) {
+      restoreIntactStoredFiles(candidate, request.commit());
+    } else if (request.remoteCluster() == null) {
       host.stageStoredCommit(continueWith(staged -> install(staged.copy())));
     } else {
       adoptUpstreamHistory(request);
@@ -93,6 +95,28 @@ final class Rebuild {
     }
     end();
     return true;
+  }
+
+  /** Tells {@code candidate} if nothing that is intact of {@code commit} would improve its log. */
+  private void restoreIntactStoredFiles(Candidate candidate, StoredCommit commit) {
+    host.stageIntactStoredFiles(
+        continueWith(
+            staged -> {
+              long end = staged.copy().getEnd();
+              if (end >= commit.getEnd()) {
+                install(staged.copy());
+                return;
+              }
+              readRequiredMarks(
+                  marks -> {
+                    if (end > copy.log.getEnd() && staged.marks().covers(marks)) {
+                      install(staged.copy());
+                    } else {
+                      candidate.recordDamagedCommit(commit);
+                      fail("the stored commit is intact only up to end " + end);
+                    }
+                  });
+            }));
   }
 
   private void adoptUpstreamHistory(RebuildRequest upstreamRequest) {
@@ -174,34 +198,41 @@ final class Rebuild {
                 : nextStep;
     Consumer<String> fallBackToIntactFiles =
         cause -> {
-          ShardPlacement placement = copy.getPlacement();
-          boolean isCommitDamaged = placement.getDamagedObjectsCount() > 0;
           // An unreachable store may come back with more than the copies hold.
           Consumer<RebuildHost.StagedCommit> replayUnlessShorter =
               staged -> {
-                if (isCommitDamaged || staged.copy().getEnd() >= placement.getCommit().getEnd()) {
+                if (staged.copy().getEnd() >= copy.getPlacement().getCommit().getEnd()) {
                   replay.accept(staged);
                 } else {
                   fail(cause);
                 }
               };
-          if (isCommitDamaged || collectsRecords) {
+          if (collectsRecords) {
             host.stageIntactFiles(continueWith(extendBefore.apply(replayUnlessShorter)));
           } else {
             fail(cause);
           }
         };
+    Consumer<RebuildHost.StagedCommit> extendAndReplay = extendBefore.apply(replay);
     host.stageIntactFiles(
         continueWith(
             intact -> {
               long intactEnd = Math.max(intact.copy().getEnd(), copy.log.getEnd());
-              if (CopyFailurePolicy.shouldSalvageFromStore(
+              if (!CopyFailurePolicy.shouldSalvageFromStore(
                   copy.getPlacement(), copy.getIndex(), intactEnd)) {
-                host.stageStoredCommit(
-                    createCallback(extendBefore.apply(replay), fallBackToIntactFiles));
-              } else {
-                extendBefore.apply(replay).accept(intact);
+                extendAndReplay.accept(intact);
+                return;
               }
+              host.stageIntactStoredFiles(
+                  createCallback(
+                      stored -> {
+                        if (stored.copy().getEnd() > intact.copy().getEnd()) {
+                          extendAndReplay.accept(stored);
+                        } else {
+                          host.stageIntactFiles(continueWith(extendAndReplay));
+                        }
+                      },
+                      fallBackToIntactFiles));
             }));
   }
 

@@ -23,6 +23,12 @@ public interface RebuildHost {
   /** Stages this region's stored commit, verified, in place of anything staged before. */
   void stageStoredCommit(Callback<StagedCommit> callback);
 
+  /**
+   * Like {@link #stageStoredCommit}, but if the store answers that objects are missing or corrupt,
+   * stages the longest intact prefix, which may be empty. An outage or a denied read fails.
+   */
+  void stageIntactStoredFiles(Callback<StagedCommit> callback);
+
   /** Stages the longest intact prefix of the files that were set aside. It may be empty. */
   void stageIntactFiles(Callback<StagedCommit> callback);
 

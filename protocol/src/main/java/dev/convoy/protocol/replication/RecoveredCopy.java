@@ -1,9 +1,9 @@
 package dev.convoy.protocol.replication;
 
-import java.util.Objects;
-import java.util.List;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.ShardId;
+import java.util.List;
+import java.util.Objects;
 
 /** A copy as a disk holds it: a flushed prefix, plus what {@link LogReplay} found after it. */
 public final class RecoveredCopy {

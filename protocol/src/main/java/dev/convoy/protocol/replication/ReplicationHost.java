@@ -27,8 +27,8 @@ public interface ReplicationHost {
   /**
    * Appends one atomic frame to the log; answered by {@link ReplicationNode#onDurable}.
    *
-   * @param syncsPosition whether the disk must reveal damage to the frame even after a power
-   *     loss, when it would otherwise look like an interrupted write
+   * @param syncsPosition whether the disk must reveal damage to the frame even after a power loss,
+   *     when it would otherwise look like an interrupted write
    */
   void writeLog(byte[] frame, long ticket, boolean syncsPosition);
 

@@ -3,16 +3,16 @@ package dev.convoy.protocol.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.SplittableRandom;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,7 +143,8 @@ class SavedLogTest {
         frame.writeVarLong(start);
         TermHistory.EMPTY.startTerm(step + 1, 0).write(frame);
       } else {
-        records.add(RecordBatch.ofRecord(start, 1, 1, 1, new RequestId(1, step), new ByteWriter(0)));
+        records.add(
+            RecordBatch.ofRecord(start, 1, 1, 1, new RequestId(1, step), new ByteWriter(0)));
         committedEnd = random.nextInt(committedEnd, records.size() + 1);
       }
       if (start < records.size()) {

@@ -62,6 +62,7 @@ final class TestNetwork {
     final List<ReplicationEvent> events = new ArrayList<>();
     boolean isDiskStalled;
     boolean isDiskFull;
+    boolean isStoreDown;
     int deletedCopyCount;
     int sentFrameCount;
 
@@ -172,6 +173,11 @@ final class TestNetwork {
           () -> ((RebuildHost.Callback<Object>) arguments[arguments.length - 1]).onSuccess(result));
     }
 
+    private boolean failStep(Object[] arguments) {
+      return deliveries.add(
+          () -> ((RebuildHost.Callback<?>) arguments[0]).onFailure("the store is down"));
+    }
+
     private Object handleCall(Method method, Object[] arguments, CopyStatus status) {
       return switch (method.getName()) {
         case "getNanoTime" -> nowNanos;
@@ -185,13 +191,15 @@ final class TestNetwork {
         case "delete" -> deletedCopyCount++;
         case "createRebuildHost" -> createHost(RebuildHost.class);
         case "storeSharedPrefix" -> completeStep(arguments, true);
-        case "stageStoredCommit" ->
-            completeStep(
-                arguments,
-                new RebuildHost.StagedCommit(
-                    new RecoveredCopy(new ShardId(1, 0), 0, stagedEnd, 0),
-                    stagedMarks,
-                    stagedEpoch));
+        case "stageStoredCommit", "stageIntactStoredFiles" ->
+            isStoreDown
+                ? failStep(arguments)
+                : completeStep(
+                    arguments,
+                    new RebuildHost.StagedCommit(
+                        new RecoveredCopy(new ShardId(1, 0), 0, stagedEnd, 0),
+                        stagedMarks,
+                        stagedEpoch));
         case "readReplacedMarks" -> completeStep(arguments, ownMarks);
         case "install" -> completeStep(arguments, createHost(CopyHost.class));
         case "getStatus" -> {

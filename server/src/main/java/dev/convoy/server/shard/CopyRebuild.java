@@ -1,15 +1,13 @@
 package dev.convoy.server.shard;
 
-import java.io.UncheckedIOException;
-import dev.convoy.protocol.replication.RecordRequest;
-import dev.convoy.model.RecordCursor;
-import dev.convoy.model.HistorySlice;
-import dev.convoy.index.engine.segment.IntactHistory;
 import dev.convoy.index.MalformedRecordException;
 import dev.convoy.index.ShardIndex;
 import dev.convoy.index.engine.segment.CommitVerifier;
+import dev.convoy.index.engine.segment.IntactHistory;
 import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
+import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardPlacement;
@@ -19,14 +17,17 @@ import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.protocol.replication.CopyHost;
 import dev.convoy.protocol.replication.RebuildHost;
 import dev.convoy.protocol.replication.RebuildRequest;
+import dev.convoy.protocol.replication.RecordRequest;
 import dev.convoy.protocol.replication.RecoveredCopy;
 import dev.convoy.protocol.replication.SavedLog;
 import dev.convoy.server.copy.FailStop;
 import dev.convoy.server.copy.ShardService;
 import dev.convoy.server.reconcile.PrefixRollback;
 import dev.convoy.server.store.CommitStore;
+import dev.convoy.server.store.DamagedObjectException;
 import dev.convoy.storage.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
@@ -109,16 +111,12 @@ final class CopyRebuild implements RebuildHost {
 
   @Override
   public void stageStoredCommit(Callback<StagedCommit> callback) {
-    Path directory = context.directory.getRebuildDirectory(shardId);
-    stagingDirectory = directory;
-    ShardPlacement placement = context.metadata.getState().shards().get(shardId);
-    CompletableFuture<?> files =
-        placement == null || placement.getCommit().getEnd() == 0
-            ? runAsync(context.flushers, () -> stageLinks(directory, List.of()))
-            : callStore(store -> store.download(shardId, directory));
-    deliverResult(
-        files.thenCompose(_ -> runAsync(context.flushers, () -> openStagedCommit(directory))),
-        callback);
+    stageDownload(false, callback);
+  }
+
+  @Override
+  public void stageIntactStoredFiles(Callback<StagedCommit> callback) {
+    stageDownload(true, callback);
   }
 
   @Override
@@ -174,7 +172,8 @@ final class CopyRebuild implements RebuildHost {
               if (source != null && log != null) {
                 try (ShardIndex index = context.openIndex(salvageDirectory, shardId)) {
                   if (!isOtherHistory(index, source.path())) {
-                    log.replayInto(base, record -> tryApply(index, record), () -> flushIfDue(index));
+                    log.replayInto(
+                        base, record -> tryApply(index, record), () -> flushIfDue(index));
                   }
                 }
               }
@@ -220,6 +219,37 @@ final class CopyRebuild implements RebuildHost {
               }
             },
             context.flushers);
+  }
+
+  private void stageDownload(boolean allowsPrefix, Callback<StagedCommit> callback) {
+    Path directory = context.directory.getRebuildDirectory(shardId);
+    stagingDirectory = directory;
+    ShardPlacement placement = context.metadata.getState().shards().get(shardId);
+    CompletableFuture<?> files =
+        placement == null || placement.getCommit().getEnd() == 0
+            ? runAsync(context.flushers, () -> stageLinks(directory, List.of()))
+            : callStore(store -> store.download(shardId, directory));
+    deliverResult(
+        files
+            .thenApply(_ -> directory)
+            .exceptionallyCompose(
+                failure ->
+                    allowsPrefix && DamagedObjectException.isProvenCauseOf(failure)
+                        ? runAsync(context.mergers, () -> retainIntactPrefix(directory))
+                        : CompletableFuture.failedFuture(failure))
+            .thenCompose(_ -> runAsync(context.flushers, () -> openStagedCommit(directory))),
+        callback);
+  }
+
+  private Path retainIntactPrefix(Path directory) throws IOException {
+    List<Path> intactFiles = CommitVerifier.listIntactPrefix(directory, shardId);
+    for (String name : FSDirectory.listAll(directory)) {
+      if (!intactFiles.contains(directory.resolve(name))) {
+        Files.delete(directory.resolve(name));
+      }
+    }
+    DurableFiles.syncDirectory(directory);
+    return directory;
   }
 
   private static Path stageLinks(Path directory, List<Path> files) throws IOException {

@@ -1,6 +1,5 @@
 package dev.convoy.server.shard;
 
-import java.io.BufferedOutputStream;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
@@ -9,6 +8,7 @@ import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RecoveredCopy;
 import dev.convoy.protocol.replication.SavedLog;
 import dev.convoy.storage.DurableFiles;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,7 +65,9 @@ final class DamageDirectory {
    * @param cluster below {@code SAFETY_RULES} that case fails instead, because the node can return
    *     to a release that deletes such files as obsolete
    */
-  void addCopy(Path source, RecoveredCopy records, SavedLog.Content evictedRecords, ClusterInfo cluster) throws IOException {
+  void addCopy(
+      Path source, RecoveredCopy records, SavedLog.Content evictedRecords, ClusterInfo cluster)
+      throws IOException {
     Path target = resolveShard(records.getShardId()).resolve(source.getFileName());
     if (Files.notExists(target)) {
       try {
@@ -75,7 +77,8 @@ final class DamageDirectory {
           throw failure;
         }
         LOGGER.warn("the files of {} stay in place: {}", source, failure.toString());
-        moveWithSavedLog(scratchDirectory.resolve(source.getFileName()), records, evictedRecords, target);
+        moveWithSavedLog(
+            scratchDirectory.resolve(source.getFileName()), records, evictedRecords, target);
       }
     }
     DurableFiles.syncDirectory(resolveShard(records.getShardId()));
@@ -179,7 +182,8 @@ final class DamageDirectory {
     }
   }
 
-  private void moveWithSavedLog(Path source, RecoveredCopy records, SavedLog.Content evictedRecords, Path target)
+  private void moveWithSavedLog(
+      Path source, RecoveredCopy records, SavedLog.Content evictedRecords, Path target)
       throws IOException {
     DurableFiles.createDirectories(source);
     Path savedLog = source.resolve(SAVED_LOG_NAME);
@@ -209,7 +213,8 @@ final class DamageDirectory {
       SavedLog log = null;
       try {
         Path file = location.path().resolve(SAVED_LOG_NAME);
-        log = SavedLog.read(new SavedLog.Content(Files.size(file), () -> Files.newInputStream(file)));
+        log =
+            SavedLog.read(new SavedLog.Content(Files.size(file), () -> Files.newInputStream(file)));
       } catch (IOException | CorruptDataException failure) {
         LOGGER.warn("cannot read the saved log in {}: {}", location.path(), failure.toString());
       }

@@ -1,18 +1,15 @@
 package dev.convoy.server.shard;
 
-import dev.convoy.protocol.replication.CopyFailurePolicy;
-import dev.convoy.model.proto.ShardPlacement;
-import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.ClusterState;
-import java.io.UncheckedIOException;
-import java.util.Collection;
-import java.util.stream.Stream;
 import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.UnsupportedFormatException;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.replication.BootRecord;
 import dev.convoy.protocol.replication.BootValidator;
+import dev.convoy.protocol.replication.CopyFailurePolicy;
 import dev.convoy.protocol.replication.DiskContents;
 import dev.convoy.protocol.replication.LogReplay;
 import dev.convoy.protocol.replication.LostLog;
@@ -21,7 +18,9 @@ import dev.convoy.storage.wal.FileWriteAheadLog;
 import dev.convoy.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -224,7 +224,10 @@ final class DiskRecovery implements Closeable {
       // A lost frame may have truncated any copy but an only one.
       var scan =
           new LogReplay(
-              copies.stream().filter(this::isOnlyCopy).map(RecoveredCopy::copyFlushedPrefix).toList());
+              copies.stream()
+                  .filter(this::isOnlyCopy)
+                  .map(RecoveredCopy::copyFlushedPrefix)
+                  .toList());
       scan.limitLoadedBytes(0, flusher::applyRecords);
       FileWriteAheadLog.scanDamagedLog(
           directory.getLogDirectory(), (_, frame) -> scan.replay(frame), scan::recordGap);

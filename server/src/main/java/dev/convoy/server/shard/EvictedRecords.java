@@ -53,7 +53,9 @@ final class EvictedRecords implements AutoCloseable {
 
   /** Closing a stream of the result throws unless it has returned exactly the appended bytes. */
   SavedLog.Content getContent() {
-    return byteCount == 0 ? SavedLog.Content.EMPTY : new SavedLog.Content(byteCount, this::openFile);
+    return byteCount == 0
+        ? SavedLog.Content.EMPTY
+        : new SavedLog.Content(byteCount, this::openFile);
   }
 
   @Override

@@ -2,16 +2,16 @@ package dev.convoy.server.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.protocol.replication.SavedLog;
-import java.util.HashMap;
 import dev.convoy.model.ShardId;
 import dev.convoy.protocol.replication.LogReplay;
 import dev.convoy.protocol.replication.LostLog;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.replication.SavedLog;
 import dev.convoy.server.copy.Corruption;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +111,11 @@ final class SetAsideQueue {
                 diskThread);
   }
 
-  private void moveCopy(Request request, RecoveredCopy records, SavedLog.Content evictedRecords, @Nullable Throwable logFailure) {
+  private void moveCopy(
+      Request request,
+      RecoveredCopy records,
+      SavedLog.Content evictedRecords,
+      @Nullable Throwable logFailure) {
     try {
       if (request.copy != null) {
         request.copy.closeIndex();

@@ -23,10 +23,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a stored commit into a directory, fetching only the chunks that differ on disk. */
 record CommitDownloader(
@@ -42,7 +44,7 @@ record CommitDownloader(
       StoredCommit commit, Predicate<StoredFile> filter, Path directory, Recovery recovery)
       throws IOException, InterruptedException {
     ObjectKey manifestKey = ObjectKey.parse(commit.getManifestKey());
-    CommitManifest whole = repository.readManifest(manifestKey);
+    CommitManifest whole = readManifest(manifestKey, directory);
     CommitManifest manifest =
         whole.toBuilder()
             .clearFiles()
@@ -51,6 +53,7 @@ record CommitDownloader(
     recovery.startAttempt(manifest);
     List<Chunk> missingChunks = findMissingChunks(manifestKey, manifest, directory, recovery);
     var unwrittenBytes = new AtomicLong(missingChunks.stream().mapToLong(Chunk::length).sum());
+    var firstDamage = new AtomicReference<@Nullable DamagedObjectException>();
     space.reserve(directory, unwrittenBytes.get());
     try {
       pool.runForEach(
@@ -58,7 +61,16 @@ record CommitDownloader(
           chunk -> {
             // The log and other copies grow without a reservation.
             space.checkFreeSpace(directory, chunk.length());
-            writeChunk(directory, chunk, repository.readObject(chunk.getKey(manifestKey)));
+            try {
+              writeChunk(directory, chunk, repository.readObject(chunk.getKey(manifestKey)));
+            } catch (DamagedObjectException damage) {
+              if (!DamagedObjectException.isProvenCauseOf(damage)) {
+                throw damage;
+              }
+              // The other chunks may be all that is left of the shard.
+              firstDamage.compareAndSet(null, damage);
+              return;
+            }
             space.release(chunk.length());
             unwrittenBytes.addAndGet(-chunk.length());
             recovery.recordChunk(chunk);
@@ -69,10 +81,26 @@ record CommitDownloader(
     for (StoredFile file : manifest.getFilesList()) {
       syncOrDelete(directory.resolve(file.getName()));
     }
+    DamagedObjectException damage = firstDamage.get();
+    if (damage != null) {
+      throw damage;
+    }
     pool.runForEach(
         Chunk.splitFiles(manifest).stream().filter(chunk -> chunk.index() == 0).toList(),
         chunk -> verifyFile(directory, chunk, manifestKey));
     DurableFiles.syncDirectory(directory);
+  }
+
+  private CommitManifest readManifest(ObjectKey key, Path directory) throws IOException {
+    try {
+      return repository.readManifest(key);
+    } catch (DamagedObjectException damage) {
+      if (DamagedObjectException.isProvenCauseOf(damage)) {
+        // The files of an earlier attempt may belong to another history.
+        prepareFiles(directory, CommitManifest.getDefaultInstance());
+      }
+      throw damage;
+    }
   }
 
   private List<Chunk> findMissingChunks(

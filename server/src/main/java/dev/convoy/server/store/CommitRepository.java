@@ -46,7 +46,7 @@ final class CommitRepository {
     try {
       content = store.getObject(key.toString(), MAX_OBJECT_BYTES);
     } catch (AccessDeniedException refusal) {
-      throw new DamagedObjectException(key, "is missing, or access to it is denied");
+      throw DamagedObjectException.ofDeniedRead(key);
     }
     if (content == null) {
       throw new DamagedObjectException(key, "is missing");
@@ -89,11 +89,14 @@ final class CommitRepository {
         .toList();
   }
 
-  /** Returns null if the manifest is missing or corrupt. */
+  /** Returns null if the manifest is missing or corrupt, and fails if its read is denied. */
   @Nullable List<ObjectKey> findChunkKeys(ObjectKey manifestKey) throws IOException {
     try {
       return listChunkKeys(manifestKey);
     } catch (DamagedObjectException damage) {
+      if (!DamagedObjectException.isProvenCauseOf(damage)) {
+        throw new IOException(damage.getMessage());
+      }
       return null;
     }
   }

@@ -3,11 +3,11 @@ package dev.convoy.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.convoy.protocol.replication.SavedLog;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.replication.RecoveredCopy;
+import dev.convoy.protocol.replication.SavedLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,10 +26,17 @@ class DamageDirectoryTest {
       Files.createDirectories(source.resolve("saved.log"));
 
       assertThatIOException()
-          .isThrownBy(() -> damage.addCopy(source, records, SavedLog.Content.EMPTY, createCluster(FeatureLevel.BRANCHES)));
+          .isThrownBy(
+              () ->
+                  damage.addCopy(
+                      source,
+                      records,
+                      SavedLog.Content.EMPTY,
+                      createCluster(FeatureLevel.BRANCHES)));
       assertThat(damage.listCopyIds()).isEmpty();
 
-      damage.addCopy(source, records, SavedLog.Content.EMPTY, createCluster(FeatureLevel.SAFETY_RULES));
+      damage.addCopy(
+          source, records, SavedLog.Content.EMPTY, createCluster(FeatureLevel.SAFETY_RULES));
       assertThat(damage.findNewestCopy(records.getShardId()).path()).isEqualTo(source);
     }
   }

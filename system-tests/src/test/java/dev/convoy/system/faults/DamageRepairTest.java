@@ -4,6 +4,7 @@ import static dev.convoy.system.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cli.client.RestClient;
+import dev.convoy.model.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -229,6 +230,28 @@ class DamageRepairTest extends FaultScenario {
     getHome().post("/parcels/_repair?accept_data_loss=true", null);
 
     waitForCountOnEveryCopy(2600);
+  }
+
+  @Test
+  void shardWithoutACopyKeepsTheStoredFilesBeforeACorruptOne() throws IOException {
+    String node = writeOnlyCopy();
+    getHome().post("/parcels/_flush", null);
+    control.kill(node);
+    Path lastFile =
+        DiskFaults.listFiles(cluster.getDataDirectory(node).resolve("shards")).stream()
+            .filter(file -> file.getFileName().toString().startsWith("2000-"))
+            .findFirst()
+            .orElseThrow();
+    DiskFaults.corruptFiles(
+        cluster.getStoreDirectory("home"), "**-" + Sha256.computeHex(Files.readAllBytes(lastFile)));
+    waitUntilAsserted(() -> getHome().post("/_nodes/" + node + "/_remove", null));
+
+    getHome().post("/parcels/_repair?accept_data_loss=true", null);
+
+    waitUntilAsserted(
+        () ->
+            assertThat(getHome().get("/parcels/_count").required("count").asInt()).isEqualTo(2000));
+    writeDocuments(1);
   }
 
   private static void corruptTrailers(Path directory, String glob) throws IOException {
