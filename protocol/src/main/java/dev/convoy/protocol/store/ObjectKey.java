@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The key of a chunk or a manifest: {@code CLUSTER_UUID/SHARD/GENERATION-SHA256}.
  *
  * @param directory everything up to and including the last slash
- * @param generation the cluster state version on which the upload was based. It keeps a deleted key
- *     from being used again, which would let a delayed deletion remove a live object.
+ * @param generation the cluster state version on which the upload was based, or the highest
+ *     generation in the directory if that is higher. It keeps a deleted key from being used again,
+ *     which would let a delayed deletion remove a live object.
  * @param contentHash the SHA-256 of the content, in hexadecimal
  */
 public record ObjectKey(String directory, long generation, String contentHash) {

@@ -23,16 +23,16 @@ import org.jspecify.annotations.Nullable;
 public final class UploadPlan {
   private final ShardPlacement base;
   private final String directory;
-  private final long generation;
   private final long minUnreferencedGeneration;
   private final Map<String, Map.Entry<ObjectKey, Long>> reusableByHash = new HashMap<>();
+  private long generation;
 
   private UploadPlan(ClusterState state, ShardPlacement base, long firstAttemptVersion) {
     this.base = base;
     directory = ObjectKey.formatShardDirectory(state.cluster(), ShardId.fromKey(base.getKey()));
-    generation = state.version();
     ObjectKey baseKey = ObjectKey.tryParse(base.getCommit().getManifestKey());
     minUnreferencedGeneration = baseKey == null ? firstAttemptVersion : baseKey.generation() + 1;
+    generation = Math.max(state.version(), minUnreferencedGeneration);
   }
 
   /**
@@ -90,7 +90,8 @@ public final class UploadPlan {
   }
 
   /**
-   * Selects the objects that the new commit may reuse.
+   * Selects the objects that the new commit may reuse, and raises its generation to theirs. After a
+   * restore they can be ahead of the state version, and {@link GarbageRules} would spare them.
    *
    * @param storedSizes the listing of the shard's directory
    * @param baseChunks the chunks of the base, or none if its manifest cannot be read
@@ -98,6 +99,7 @@ public final class UploadPlan {
   public void selectReusableObjects(Map<ObjectKey, Long> storedSizes, Set<ObjectKey> baseChunks) {
     for (Map.Entry<ObjectKey, Long> object : storedSizes.entrySet()) {
       ObjectKey key = object.getKey();
+      generation = Math.max(generation, key.generation());
       if (isDamaged(key.getName())) {
         continue;
       }

@@ -37,8 +37,8 @@ final class BootMarker {
     if (boot.getCount() == 0 || cluster.getBoot().getFirst() || boot.equals(storedBoot)) {
       return;
     }
-    String key = ObjectKey.formatClusterDirectory(cluster) + "boot-" + cluster.getUuid();
-    BootStamp previous = readBoot(key);
+    String key = formatKey(cluster);
+    BootStamp previous = readBoot(store, key);
     if (Boots.isForgotten(cluster.getUuid(), cluster.getBoot(), previous)) {
       // This node's state may be outdated, so the controller compares again.
       metadata.submit(Command.newBuilder().setCheckBoot(previous).build()).join();
@@ -48,7 +48,21 @@ final class BootMarker {
     }
   }
 
-  private BootStamp readBoot(String key) throws IOException {
+  /** Undoes the write of a copy of the cluster, which the next boot would take for a lost one. */
+  static void replaceRejectedBoot(ObjectStore store, ClusterInfo cluster, long rejectedBootId)
+      throws IOException {
+    String key = formatKey(cluster);
+    BootStamp stored = readBoot(store, key);
+    if (stored.getCount() > 0 && stored.getId() == rejectedBootId) {
+      store.putObject(key, Boots.createStamp(cluster.getUuid(), cluster.getBoot()).toByteArray());
+    }
+  }
+
+  private static String formatKey(ClusterInfo cluster) {
+    return ObjectKey.formatClusterDirectory(cluster) + "boot-" + cluster.getUuid();
+  }
+
+  private static BootStamp readBoot(ObjectStore store, String key) throws IOException {
     byte[] content = store.getObject(key, MAX_BYTES);
     try {
       return content == null ? BootStamp.getDefaultInstance() : BootStamp.parseFrom(content);

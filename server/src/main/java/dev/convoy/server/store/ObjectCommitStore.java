@@ -14,6 +14,7 @@ import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
 import dev.convoy.protocol.store.ObjectKey;
+import dev.convoy.protocol.store.StoreOwnership;
 import dev.convoy.protocol.store.UploadPlan;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
@@ -29,6 +30,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,9 +134,35 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   @Override
   public void collectGarbage(ShardId shardId) throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        collectWithManifest(shardId);
+        return;
+      } catch (OwnedStore.UnconfirmedClaimException unconfirmed) {
+        // A forced compaction should not fail merely because the cluster has just booted.
+        if (System.nanoTime() - startNanos > 2 * StoreOwnership.CLAIM_TIMEOUT.toNanos()) {
+          throw unconfirmed;
+        }
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+      }
+    }
+  }
+
+  /** The collector deletes nothing without the manifest, so a damaged one must be replaced. */
+  private void collectWithManifest(ShardId shardId) throws IOException {
     StoredCommit commit = StoreControl.getPlacement(control.getState(), shardId).getCommit();
-    // The collector deletes nothing without the manifest.
-    var _ = localRepository.readManifest(ObjectKey.parse(commit.getManifestKey()));
+    ObjectKey manifestKey = ObjectKey.parse(commit.getManifestKey());
+    try {
+      var _ = localRepository.readManifest(manifestKey);
+    } catch (DamagedObjectException damage) {
+      var _ =
+          control.submit(
+              control.getLocalCluster(),
+              shardId,
+              StoreCommand.newBuilder().setReportDamage(manifestKey.getName()));
+      throw damage;
+    }
     collector.collectShard(shardId);
   }
 

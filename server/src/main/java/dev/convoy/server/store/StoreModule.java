@@ -1,6 +1,8 @@
 package dev.convoy.server.store;
 
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.protocol.store.MaintenancePlanner;
+import dev.convoy.protocol.store.StoreOwnership;
 import dev.convoy.server.config.DiskWatermarks;
 import dev.convoy.server.config.NodeConfig;
 import dev.convoy.server.config.NodeConfig.ObjectStoreConfig;
@@ -9,10 +11,12 @@ import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.monitor.MonitorRegistry;
 import dev.convoy.server.runtime.HeapBudgets;
 import dev.convoy.server.runtime.NodeExecutors;
+import dev.convoy.storage.object.ObjectStore;
 import dev.convoy.storage.object.S3ObjectStore;
 import dev.convoy.storage.object.S3TrafficCounter;
 import dev.convoy.transport.Transport;
 import java.io.Closeable;
+import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's object store clients and background work. Inactive without {@code object_store}. */
 public final class StoreModule implements Closeable {
@@ -28,13 +34,16 @@ public final class StoreModule implements Closeable {
   public record StoreTraffic(
       String cluster, long sentBytes, long receivedBytes, long requestCount) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreModule.class);
+
   private final String nodeName;
   private final Map<String, MonitoredStore> monitoredStores = new TreeMap<>();
   private final MetadataService metadata;
   private final StoreControl control;
   private final Map<String, S3ObjectStore> clients = new TreeMap<>();
   private final @Nullable ObjectCommitStore commitStore;
-  private volatile @Nullable Thread maintenanceThread;
+  private final @Nullable OwnedStore ownedStore;
+  private volatile List<Thread> backgroundThreads = List.of();
 
   private StoreModule(
       NodeConfig config,
@@ -48,6 +57,7 @@ public final class StoreModule implements Closeable {
     ObjectStoreConfig localStore = config.objectStore();
     if (localStore == null || !config.holdsData()) {
       commitStore = null;
+      ownedStore = null;
     } else {
       Map<String, ObjectStoreConfig> stores = new TreeMap<>(config.remoteStores());
       stores.put(config.clusterName(), localStore);
@@ -61,9 +71,15 @@ public final class StoreModule implements Closeable {
           new DownloadSpace(
               2 * DiskWatermarks.measure(config).minFreeBytes(),
               path -> path.toFile().getUsableSpace());
+      ownedStore =
+          new OwnedStore(
+              control,
+              Objects.requireNonNull(monitoredStores.get(config.clusterName())),
+              System::nanoTime);
+      Map<String, ObjectStore> commitStores = new TreeMap<>(monitoredStores);
+      commitStores.put(config.clusterName(), ownedStore);
       commitStore =
-          new ObjectCommitStore(
-              nodeName, control, monitoredStores, downloadSpace, budgets, executors);
+          new ObjectCommitStore(nodeName, control, commitStores, downloadSpace, budgets, executors);
     }
   }
 
@@ -97,7 +113,7 @@ public final class StoreModule implements Closeable {
 
   /** Starts repair and garbage collection. */
   public void attachShards(ShardService shards) {
-    if (commitStore != null) {
+    if (commitStore != null && ownedStore != null) {
       MonitoredStore localStore =
           Objects.requireNonNull(monitoredStores.get(control.getLocalCluster()));
       var maintenance =
@@ -106,20 +122,23 @@ public final class StoreModule implements Closeable {
               control,
               commitStore,
               localStore,
-              new BootMarker(metadata, localStore),
-              new LeaderMarker(metadata, localStore),
+              new BootMarker(metadata, ownedStore),
+              new LeaderMarker(metadata, ownedStore),
               shards,
               System::nanoTime);
       metadata.addListener(maintenance);
-      maintenanceThread =
-          Thread.ofVirtual().name("store-maintenance").start(maintenance::runUntilInterrupted);
+      backgroundThreads =
+          List.of(
+              Thread.ofVirtual().name("store-maintenance").start(maintenance::runUntilInterrupted),
+              Thread.ofVirtual().name("store-claim").start(() -> pollClaims(ownedStore)));
     }
   }
 
   public void registerMonitors(MonitorRegistry monitor) {
-    if (commitStore == null) {
+    if (ownedStore == null) {
       return;
     }
+    monitor.addHealthCheck("object_store_owner", ownedStore::findProblem);
     monitoredStores.forEach(
         (cluster, store) ->
             monitor.addCounter(
@@ -151,14 +170,28 @@ public final class StoreModule implements Closeable {
 
   @Override
   public void close() {
-    Thread thread = maintenanceThread;
-    if (thread != null) {
-      thread.interrupt();
-    }
+    backgroundThreads.forEach(Thread::interrupt);
     if (commitStore != null) {
       commitStore.close();
     }
     clients.values().forEach(S3ObjectStore::close);
+  }
+
+  private void pollClaims(OwnedStore store) {
+    var planner = new MaintenancePlanner(nodeName);
+    try {
+      while (true) {
+        Thread.sleep(StoreOwnership.POLL_INTERVAL);
+        try {
+          store.pollClaim(planner.isSweeper(metadata.getState()));
+        } catch (IOException | RuntimeException failure) {
+          // Health reports a failing store or controller.
+          LOGGER.debug("could not poll the claim in the object store", failure);
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** This cluster may have to bootstrap from its leader or, after a failover, from any member. */

@@ -130,6 +130,29 @@ class ObjectCommitStoreTest {
   }
 
   @Test
+  void uploadAfterARestoreCollectsObjectsOfForgottenVersions() throws Exception {
+    uploadCommit(primary, new TestCommit(1, List.of(createFile("old", 10))));
+    String directory = ObjectKey.formatShardDirectory(home.control.getState().cluster(), SHARD);
+    String forgottenKey = new ObjectKey(directory, 1_000, "0".repeat(64)).toString();
+    home.store.putObject(forgottenKey, new byte[1]);
+
+    for (int end = 2; end <= 3; end++) {
+      uploadCommit(primary, new TestCommit(end, List.of(createFile("new" + end, 10))));
+      assertThat(home.store.objects).hasSize(2).doesNotContainKey(forgottenKey);
+    }
+  }
+
+  @Test
+  void collectionReportsAMissingManifest() throws Exception {
+    uploadCommit(primary, new TestCommit(1, List.of(createFile("old", 10))));
+    home.store.objects.remove(home.getPlacement().getCommit().getManifestKey());
+
+    assertThatThrownBy(() -> backup.collectGarbage(SHARD)).hasMessageContaining("missing");
+
+    assertThat(home.getPlacement().getDamagedObjectsList()).hasSize(1);
+  }
+
+  @Test
   void transfersOnlyChangedChunksAndDeletesReplacedOnes() throws Exception {
     Path large = createFile("large", 2 * CHUNK_BYTES + 1);
     uploadCommit(primary, new TestCommit(1, List.of(large, createFile("old", 10))));
