@@ -1,6 +1,6 @@
 # operator-13: objects uploaded between a backup and its restore escape erasure
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: wrong answer. Trigger: operator action.
 
@@ -18,14 +18,17 @@ holds the value.
 
 GarbageRules.listGarbage spares generations above the current commit's, and a restore lowers the state version that gives the generation.
 
-## Proposed fix, untested
+## Fix
 
-After a boot, take a shard's next generation above the highest listed one. Record no collection while an unreachable object remains.
+An upload takes the highest of the state version, its base's generation plus one, and the generations that it lists. The upload of a compacted
+commit therefore makes every earlier object collectable. Without a restore the result is the state version, as before. No cost.
 
 ## Same mistake
 
-UploadPlan.selectReusableObjects also assumes that generations only rise.
+After a restore, an upload could also take a generation below its base's, and so use a key that a delayed deletion names. The same rule
+covers that, and imports.
 
 ## Test
 
-`system-tests/cases/operator/operator_13_erasure_omits_objects_after_restore.py`
+`ObjectCommitStoreTest.uploadAfterARestoreCollectsObjectsOfForgottenVersions`, and
+`system-tests/cases/operator/operator_13_erasure_omits_objects_after_restore.py`.

@@ -1,6 +1,6 @@
 # operator-8: a restore drill garbage-collects the original cluster's objects
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: operator action.
 
@@ -18,15 +18,27 @@ again after a manual `_flush`.
 Both use the prefix of ObjectKey.formatClusterDirectory, and GarbageCollector.collectDeletedShards deletes every shard that its own state
 lacks.
 
-## Proposed fix, untested
+## Fix
 
-Record the prefix's owner in the store, and delete nothing while another live cluster owns it. A real restore must still erase
-(operator-13).
+After each boot but the first, a cluster writes a claim to the object `boot-owner`, and deletes nothing until the claim has stayed for 10 s.
+One node of a running owner reads the object every 2 s, and replaces a foreign claim with a rejection. A rejected cluster stores and deletes
+nothing, and reports the health problem `object_store_owner`. `StoreOwnership` has the rules, and `OwnedStore` applies them to every write and
+deletion.
+
+A copy that boots while the original is down, or cannot reach its store or controllers for 10 s, is the same as a real restore, and nothing in
+the store can tell them apart. It becomes the owner. The original then yields, or is rejected, and reports it.
+
+A copy may upload in the seconds before its rejection, because holding uploads would delay every restart. The original's next upload of that
+shard deletes those objects.
+
+Not chosen: a new prefix for the rejected cluster. If the wrong one of the two moved, nobody would erase its old objects.
+
+Cost: one `GetObject` every 2 s per cluster, and one before each deletion. After a boot, deletions and `_forcemerge` wait up to about 14 s.
 
 ## Same mistake
 
-GarbageCollector.collectShard, for shards that both know.
+`GarbageCollector.collectShard` deleted the original's objects of a shard that both know. It uses the same `OwnedStore`.
 
 ## Test
 
-`system-tests/cases/operator/operator_8_restore_drill_deletes_objects.py`
+`OwnedStoreTest`, and `system-tests/cases/operator/operator_8_restore_drill_deletes_objects.py`, which now covers both kinds of shard.

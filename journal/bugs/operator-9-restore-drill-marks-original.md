@@ -1,6 +1,6 @@
 # operator-9: a restore drill marks the original cluster as restored
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: operator action.
 
@@ -18,14 +18,20 @@ still get 503 after 30 s.
 
 BootMarker.recordBoot of the copy writes the original's `boot-UUID` object, and Boots.isForgotten takes that for a lost boot.
 
-## Proposed fix, untested
+## Fix
 
-As in operator-8: a copy that finds a live owner takes a new UUID before it writes a marker.
+A cluster writes its boot marker only after its claim of [operator-8](operator-8-restore-drill-deletes-objects.md). An owner that rejects the
+claim also replaces the marker of the rejected boot with its own. The marker is not held back until the claim is confirmed, because a restore
+must also be detected after a boot of a few seconds.
+
+If the original boots before it has seen the claim, the marker is the same as that of a lost boot, and the cluster still counts as restored.
+
+Cost: from a rejection until its next boot, the owner also reads the marker every 2 s.
 
 ## Same mistake
 
-None found.
+A copy can also write `boot-leader` before its rejection. The original takes a higher incarnation from it, which is harmless.
 
 ## Test
 
-`system-tests/cases/operator/operator_9_restore_drill_marks_original.py`
+`OwnedStoreTest.originalUndoesTheBootMarkerOfTheCopy`, and `system-tests/cases/operator/operator_9_restore_drill_marks_original.py`.

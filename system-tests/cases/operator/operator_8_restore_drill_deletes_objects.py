@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
 """Promise: garbage collection deletes no object of a current commit.
 
-Steps: snapshot the disk of a running one-node cluster. Create an index with 200 events and flush it. Start a second node
-on other ports from a copy of the snapshot, with the same `object_store`, as in a restore drill.
-Expected: the objects of the original's current commit stay.
+Steps: snapshot the disk of a running one-node cluster. Create another index, write to both and flush them. Start a second node
+on other ports from a copy of the snapshot, with the same `object_store`, as in a restore drill. Let it flush and delete the older index.
+Expected: the objects of the original's current commits stay.
 Actual: the copy deletes them within seconds, and the original stays green.
 --control starts the second node on an empty disk.
 """
 from _operations import IS_CONTROL, copy_directory, get_bucket_directory, get_store_config, list_files, run_case, store_events
 
-from common import call_api, wait_until
+from common import call_api, is_writable, send_request, wait_until
 
 
 def run_steps(deployment):
@@ -22,21 +22,25 @@ def run_steps(deployment):
         copy_directory(cluster.list_nodes()[0]["data_dir"], drill.data_directory)
         cluster.run_command("resume", "home-0")
     store_events(port, "after", range(200))
-    call_api(port, "POST", "/after/_flush")
-    index_uuid = call_api(port, "GET", "/_cat/indices/after?format=json")[0]["uuid"]
+    store_events(port, "before", range(10, 20))
+    call_api(port, "POST", "/after,before/_flush")
+    index_uuids = [index["uuid"] for index in call_api(port, "GET", "/_cat/indices/after,before?format=json")]
 
     def list_objects():
-        return {path for path in list_files(bucket) if index_uuid in path}
+        return {path for path in list_files(bucket) if any(uuid in path for uuid in index_uuids)}
 
-    wait_until(lambda: len(list_objects()) >= 2, 20, "the commit of the index after is stored")
+    wait_until(lambda: len(list_objects()) >= 4, 20, "the commits of both indices are stored")
     objects = list_objects()
     drill.start()
     wait_until(lambda: drill.has_joined() or not drill.is_running(), 30)
-    wait_until(lambda: not list_objects(), 15)
+    wait_until(lambda: is_writable(drill.port), 30, "the second node takes writes")
+    send_request(drill.port, "POST", "/before/_flush")
+    send_request(drill.port, "DELETE", "/before")
+    wait_until(lambda: objects - list_objects(), 25)
     drill.stop()
     call_api(port, "POST", "/after/_flush")
     missing_count = len(objects - list_objects())
-    return missing_count > 0, (f"{missing_count} of {len(objects)} objects of the original's current commit were deleted; after another "
+    return missing_count > 0, (f"{missing_count} of {len(objects)} objects of the original's current commits were deleted; after another "
                                f"_flush it has {len(list_objects())}, and its health is {call_api(port, 'GET', '/_cluster/health')['status']}")
 
 
