@@ -1,33 +1,18 @@
 # journal-1: two restores lose both copies of a retried event
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: lost data. Trigger: several faults.
-
-## Promises
-
-- A `create` replayed with the same id and `@timestamp` is stored once while retained, across rollovers and failovers, in any region.
-- After a restore and `mark_restored`, the other members return every write that they hold.
-
-## How it shows
-
-Home and east both acknowledge an event, and east removes home's copy. West follows the removal but has paused the later generation. Home
-and east are restored. Expected: one copy, since home's backup holds it. Actual: none in any region after `accept_loss`.
-
-## Cause
-
-DuplicateRemoval.removeEarlierCopies logs an unconditional delete in one shard that relies on a record of another. removeOnceReplicated
-waits for any one follower, so another can hold the delete without the record.
-
-## Proposed fix, untested
-
-Possible. Name the later copy in the removal, and let a merge ignore a removal whose later copy the leader lacks after all reports. That
-changes the record format. Waiting for every follower narrows the case, but a dark region would then block removals.
-
-## Same mistake
-
-None found.
-
-## Test
-
-`system-tests/cases/journal/journal_1_two_restores_lose_retried_event.py`
+- **Found by** a model tester at commit 034bf420. Kind: lost data. Trigger: several faults.
+- **How it showed.** Home and east both acknowledge an event, and east removes home's copy. West follows the removal but has paused the later generation. Home
+  and east are restored. No region has the event after `accept_loss`, although home's backup holds it.
+- **Cause.** A removal in one shard relies on a record of another, and waits for any one follower. Another follower can hold the removal without that record.
+- **Fix.** A removal names the generation of the remaining copy (`Lifetime.survivorUuid`). If `DuplicateRemoval` finds no record of the id there, it stores the removed
+  copy again under its old origin, from the shard's own history. A tail that brings the later copy repeats the removal. A holder sends a removed copy's source
+  with its record, for a leader that never had it. After `accept_loss`, a leader also checks the older generations in which the lost leader wrote.
+  `DocumentChecker` no longer accepts the loss of both copies.
+- **Rejected.** Waiting for every follower would let a dark region or a paused generation keep the duplicates of an ordinary failover. Keeping the source in the
+  tombstone would outlast the event's erasure.
+- **What remains.** [events-1](events-1-compacted-removal-is-not-undone.md).
+- **Cost.** A change of the stored format, from feature level 3. After two failovers a removed copy can be visible again until the next tail arrives, while reads are `incomplete`.
+- **Tests.** `DuplicateRemovalTest.removalIsUndoneIfItsLeaderAndTheRemainingCopyAreLost`, `LifetimeMergeTest.leaderThatNeverHadARemovedDuplicateGetsItsSource`, and
+  `system-tests/cases/journal/journal_1_two_restores_lose_retried_event.py`.

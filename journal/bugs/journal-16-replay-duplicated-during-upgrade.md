@@ -1,33 +1,13 @@
 # journal-16: below feature level 2, an upgraded leader stores a replayed event twice
 
-Status: open
+Status: fixed
 
-Found by a model tester at commit 034bf420. Kind: wrong answer. Trigger: operator action.
-
-## Promises
-
-- A `create` replayed with the same id and `@timestamp` is stored once while retained, across rollovers and failovers, in any region.
-- Nodes and regions upgrade one at a time, in any order, under writes and searches.
-
-## How it shows
-
-Home is upgraded and east is not. Create an event, roll over 11 times and replay it. Expected: 409 or 503. Actual: 201, and two copies that
-outlast the upgrade.
-
-## Cause
-
-StreamGenerations checks generations without time ranges only if `FeatureLevel.BRANCHES` is active, which waits for every node of every
-cluster.
-
-## Proposed fix, untested
-
-Possible once the leader's own nodes are upgraded, since the lookups write no new format. The cost is one lookup per generation for creates
-with ids.
-
-## Same mistake
-
-journal-28.
-
-## Test
-
-`system-tests/cases/journal/journal_16_replay_duplicated_during_upgrade.py`
+- **Found by** a model tester at commit 034bf420. Kind: wrong answer. Trigger: an upgrade from the first release.
+- **How it showed.** Home is upgraded and east is not. An event is replayed after 11 rollovers, gets 201, and both copies outlast the upgrade.
+- **Cause.** `StreamGenerations` checked generations without time ranges only from level 2 on, which waits for every node of every cluster.
+- **Fix.** It checks them once every node of its own cluster supports that level. A check stores nothing, so the other clusters do not matter. The simulator's
+  `EventShipper` no longer withholds any replay.
+- **Limit.** While the leader's cluster has a node of the first release, it behaves like that release: such a node neither sends nor answers these checks.
+- **Cost.** Until the level rises, each create with an id checks every generation of its stream.
+- **Tests.** `BulkWriteTest.createChecksEveryGenerationOnceTheNodesOfItsClusterAreUpgraded` and
+  `system-tests/cases/journal/journal_16_replay_duplicated_during_upgrade.py`.

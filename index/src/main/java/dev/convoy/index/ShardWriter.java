@@ -7,6 +7,7 @@ import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
@@ -52,6 +53,9 @@ public interface ShardWriter {
    *     learn
    */
   boolean enterBranch(Branch branch);
+
+  /** Applies {@code rules} to the items of later preparations. */
+  void setEventRules(EventRules rules);
 
   /** Releases the prepared records that the index has applied. Each preparation also does. */
   void removeAppliedRecords();

@@ -80,6 +80,11 @@ public record WriteItem(
         };
   }
 
+  /** Returns whether this is a client's create with exactly {@code storedSource}. */
+  public boolean isReplayOf(byte[] storedSource) {
+    return type == Type.CREATE && !allowsIncomplete && hasSource(storedSource);
+  }
+
   private boolean hasSource(byte[] source) {
     return Arrays.equals(
         buffer, sourceOffset, sourceOffset + sourceLength, source, 0, source.length);

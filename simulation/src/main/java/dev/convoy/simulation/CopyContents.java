@@ -2,6 +2,7 @@ package dev.convoy.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.CompactionStatus;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.LogLineage;
@@ -107,6 +108,18 @@ record CopyContents(History history, SealedPrefix sealed) implements ShardConten
   @Override
   public DocumentRecord findRecord(String id) {
     return history.findUnpurgedRecord(id, sealed.purgeEnd());
+  }
+
+  @Override
+  public ByteString findRemovedSource(DocumentRecord removed) {
+    return history.listRecordsFrom(sealed.end()).stream()
+        .filter(prefix -> prefix.changes.containsKey(removed.id()))
+        .map(prefix -> prefix.getParent().findRecord(removed.id()))
+        .filter(
+            record -> record.isLive() && record.origins().base().equals(removed.origins().base()))
+        .map(DocumentRecord::source)
+        .findAny()
+        .orElse(ByteString.EMPTY);
   }
 
   @Override

@@ -11,8 +11,6 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.proto.IndexInfo;
-import dev.convoy.model.proto.StreamInfo;
-import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.merge.Conflict;
 import dev.convoy.protocol.merge.Purges;
 import java.util.ArrayList;
@@ -29,6 +27,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -43,33 +42,53 @@ final class DocumentChecker {
   final Set<Conflict> conflicts = new LinkedHashSet<>();
 
   private final Map<String, Map<History, ShardId>> streamRecordsById = new HashMap<>();
-  private final Set<String> removedIds = new HashSet<>();
   private final Map<ShardId, List<History>> purgesByShard = new HashMap<>();
   private final Set<String> rejectedIds = new HashSet<>();
   private final Map<String, List<Write>> writesById = new LinkedHashMap<>();
 
-  /** A client's operation. {@code content} is its flat source or partial document. */
+  private int writeCount;
+
+  /**
+   * A client's operation.
+   *
+   * @param content its flat source or partial document
+   * @param isReplay whether it is a create that got 409 while a tail was outstanding
+   */
   record Operation(
-      WriteItem.Type type, String id, Origin origin, JsonNode content, boolean precedesJoin) {}
+      WriteItem.Type type,
+      String id,
+      Origin origin,
+      JsonNode content,
+      boolean precedesJoin,
+      boolean isReplay) {}
 
   /**
    * {@code log} ends with the operation's record. {@code generation} is a backing index's entry at
-   * that time.
+   * that time, and {@code number} orders the writes in real time.
    */
-  private record Write(ShardId shardId, IndexInfo generation, History log, Operation operation) {
+  private record Write(
+      ShardId shardId, IndexInfo generation, History log, Operation operation, int number) {
     boolean isDelete() {
       return operation.type == WriteItem.Type.DELETE;
     }
 
     @Override
     public String toString() {
-      return "%s %s in %s at %s".formatted(operation.type, operation.content, shardId, log);
+      return "%d: %s %s in %s at %s"
+          .formatted(
+              number,
+              operation.isReplay ? "replayed CREATE" : operation.type,
+              operation.content,
+              shardId,
+              log);
     }
   }
 
-  /** The document of an id, if any, and the result of {@link #findGeneration} for its index. */
-  private record Outcome(List<ObjectNode> documents, int generation) {
-    static final Outcome ABSENT = new Outcome(List.of(), -1);
+  /**
+   * The document of an id, if any. In a stream, {@code creates} are its first one and the retries.
+   */
+  private record Outcome(List<ObjectNode> documents, List<Write> creates) {
+    static final Outcome ABSENT = new Outcome(List.of(), List.of());
   }
 
   void recordLogged(ShardId shardId, IndexInfo index, History log, List<Operation> operations) {
@@ -94,7 +113,8 @@ final class DocumentChecker {
                   shardId,
                   index.getStream().isEmpty() ? IndexInfo.getDefaultInstance() : index,
                   log,
-                  operation));
+                  operation,
+                  writeCount++));
     }
   }
 
@@ -107,7 +127,6 @@ final class DocumentChecker {
 
   /** Requires a duplicate's counterpart in another generation to be in two regions. */
   void checkRemoval(ShardId shardId, String id) {
-    removedIds.add(id);
     List<String> regions =
         requireNonNull(streamRecordsById.get(id)).entrySet().stream()
             .filter(record -> !record.getValue().equals(shardId))
@@ -137,22 +156,6 @@ final class DocumentChecker {
   private static boolean precedesHorizon(History write, History contents) {
     return !new Origin(write.branch, write.lastRecord.firstSeqNo())
         .isAfter(Purges.findHorizon(contents.marks));
-  }
-
-  /**
-   * Such a delete reaches the leader without its tombstone, after a restore or an expired lease.
-   */
-  private boolean isPurgedInTail(Write delete, Function<ShardId, History> contents) {
-    History log = contents.apply(delete.shardId);
-    // The delete was also a tail if its holder led again, and merged the branch that had lacked it.
-    boolean wasTail =
-        !log.getPrefix(delete.log.getEnd()).equals(delete.log)
-            || log.marks.getEnds().keySet().stream()
-                .filter(branch -> branch.compareTo(delete.log.branch) > 0)
-                .anyMatch(branch -> log.getLineage().getRecordEnds().getEnd(branch) == 0);
-    return wasTail
-        && purgesByShard.getOrDefault(delete.shardId, List.of()).stream()
-            .anyMatch(purge -> purge.getPrefix(delete.log.getEnd()).equals(delete.log));
   }
 
   /** Returns whether a purge follows {@code write} and was logged without it. */
@@ -197,18 +200,9 @@ final class DocumentChecker {
           Map<String, List<Write>> writesByTarget = new TreeMap<>();
           for (Write write : logged) {
             IndexInfo index = findVisibleIndex(state, write.shardId);
-            if (!world.histories.isCommitted(write.shardId, write.log)) {
-              continue;
-            }
-            // A write that was lost with its whole generation may have removed an earlier copy.
-            if (index != null
-                || (removedIds.contains(id) && world.exemptions.isDestroyed(write.log))) {
+            if (index != null && world.histories.isCommitted(write.shardId, write.log)) {
               writesByTarget
-                  .computeIfAbsent(
-                      index == null
-                          ? write.generation.getStream()
-                          : ClusterState.getAccessName(index),
-                      _ -> new ArrayList<>())
+                  .computeIfAbsent(ClusterState.getAccessName(index), _ -> new ArrayList<>())
                   .add(write);
             }
           }
@@ -224,7 +218,7 @@ final class DocumentChecker {
       Function<ShardId, History> contents,
       String id,
       List<Write> writes) {
-    // The sort is stable, so the writes of one branch and generation stay in real-time order.
+    // The sort is stable, so the writes of one branch stay in real-time order, after a joiner's.
     // A restored cluster can be promoted to an epoch below that of the log which it extends.
     writes.sort(
         Comparator.comparing(
@@ -232,13 +226,9 @@ final class DocumentChecker {
                     write.operation.origin.branch().equals(write.log.branch.dropTerm())
                         ? Collections.max(write.log.getLineage().getRecordEnds().getEnds().keySet())
                         : write.operation.origin.branch())
-            .thenComparing(write -> !write.generation.getCreatedOutsideCatalog())
-            .thenComparing(write -> write.generation.getOrigin(), CatalogMarks.ORIGIN_ORDER)
-            .thenComparingInt(write -> findGeneration(state, write.shardId)));
-    Predicate<Write> hasIndex = write -> findVisibleIndex(state, write.shardId) != null;
+            .thenComparing(write -> !write.generation.getCreatedOutsideCatalog()));
     List<ObjectNode> actual =
         writes.stream()
-            .filter(hasIndex)
             .map(
                 write ->
                     new ShardId(
@@ -252,26 +242,21 @@ final class DocumentChecker {
     // ACKNOWLEDGED_WRITES_SURVIVE requires the marks to cover each write that some disk still
     // holds.
     Predicate<Write> isCovered =
-        hasIndex.and(
-            write ->
-                contents.apply(write.shardId).containsWrites(write.log)
-                    && !(isLate(write) && world.exemptions.mayBeLate(write.log, state.cluster())));
+        write ->
+            contents.apply(write.shardId).containsWrites(write.log)
+                && !(isLate(write) && world.exemptions.mayBeLate(write.log, state.cluster()));
     // A joiner's tombstone has no effect, unless the joiner's own index becomes the visible one.
     List<Write> joinerWrites =
         writes.stream().filter(write -> write.operation.precedesJoin).toList();
     if (!joinerWrites.isEmpty() && joinerWrites.getLast().isDelete()) {
       isCovered = isCovered.and(write -> !write.operation.precedesJoin);
     }
-    Set<List<ObjectNode>> expected = listOutcomes(state, writes, hasIndex, isCovered);
+    Set<List<ObjectNode>> expected = listOutcomes(writes, isCovered);
     Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
         expected.contains(actual),
         () -> "id %s has %s, expected one of %s after %s".formatted(id, actual, expected, writes));
-    writes.removeIf(hasIndex.negate());
     if (writes.stream().allMatch(isCovered)) {
-      checkConflicts(
-          id,
-          writes,
-          delete -> world.exemptions.mayPurgeTails() && isPurgedInTail(delete, contents));
+      checkConflicts(id, writes);
     } else if (isLate(writes.getLast())
         && contents.apply(writes.getLast().shardId).containsWrites(writes.getLast().log)) {
       checkLateWrite(writes.getLast(), actual);
@@ -280,59 +265,62 @@ final class DocumentChecker {
 
   /**
    * Returns the documents that an id may have. A write that was lost with its disks may still have
-   * had an effect, through an interrupted merge or by removing an earlier copy of its event.
+   * had an effect, through an interrupted merge.
    */
-  private Set<List<ObjectNode>> listOutcomes(
-      ClusterState state,
-      List<Write> writes,
-      Predicate<Write> hasIndex,
-      Predicate<Write> isCovered) {
+  private static Set<List<ObjectNode>> listOutcomes(
+      List<Write> writes, Predicate<Write> isCovered) {
     Set<Outcome> outcomes = Set.of(Outcome.ABSENT);
     for (Write write : writes) {
       Set<Outcome> next = new HashSet<>();
-      if (hasIndex.test(write)) {
-        int generation = findGeneration(state, write.shardId);
-        outcomes.forEach(outcome -> next.add(applyWrite(outcome, write, generation)));
-      }
+      outcomes.forEach(outcome -> next.add(applyWrite(outcome, write)));
       if (!isCovered.test(write)) {
         next.addAll(outcomes);
-        if (removedIds.contains(write.operation.id) && countHoldingRegions(write) > 1) {
-          next.add(Outcome.ABSENT);
-        }
       }
       outcomes = next;
     }
     return outcomes.stream().map(Outcome::documents).collect(Collectors.toSet());
   }
 
-  /**
-   * Counts the regions that ever committed a write to a stream, as logged or as a joined record.
-   */
-  private long countHoldingRegions(Write write) {
-    String id = write.operation.id;
-    return requireNonNull(streamRecordsById.get(id)).entrySet().stream()
-        .filter(record -> record.getValue().equals(write.shardId))
-        .map(Map.Entry::getKey)
-        .filter(log -> log.findRecord(id).origins().event().origin().equals(write.operation.origin))
-        .flatMap(log -> log.committedRegions.stream())
-        .distinct()
-        .count();
-  }
-
-  /** A delete names one backing index, so it leaves an event that a later one has stored. */
-  private static Outcome applyWrite(Outcome outcome, Write write, int generation) {
+  /** The model of docs/tail-recovery.md. */
+  private static Outcome applyWrite(Outcome outcome, Write write) {
+    boolean isEvent = !write.generation.getStream().isEmpty();
     if (write.isDelete()) {
-      return generation < outcome.generation ? outcome : Outcome.ABSENT;
+      return !isEvent || outcome.creates.stream().anyMatch(create -> deletesCopy(write, create))
+          ? keepLaterCreates(outcome, write)
+          : outcome;
+    }
+    if (write.operation.isReplay && !outcome.documents.isEmpty()) {
+      return outcome;
     }
     ObjectNode result = Json.MAPPER.createObjectNode();
     if (write.operation.type == WriteItem.Type.UPDATE) {
       outcome.documents.forEach(result::setAll);
     }
-    return new Outcome(List.of(result.setAll((ObjectNode) write.operation.content)), generation);
+    return new Outcome(
+        List.of(result.setAll((ObjectNode) write.operation.content)),
+        isEvent ? Stream.concat(outcome.creates.stream(), Stream.of(write)).toList() : List.of());
+  }
+
+  /**
+   * A delete names one backing index, and deletes the event if that index has one of its copies.
+   */
+  private static boolean deletesCopy(Write delete, Write create) {
+    return create.shardId.indexUuid() == delete.shardId.indexUuid();
+  }
+
+  /** A node can learn an incarnation late, so inside an epoch real time orders different shards. */
+  private static Outcome keepLaterCreates(Outcome outcome, Write delete) {
+    List<Write> later =
+        outcome.creates.stream()
+            .filter(create -> !deletesCopy(delete, create))
+            .filter(create -> create.log.branch.epoch() == delete.log.branch.epoch())
+            .filter(create -> create.number > delete.number)
+            .toList();
+    return later.isEmpty() ? Outcome.ABSENT : new Outcome(outcome.documents, later);
   }
 
   /** A value that a writer overwrote unseen has an entry, unless a delete follows it. */
-  private void checkConflicts(String id, List<Write> writes, Predicate<Write> mayKeepEntries) {
+  private void checkConflicts(String id, List<Write> writes) {
     int lastDelete = -1;
     for (int position = 0; position < writes.size(); position++) {
       lastDelete = writes.get(position).isDelete() ? position : lastDelete;
@@ -341,7 +329,7 @@ final class DocumentChecker {
         writes.size() == 1
             ? List.of()
             : conflicts.stream().filter(conflict -> conflict.documentId().equals(id)).toList();
-    if (lastDelete >= 0 && !mayKeepEntries.test(writes.get(lastDelete))) {
+    if (lastDelete >= 0) {
       Write delete = writes.get(lastDelete);
       Invariant.CONFLICTS_ARE_RECORDED.check(
           entries.stream()
@@ -386,18 +374,6 @@ final class DocumentChecker {
 
   private static boolean hasValue(ByteString source, Map.Entry<String, JsonNode> field) {
     return field.getValue().equals(Json.MAPPER.readTree(source.toByteArray()).get(field.getKey()));
-  }
-
-  /** Returns -1 for a plain index. A lost generation follows the retained ones of its origin. */
-  private static int findGeneration(ClusterState state, ShardId shardId) {
-    IndexInfo index = state.indices().get(shardId.indexUuid());
-    return index == null
-        ? Integer.MAX_VALUE
-        : state
-            .streams()
-            .getOrDefault(index.getStream(), StreamInfo.getDefaultInstance())
-            .getIndexUuidsList()
-            .indexOf(index.getUuid());
   }
 
   /** Returns the index that shows the shard's documents, or null if it was deleted. */

@@ -96,23 +96,25 @@ final class DocumentWorkload {
     };
   }
 
-  /** Returns a new or replayed event that the leader lacks, a delete, or null. */
+  /** Returns a new or replayed event that the leader lacks or this shard has, a delete, or null. */
   private @Nullable WriteItem sampleEvent(SimulatedCopy copy, History log) {
     int number =
         random.nextInt(3) == 0 ? ++eventCount : eventCount - random.nextInt(REPLAYED_EVENT_COUNT);
     String id = "replayed-" + number;
-    if (log.findRecord(id).isLive()) {
-      return random.nextInt(8) == 0
-          ? createItem(WriteItem.Type.DELETE, id, WriteItem.UNCONDITIONAL, "")
-          : null;
-    }
-    return mayHoldEvent(copy, id)
-        ? null
-        : createItem(
+    WriteItem create =
+        createItem(
             WriteItem.Type.CREATE,
             id,
             WriteItem.UNCONDITIONAL,
             "{\"%s\":%d}".formatted(SimulatedRecord.TIMESTAMP_FIELD, number));
+    if (log.findRecord(id).isLive()) {
+      return switch (random.nextInt(8)) {
+        case 0 -> createItem(WriteItem.Type.DELETE, id, WriteItem.UNCONDITIONAL, "");
+        case 1, 2 -> create;
+        default -> null;
+      };
+    }
+    return mayHoldEvent(copy, id) ? null : create;
   }
 
   /** Stands in for a client that knows the leader's logs, so a create needs no checks in flight. */

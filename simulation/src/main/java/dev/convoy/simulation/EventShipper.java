@@ -3,7 +3,6 @@ package dev.convoy.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.Branch;
-import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
@@ -11,7 +10,6 @@ import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
-import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.StreamInfo;
@@ -107,29 +105,6 @@ final class EventShipper {
 
   void recordLogged(WriteItem item, ShardId shardId, History log) {
     getEvent(item).copies.add(new LoggedCopy(shardId, log));
-  }
-
-  /**
-   * Returns whether the event lies beyond the retry window while the feature level is the first
-   * release's, which checks only that window.
-   */
-  boolean isReplayUnprotected(ClusterState state, WriteItem item) {
-    if (FeatureLevel.BRANCHES.isActive(state.cluster())) {
-      return false;
-    }
-    Event event = getEvent(item);
-    List<Long> uuids =
-        state
-            .streams()
-            .getOrDefault(event.stream, StreamInfo.getDefaultInstance())
-            .getIndexUuidsList();
-    return event.copies.stream()
-        .map(copy -> state.indices().get(copy.shardId.indexUuid()))
-        .anyMatch(
-            index ->
-                index != null
-                    && uuids.size() - 1 - uuids.indexOf(index.getUuid())
-                        > RetryWindow.MAX_ROLLOVER_COUNT);
   }
 
   /** Copies in different branches are left to the merge, and to the {@link DocumentChecker}. */

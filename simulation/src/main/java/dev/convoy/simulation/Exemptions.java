@@ -144,13 +144,6 @@ final class Exemptions {
         || writes.stream().noneMatch(acknowledged -> acknowledged.history.equals(write));
   }
 
-  /** Returns whether a leader can lack a delete whose tombstone another region has dropped. */
-  boolean mayPurgeTails() {
-    return hasReplacedDisks()
-        || world.scenario.retentionLeaseMillis() * Scheduler.MILLISECOND
-            < world.scheduler.getNowNanos();
-  }
-
   boolean isDestroyed(History write) {
     return destroyedWrites.contains(write);
   }

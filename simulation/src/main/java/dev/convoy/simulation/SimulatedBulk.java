@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
-import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
@@ -33,13 +32,11 @@ final class SimulatedBulk implements WriteHost {
 
   private final NodeProcess node;
   private final World world;
-  private final List<BulkItem> items;
   private final BulkWrite bulk;
   private boolean finished;
 
   SimulatedBulk(NodeProcess node, List<BulkItem> items, Consumer<CheckpointToken> completion) {
     this.node = node;
-    this.items = items;
     world = node.world;
     var timeout =
         Duration.ofNanos(
@@ -61,15 +58,8 @@ final class SimulatedBulk implements WriteHost {
     scheduleProgressCheck();
   }
 
-  /** Every step is planned under a state from this method. */
   @Override
   public ClusterState getState() {
-    for (BulkItem item : items) {
-      if (item.getResult() == null
-          && world.shipper.isReplayUnprotected(node.getState(), item.getWrite())) {
-        item.fail(ConvoyException.shardUnavailable("the client withdrew its replay"));
-      }
-    }
     return node.getState();
   }
 

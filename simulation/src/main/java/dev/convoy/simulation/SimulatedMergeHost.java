@@ -62,6 +62,11 @@ final class SimulatedMergeHost implements MergeHost {
   }
 
   @Override
+  public long getNowNanos() {
+    return node.loop.getNanoTime();
+  }
+
+  @Override
   public ShardContents openPrimary(ShardId shardId, long term) {
     return getPrimary(shardId, term).getContents();
   }

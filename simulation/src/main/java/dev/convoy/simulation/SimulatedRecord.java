@@ -19,6 +19,7 @@ import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
 import dev.convoy.model.merge.MergeWriter;
@@ -54,6 +55,7 @@ final class SimulatedRecord implements MergeWriter {
   private final long purgeEnd;
   private final boolean precedesJoin;
   private final boolean awaitsTail;
+  private final EventRules eventRules;
   private final boolean guardsConditions;
   private final List<DocumentRecord> comparedVersions = new ArrayList<>();
   private final List<DocumentChecker.Operation> operations = new ArrayList<>();
@@ -76,7 +78,10 @@ final class SimulatedRecord implements MergeWriter {
             .map(origin -> new Branch(origin.getEpoch(), origin.getIncarnation()))
             .collect(Collectors.toSet());
     ClusterInfo cluster = copy.node.getState().cluster();
-    awaitsTail = OutstandingTails.mayChangeDocuments(cluster, index);
+    awaitsTail =
+        OutstandingTails.mayChangeDocuments(cluster, index)
+            || OutstandingTails.mayRemoveEvents(copy.node.getState(), index);
+    eventRules = OutstandingTails.createEventRules(cluster, index, copy.getPlacement());
     guardsConditions = FeatureLevel.SAFETY_RULES.isActive(cluster) && !precedesJoin;
     mapping = SimulatedMappings.parseTypes(index);
     mapping.putAll(log.mapping);
@@ -92,9 +97,15 @@ final class SimulatedRecord implements MergeWriter {
             item.id(),
             () -> new GeneratedId(shardId, branch.epoch(), branch.incarnation(), seqNo).toString());
     DocumentRecord current = changes.getOrDefault(id, findRecord(id));
-    if (awaitsTail && dependsOnTail(item, current)) {
+    if (isImported(current) || (awaitsTail && dependsOnTail(item, current))) {
       results.add(new WriteResult.Failure(WriteErrors.createOutstandingTailError(id)));
       return;
+    }
+    if (awaitsTail
+        && current.isLive()
+        && item.isReplayOf(current.source().toByteArray())
+        && !isOfCurrentEpoch(current)) {
+      addReplay(current);
     }
     // The version stands in for the pair of sequence number and primary term.
     boolean failsCondition =
@@ -180,7 +191,8 @@ final class SimulatedRecord implements MergeWriter {
       world.countEvent("documents of joiners");
       JsonNode source = Json.MAPPER.readTree(record.source().toByteArray());
       operations.add(
-          new DocumentChecker.Operation(WriteItem.Type.INDEX, record.id(), base, source, false));
+          new DocumentChecker.Operation(
+              WriteItem.Type.INDEX, record.id(), base, source, false, /* isReplay= */ false));
     }
     changes.put(record.id(), record);
     operationCount++;
@@ -213,11 +225,30 @@ final class SimulatedRecord implements MergeWriter {
   /** Every simulated update is an upsert. */
   private boolean dependsOnTail(WriteItem item, DocumentRecord current) {
     return item.dependsOnTail(current.isLive() ? current.source().toByteArray() : null, () -> true)
-        && (!current.isLive()
-            || current
-                .origins()
-                .streamOrigins()
-                .noneMatch(origin -> origin.branch().epoch() == branch.epoch()));
+        && (!current.isLive() || !isOfCurrentEpoch(current));
+  }
+
+  private boolean isOfCurrentEpoch(DocumentRecord record) {
+    return record
+        .origins()
+        .streamOrigins()
+        .anyMatch(origin -> origin.branch().epoch() == branch.epoch());
+  }
+
+  private boolean isImported(DocumentRecord record) {
+    return record.isLive()
+        && log.listRecordsFrom(eventRules.importStart()).stream()
+            .anyMatch(prefix -> prefix.changes.containsKey(record.id()));
+  }
+
+  private void addReplay(DocumentRecord current) {
+    world.countEvent("logged replays");
+    var origin = new Origin(branch, log.getEnd() + operationCount++);
+    changes.put(current.id(), current.withOrigins(current.origins().applyReplay(origin)));
+    JsonNode json = Json.MAPPER.readTree(current.source().toByteArray());
+    operations.add(
+        new DocumentChecker.Operation(
+            WriteItem.Type.CREATE, current.id(), origin, json, precedesJoin, /* isReplay= */ true));
   }
 
   private void checkMapping(DocumentRecord record) {
@@ -252,10 +283,15 @@ final class SimulatedRecord implements MergeWriter {
                   .origins()
                   .applyUpdate(
                       origin, FieldPath.listPaths(SourceObject.parse(content.toByteArray())));
-          case DELETE -> current.origins().applyDelete(origin);
+          case DELETE ->
+              eventRules.recordsLifetimes()
+                  ? current.origins().applyEventDelete(origin)
+                  : current.origins().applyDelete(origin);
         };
     changes.put(
         current.id(), new DocumentRecord(current.id(), origins, current.version() + 1, source));
-    operations.add(new DocumentChecker.Operation(type, current.id(), origin, json, precedesJoin));
+    operations.add(
+        new DocumentChecker.Operation(
+            type, current.id(), origin, json, precedesJoin, /* isReplay= */ false));
   }
 }

@@ -74,6 +74,11 @@ class MergeMutationTest extends MutationTestCase {
             "a tombstone removes no duplicate",
             "merge.EventCopy",
             "|| !getEvent().isPresent()",
-            "|| !record.isLive()"));
+            "|| !record.isLive()"),
+        new Mutation(
+            "a replay does not undo a delete in a tail",
+            "merge.RecordJoin",
+            "if (!wasAbsent) {",
+            "if (true) {"));
   }
 }

@@ -28,6 +28,8 @@ public sealed interface MergeSection {
       case Joined.TYPE -> new Joined(DocumentOrigins.readFrom(input));
       case Marks.TYPE -> new Marks(HighWaterMarks.readFrom(input));
       case Reset.TYPE -> new Reset();
+      case EventChange.TYPE -> new EventChange();
+      case Replay.TYPE -> new Replay();
       default -> throw new CorruptDataException("unknown merge section type " + type);
     };
   }
@@ -63,6 +65,26 @@ public sealed interface MergeSection {
    */
   record Reset() implements MergeSection {
     private static final int TYPE = 3;
+
+    @Override
+    public void writeTo(ByteWriter output) {
+      output.writeByte(TYPE);
+    }
+  }
+
+  /** A client's update or delete in a backing index, which maintains the event's lifetime. */
+  record EventChange() implements MergeSection {
+    private static final int TYPE = 4;
+
+    @Override
+    public void writeTo(ByteWriter output) {
+      output.writeByte(TYPE);
+    }
+  }
+
+  /** A no-op for a create that repeated the stored source while a tail was outstanding. */
+  record Replay() implements MergeSection {
+    private static final int TYPE = 5;
 
     @Override
     public void writeTo(ByteWriter output) {

@@ -63,16 +63,23 @@ public final class RecordFold {
     if (section instanceof MergeSection.Update(List<FieldPath> paths)) {
       return origins.applyUpdate(origin, paths);
     }
-    return switch (operation.kind()) {
-      case INDEX -> {
-        var visitor = new TimestampVisitor(origin);
-        documents.visitValues(operation, visitor);
-        yield origins.applyPut(origin, visitor.event);
-      }
-      // A backing index logs a no-op update as a put of the current source.
-      case NOOP -> origins.applyPut(origin, origins.event().withOrigin(origin));
-      case DELETE -> origins.applyDelete(origin);
-    };
+    if (section instanceof MergeSection.Replay) {
+      return origins.applyReplay(origin);
+    }
+    boolean isEventChange = section instanceof MergeSection.EventChange;
+    if (operation.kind() == Operation.Kind.DELETE) {
+      return isEventChange ? origins.applyEventDelete(origin) : origins.applyDelete(origin);
+    }
+    // A backing index logs a no-op update as a put of the current source.
+    EventVersion event = origins.event().withOrigin(origin);
+    if (operation.kind() == Operation.Kind.INDEX) {
+      var visitor = new TimestampVisitor(origin);
+      documents.visitValues(operation, visitor);
+      event = visitor.event;
+    }
+    return isEventChange
+        ? origins.applyEventUpdate(origin, event)
+        : origins.applyPut(origin, event);
   }
 
   /**

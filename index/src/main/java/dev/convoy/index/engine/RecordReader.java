@@ -16,6 +16,7 @@ import dev.convoy.model.Branch;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.IdPage;
 import java.util.Arrays;
@@ -153,6 +154,20 @@ final class RecordReader {
         capture);
   }
 
+  ByteString findRemovedSource(DocumentRecord removed) {
+    return streamTombstones(removed.id(), 0)
+        .filter(
+            operation ->
+                operation.replacedSeqNo() != Operation.NO_SEQ_NO
+                    && operation.readMergeSection()
+                        instanceof MergeSection.Joined(DocumentOrigins origins)
+                    && origins.isRemoved()
+                    && origins.base().equals(removed.origins().base()))
+        .findAny()
+        .map(operation -> ByteString.copyFrom(readDocument(operation.replacedSeqNo()).source()))
+        .orElse(ByteString.EMPTY);
+  }
+
   /** Returns whether no operation after {@code seqNo} has this id. */
   boolean isLastOperation(String id, long seqNo) {
     return streamTombstones(id, seqNo + 1).findAny().isEmpty() && findSeqNo(id) <= seqNo;
@@ -227,8 +242,11 @@ final class RecordReader {
     for (long seqNo = lastSeqNo; seqNo >= 0; ) {
       seqNos.add(seqNo);
       Operation operation = seqNo < historyStart ? null : readOperation(seqNo);
+      MergeSection section = operation == null ? null : operation.readMergeSection();
       seqNo =
-          operation != null && operation.readMergeSection() instanceof MergeSection.Update
+          operation != null
+                  && (section instanceof MergeSection.Update
+                      || section instanceof MergeSection.EventChange)
               ? operation.replacedSeqNo()
               : Operation.NO_SEQ_NO;
     }

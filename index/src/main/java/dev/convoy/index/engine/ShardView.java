@@ -1,5 +1,6 @@
 package dev.convoy.index.engine;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.index.PinnedSnapshot;
 import dev.convoy.index.RetainedMemory;
 import dev.convoy.index.ShardSnapshot;
@@ -210,6 +211,11 @@ final class ShardView {
     @Override
     public DocumentRecord findRecord(String id) {
       return records.findRecord(id);
+    }
+
+    @Override
+    public ByteString findRemovedSource(DocumentRecord removed) {
+      return records.findRemovedSource(removed);
     }
 
     @Override

@@ -87,10 +87,10 @@ final class MergePlan implements MergeWriter {
     String id = record.id();
     DocumentOrigins origins = record.origins();
     StoredDocument current = findDocument(id);
-    // A later put stores no origins, so an id's last delete needs an operation of its own.
+    // A later put stores no origins, so an id's deletes need an operation of their own.
     boolean addsDelete =
         !origins.lastDelete().equals(Origin.NONE)
-            && origins.lastDelete().isAfter(findRecord(id).origins().lastDelete());
+            && hasOtherDeletes(origins, findRecord(id).origins());
     byte[] source = record.source().toByteArray();
     var section = new MergeSection.Joined(origins);
     if (!record.isLive()) {
@@ -126,6 +126,11 @@ final class MergePlan implements MergeWriter {
   @Override
   public void discard() {
     isDiscarded = true;
+  }
+
+  private static boolean hasOtherDeletes(DocumentOrigins joined, DocumentOrigins current) {
+    return joined.lastDelete().isAfter(current.lastDelete())
+        || !joined.lifetime().firstDelete().equals(current.lifetime().firstDelete());
   }
 
   /** A field that the catalog lacks could get another type from a write to another shard. */

@@ -27,6 +27,7 @@ import dev.convoy.model.WriteResult.Failure;
 import dev.convoy.model.WriteResult.Outcome;
 import dev.convoy.model.WriteResult.Success;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.proto.IndexInfo;
@@ -58,6 +59,7 @@ public final class PrimaryWriter implements ShardWriter {
   private final RecordEncoder encoder;
   private final PreparedDocuments preparedDocuments;
   private Branch branch;
+  private EventRules eventRules = EventRules.NONE;
 
   /** {@code decoder} must have scanned exactly the applied records. */
   public PrimaryWriter(
@@ -80,6 +82,11 @@ public final class PrimaryWriter implements ShardWriter {
     boolean isAllowed = getLineage().allowsBranch(newBranch);
     branch = isAllowed ? newBranch : branch;
     return isAllowed;
+  }
+
+  @Override
+  public void setEventRules(EventRules rules) {
+    eventRules = rules;
   }
 
   @Override
@@ -236,10 +243,19 @@ public final class PrimaryWriter implements ShardWriter {
     if (id != null) {
       checkNotReserved(id);
       current = plan.findDocument(id);
-      if (index.getIncomplete()
-          && (plan.waitingIds.contains(id) || dependsOnTail(item, current, epochs))) {
+      if (plan.waitingIds.contains(id)
+          || (current != null
+              && current.seqNo() >= eventRules.importStart()
+              && !item.allowsIncomplete())
+          || (index.getIncomplete() && dependsOnTail(item, current, epochs))) {
         plan.waitingIds.add(id);
         throw WriteErrors.createOutstandingTailError(id);
+      }
+      if (index.getIncomplete()
+          && current != null
+          && item.isReplayOf(current.source())
+          && !epochs.isOfCurrentEpoch(current)) {
+        plan.addNoop(current, new MergeSection.Replay());
       }
       checkPreconditions(item, id, current);
       if (RetryWindow.isClosedTo(index, item)) {
@@ -251,11 +267,16 @@ public final class PrimaryWriter implements ShardWriter {
         checkNoByteOrderMark(item);
         var document = plan.parseSource(item.buffer(), item.sourceOffset(), item.sourceLength());
         checkTimestampUnchanged(current, document, index);
-        yield plan.addOperation(Kind.INDEX, id, current, document, 1, null);
+        yield plan.addOperation(
+            Kind.INDEX, id, current, document, 1, current == null ? null : createEventSection());
       }
       case UPDATE -> planUpdate(plan, item, current, index);
-      case DELETE -> plan.addOperation(Kind.DELETE, id, current, null, 1, null);
+      case DELETE -> plan.addOperation(Kind.DELETE, id, current, null, 1, createEventSection());
     };
+  }
+
+  private @Nullable MergeSection createEventSection() {
+    return eventRules.recordsLifetimes() ? new MergeSection.EventChange() : null;
   }
 
   /** A backing index logs an update as a put, so that removing a duplicate leaves no fragment. */
@@ -263,7 +284,7 @@ public final class PrimaryWriter implements ShardWriter {
       RecordPlan plan, WriteItem item, @Nullable StoredDocument current, IndexInfo index) {
     UpdateBody body = UpdateBody.parse(item);
     byte[] source = current == null ? body.getUpsertSource() : applyUpdate(body, current);
-    MergeSection section = null;
+    MergeSection section = createEventSection();
     if (!branch.isInitialLevel() && index.getStream().isEmpty()) {
       long pathBytes = body.measurePaths(current == null);
       if (pathBytes > limits.maxPathBytes) {

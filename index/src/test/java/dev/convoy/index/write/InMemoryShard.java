@@ -2,6 +2,7 @@ package dev.convoy.index.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.index.ShardSnapshot.StoredDocument;
 import dev.convoy.index.ShardStatistics;
 import dev.convoy.index.ShardWriter.MappingUpdateRequired;
@@ -201,6 +202,11 @@ public final class InMemoryShard implements DocumentLookup {
             operations.stream().filter(operation -> id.equals(operation.id())).iterator(),
             lineage,
             decoder);
+      }
+
+      @Override
+      public ByteString findRemovedSource(DocumentRecord removed) {
+        throw new UnsupportedOperationException();
       }
 
       @Override

@@ -15,6 +15,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.merge.EventVersion;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +29,7 @@ class OutstandingTailTest {
   void promoteShard() {
     shard.write(createItem(CREATE, "a", "{'n':1}"));
     shard.restart(2);
+    shard.writer.enterBranch(new Branch(2, Branch.MIN_INCARNATION));
     shard.index = shard.index.toBuilder().setIncomplete(true).build();
   }
 
@@ -51,7 +53,6 @@ class OutstandingTailTest {
 
   @Test
   void versionThatAJoinLogsInThisEpochDecidesNothing() {
-    shard.writer.enterBranch(new Branch(2, Branch.MIN_INCARNATION));
     var origins = DocumentOrigins.NONE.applyPut(new Origin(new Branch(1, 0), 1), EventVersion.NONE);
     var joined = new DocumentRecord("a", origins, 2, ByteString.copyFromUtf8("{}"));
     shard.apply(
@@ -87,6 +88,18 @@ class OutstandingTailTest {
                 createItem(DELETE, "a", ""),
                 createItem(CREATE, "b", "{'n':1}")))
         .containsExactly(503, 503, 200);
+  }
+
+  @Test
+  void everyWriteToAnImportedEventWaitsForTheRemovalOfDuplicates() {
+    shard.index = shard.index.toBuilder().setIncomplete(false).build();
+    shard.write(createItem(CREATE, "b", "{'n':1}"));
+    shard.writer.setEventRules(new EventRules(false, shard.findDocument("b").seqNo()));
+
+    assertThat(writeItems(createItem(DELETE, "b", ""))).containsExactly(503);
+    assertThat(writeItems(createItem(UPDATE, "b", "{'doc':{'n':2}}"))).containsExactly(503);
+    assertThat(writeItems(createItem(DELETE, "a", ""), createItem(CREATE, "c", "{}")))
+        .containsExactly(200, 200);
   }
 
   @Test

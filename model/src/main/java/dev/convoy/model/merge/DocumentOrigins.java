@@ -21,26 +21,34 @@ public record DocumentOrigins(
     boolean isPut,
     Origin lastDelete,
     Map<FieldPath, Origin> fields,
-    EventVersion event) {
+    EventVersion event,
+    Lifetime lifetime) {
   /** The origins of an id without operations. */
   public static final DocumentOrigins NONE =
-      new DocumentOrigins(Origin.NONE, false, Origin.NONE, Map.of(), EventVersion.NONE);
+      new DocumentOrigins(
+          Origin.NONE, false, Origin.NONE, Map.of(), EventVersion.NONE, Lifetime.NONE);
+
+  private static final int IS_PUT = 1;
+  private static final int HAS_LIFETIME = 2;
 
   public static DocumentOrigins readFrom(ByteReader input) {
     Origin base = Origin.readFrom(input);
-    boolean isPut = input.readBoolean();
+    int flags = input.readByte();
     Origin lastDelete = Origin.readFrom(input);
     var fields = new LinkedHashMap<FieldPath, Origin>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       fields.put(FieldPath.readFrom(input), Origin.readFrom(input));
     }
-    return new DocumentOrigins(base, isPut, lastDelete, fields, EventVersion.readFrom(input));
+    EventVersion event = EventVersion.readFrom(input);
+    Lifetime lifetime = (flags & HAS_LIFETIME) == 0 ? Lifetime.NONE : Lifetime.readFrom(input);
+    return new DocumentOrigins(base, (flags & IS_PUT) != 0, lastDelete, fields, event, lifetime);
   }
 
   public byte[] toBytes() {
     var output = new ByteWriter(48);
     base.writeTo(output);
-    output.writeBoolean(isPut);
+    boolean hasLifetime = !lifetime.equals(Lifetime.NONE);
+    output.writeByte((isPut ? IS_PUT : 0) | (hasLifetime ? HAS_LIFETIME : 0));
     lastDelete.writeTo(output);
     output.writeVarLong(fields.size());
     fields.forEach(
@@ -49,6 +57,9 @@ public record DocumentOrigins(
           origin.writeTo(output);
         });
     event.writeTo(output);
+    if (hasLifetime) {
+      lifetime.writeTo(output);
+    }
     return output.toByteArray();
   }
 
@@ -67,13 +78,55 @@ public record DocumentOrigins(
     return Stream.concat(Stream.of(base, lastDelete), fields.values().stream());
   }
 
+  /**
+   * Like {@link #streamOrigins}, with the operations that only a later merge can give an effect.
+   */
+  public Stream<Origin> streamAllOrigins() {
+    return Stream.concat(streamOrigins(), Stream.of(lifetime.firstDelete(), lifetime.replay()));
+  }
+
+  /** Returns the create of {@code event}, or none if it is unknown. */
+  public Origin getCreateOrigin() {
+    return lifetime.create().equals(Origin.NONE) && (isPut || isRemoved())
+        ? event.origin()
+        : lifetime.create();
+  }
+
+  /** Returns whether {@code base} is a replay that a merge has turned into a put. */
+  public boolean isRevived() {
+    return !base.equals(Origin.NONE) && base.equals(lifetime.replay());
+  }
+
   public DocumentOrigins applyPut(Origin origin, EventVersion newEvent) {
-    return new DocumentOrigins(origin, true, lastDelete, Map.of(), newEvent);
+    return new DocumentOrigins(origin, true, lastDelete, Map.of(), newEvent, resetLifetime());
   }
 
   public DocumentOrigins applyDelete(Origin origin) {
     return new DocumentOrigins(
-        origin, false, origin, Map.of(), isLive() ? event.withOrigin(origin) : event);
+        origin,
+        false,
+        origin,
+        Map.of(),
+        isLive() ? event.withOrigin(origin) : event,
+        resetLifetime());
+  }
+
+  /** Like {@link #applyPut}, for an update of a stored event whose lifetime is recorded. */
+  public DocumentOrigins applyEventUpdate(Origin origin, EventVersion newEvent) {
+    return applyPut(origin, newEvent).withLifetime(resetLifetime().withCreate(getCreateOrigin()));
+  }
+
+  /** Like {@link #applyDelete}, in a backing index that records lifetimes. */
+  public DocumentOrigins applyEventDelete(Origin origin) {
+    Origin firstDelete = lastDelete.equals(Origin.NONE) ? origin : lifetime.firstDelete();
+    return applyDelete(origin)
+        .withLifetime(
+            new Lifetime(
+                isLive() ? getCreateOrigin() : lifetime.create(), firstDelete, Origin.NONE, 0));
+  }
+
+  public DocumentOrigins applyReplay(Origin origin) {
+    return withLifetime(lifetime.withReplay(origin));
   }
 
   public DocumentOrigins applyUpdate(Origin origin, Collection<FieldPath> paths) {
@@ -81,15 +134,30 @@ public record DocumentOrigins(
     Set<FieldPath> pathSet = Set.copyOf(paths);
     newFields.keySet().removeIf(earlier -> earlier.isOverwrittenBy(pathSet));
     paths.forEach(path -> newFields.put(path, origin));
-    return new DocumentOrigins(base, isPut, lastDelete, newFields, event);
+    return new DocumentOrigins(base, isPut, lastDelete, newFields, event, lifetime);
   }
 
   /** Returns a tombstone that orders directly after {@code base}, and is no delete. */
   public DocumentOrigins applyRemoval() {
-    return new DocumentOrigins(base, false, lastDelete, Map.of(), event);
+    return new DocumentOrigins(base, false, lastDelete, Map.of(), event, lifetime);
+  }
+
+  /** Returns the origins from before {@link #applyRemoval}. */
+  public DocumentOrigins undoRemoval() {
+    return new DocumentOrigins(base, true, lastDelete, fields, event, lifetime.withSurvivorUuid(0));
   }
 
   public DocumentOrigins withEvent(EventVersion newEvent) {
-    return new DocumentOrigins(base, isPut, lastDelete, fields, newEvent);
+    return new DocumentOrigins(base, isPut, lastDelete, fields, newEvent, lifetime);
+  }
+
+  public DocumentOrigins withLifetime(Lifetime newLifetime) {
+    return new DocumentOrigins(base, isPut, lastDelete, fields, event, newLifetime);
+  }
+
+  private Lifetime resetLifetime() {
+    return lifetime.equals(Lifetime.NONE)
+        ? Lifetime.NONE
+        : new Lifetime(Origin.NONE, lifetime.firstDelete(), Origin.NONE, 0);
   }
 }

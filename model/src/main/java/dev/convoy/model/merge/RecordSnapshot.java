@@ -1,5 +1,6 @@
 package dev.convoy.model.merge;
 
+import com.google.protobuf.ByteString;
 import dev.convoy.model.RecordBatch;
 import java.io.Closeable;
 import java.util.Collection;
@@ -24,4 +25,10 @@ public interface RecordSnapshot extends DocumentView, Closeable {
    * may omit an id that a later operation changed.
    */
   IdPage listIds(long fromSeqNo, int maxBytes);
+
+  /**
+   * Returns the source that {@code removed}, the current record of a removed duplicate, had. It is
+   * empty once the removal is compacted.
+   */
+  ByteString findRemovedSource(DocumentRecord removed);
 }

@@ -19,8 +19,27 @@ import org.jspecify.annotations.Nullable;
 record GenerationContent(
     String template, Map<String, String> settings, String mappingJson, String problem) {
 
-  /** Fails for an invalid template if there is no fallback, or none is allowed. */
+  /**
+   * Fails for an invalid template if there is no fallback, or none is allowed. The conflict stream
+   * always gets the built-in mapping, because a merge waits until that stream takes its entries.
+   */
   static GenerationContent build(
+      Transaction transaction,
+      StreamInfo stream,
+      @Nullable IndexInfo previous,
+      boolean isFallbackAllowed) {
+    GenerationContent content = selectContent(transaction, stream, previous, isFallbackAllowed);
+    if (!stream.getName().equals(ConflictStreamName.NAME)) {
+      return content;
+    }
+    GenerationContent builtIn =
+        buildFromTemplate(
+            transaction, IndexTemplate.parse(ConflictStreamName.DEFAULT_TEMPLATE), "");
+    return new GenerationContent(
+        content.template, content.settings, builtIn.mappingJson, content.problem);
+  }
+
+  private static GenerationContent selectContent(
       Transaction transaction,
       StreamInfo stream,
       @Nullable IndexInfo previous,

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.GeneratedId;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
@@ -13,6 +14,7 @@ import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.IdPage;
+import dev.convoy.model.merge.Lifetime;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.Command;
@@ -25,6 +27,8 @@ import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.TimeRangeSet;
+import dev.convoy.protocol.controller.Completeness;
+import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Generations;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one copy of an event that a merged tail holds and that its client also sent to another
  * leader, which stored it in another generation. The later copy stays.
+ *
+ * <p>A cluster can receive a removal without the later copy, which is in another shard. If its
+ * leader lacks that copy, it stores the removed one again. A tail that brings the copy repeats the
+ * removal.
  */
 final class DuplicateRemoval {
   /** Pages with fewer client ids than this share a round of lookups. */
@@ -54,6 +62,9 @@ final class DuplicateRemoval {
   private long scannedEnd;
 
   private long fencedEnd;
+
+  /** The start of the first page with a pair of copies that awaits a former leader, if any. */
+  private long undecidedStart = Long.MAX_VALUE;
 
   /** Kept across attempts, because no follower would reach the current end of a busy shard. */
   private final List<Duplicate> pendingDuplicates = new ArrayList<>();
@@ -119,10 +130,18 @@ final class DuplicateRemoval {
         return;
       }
     }
-    if (pendingDuplicates.isEmpty()) {
-      next.run();
-    } else {
+    if (!pendingDuplicates.isEmpty()) {
       removeOnceReplicated(repeat);
+    } else if (undecidedStart == Long.MAX_VALUE) {
+      next.run();
+    } else if (EpochProofs.listUnproven(host.getState().cluster()).isEmpty()) {
+      checkedEnd = undecidedStart;
+      scannedEnd = undecidedStart;
+      undecidedStart = Long.MAX_VALUE;
+      repeat.run();
+    } else {
+      throw ConvoyException.shardUnavailable(
+          "whether two copies of an id are one event depends on a former leader's tail");
     }
   }
 
@@ -158,7 +177,16 @@ final class DuplicateRemoval {
       // A former leader recorded the ranges without a tail that this cluster held.
       return Scope.ALL_LEADERS;
     }
-    return candidates.stream().anyMatch(other -> mayShareEvents(state, index, other))
+    // Such a leader's removals may have outlasted the later copies.
+    boolean hasLostLeader =
+        formerBranches.stream()
+            .anyMatch(
+                branch ->
+                    branch.epoch() > index.getOrigin().getEpoch()
+                        && Completeness.isTracked(state.cluster())
+                        && !EpochProofs.isAccountedFor(state.cluster(), branch.epoch()));
+    return hasLostLeader
+            || candidates.stream().anyMatch(other -> mayShareEvents(state, index, other))
         ? Scope.FORMER_LEADERS
         : Scope.NO_LEADER;
   }
@@ -265,6 +293,7 @@ final class DuplicateRemoval {
       boolean isInWindow = RetryWindow.areCheckedById(state, index, other);
       for (DocumentRecord event : events) {
         if (isInWindow
+            || event.origins().lifetime().survivorUuid() == other.getUuid()
             || RetryWindow.mayHoldTimestamp(other, event.origins().event().timestampMillis())) {
           RecordLookup.addId(requests, other, event.id());
         }
@@ -274,21 +303,82 @@ final class DuplicateRemoval {
         host,
         requests,
         responses -> {
-          pendingDuplicates.addAll(matchCopies(state, responses));
-          finishPage(pageEnd);
-          next.run();
+          List<DocumentRecord> orphans = listOrphanedRemovals(state, events, responses);
+          if (orphans.isEmpty()) {
+            pendingDuplicates.addAll(matchCopies(state, responses));
+            finishPage(pageEnd);
+            next.run();
+          } else if (scope == Scope.ALL_LEADERS) {
+            undoRemovals(orphans, next);
+          } else {
+            // The creates of this leader have missed these events too.
+            scope = Scope.ALL_LEADERS;
+            next.run();
+          }
         });
   }
 
-  private static List<Duplicate> matchCopies(
-      ClusterState state, Map<ShardId, RecordResponse> responses) {
+  /**
+   * Returns, with their sources, some of the removed {@code events} whose remaining copy's
+   * generation has no record of their id.
+   */
+  private List<DocumentRecord> listOrphanedRemovals(
+      ClusterState state, List<DocumentRecord> events, Map<ShardId, RecordResponse> responses)
+      throws IOException {
+    Map<String, List<EventCopy>> copiesById = EventCopy.groupById(state, responses);
+    List<DocumentRecord> orphans = new ArrayList<>();
+    long sourceBytes = 0;
+    for (DocumentRecord event : events) {
+      IndexInfo survivorIndex = state.indices().get(event.origins().lifetime().survivorUuid());
+      if (survivorIndex == null || sourceBytes >= TailExport.PAGE_SOURCE_BYTES) {
+        continue;
+      }
+      ShardId survivorShardId = DocumentRouting.selectShard(survivorIndex, event.id());
+      if (responses.containsKey(survivorShardId)
+          && copiesById.getOrDefault(event.id(), List.of()).stream()
+              .noneMatch(copy -> copy.shardId().equals(survivorShardId))) {
+        try (RecordSnapshot snapshot =
+            host.openPrimary(task.shardId(), task.term()).acquireRecords()) {
+          ByteString removedSource = snapshot.findRemovedSource(event);
+          sourceBytes += removedSource.size();
+          if (!removedSource.isEmpty()
+              && snapshot.findRecord(event.id()).origins().equals(event.origins())) {
+            orphans.add(
+                new DocumentRecord(event.id(), event.origins(), event.version(), removedSource));
+          }
+        }
+      }
+    }
+    return orphans;
+  }
+
+  /** The page is checked again afterwards, and so are the operations that this logs. */
+  private void undoRemovals(List<DocumentRecord> orphans, MergeHost.Continuation next) {
+    host.runOnWriter(
+        task.shardId(),
+        task.term(),
+        writer -> {
+          orphans.stream()
+              .filter(orphan -> writer.findRecord(orphan.id()).origins().equals(orphan.origins()))
+              .forEach(
+                  orphan -> writer.putRecord(orphan.withOrigins(orphan.origins().undoRemoval())));
+          return orphans;
+        },
+        _ -> next.run());
+  }
+
+  private List<Duplicate> matchCopies(ClusterState state, Map<ShardId, RecordResponse> responses) {
     var duplicates = new ArrayList<Duplicate>();
     for (List<EventCopy> copies : EventCopy.groupById(state, responses).values()) {
       for (EventCopy later : copies) {
         long laterEnd = requireNonNull(responses.get(later.shardId())).getEnd();
-        copies.stream()
-            .filter(earlier -> later.supersedes(state, earlier))
-            .forEach(earlier -> duplicates.add(new Duplicate(earlier, later, laterEnd)));
+        for (EventCopy earlier : copies) {
+          switch (later.judgeDuplicate(state, earlier, copies)) {
+            case DUPLICATE -> duplicates.add(new Duplicate(earlier, later, laterEnd));
+            case UNDECIDED -> undecidedStart = Math.min(undecidedStart, scannedEnd);
+            case DISTINCT -> {}
+          }
+        }
       }
     }
     return duplicates;
@@ -320,11 +410,19 @@ final class DuplicateRemoval {
 
   private void removeEarlierCopies(MergeHost.Continuation next) throws IOException {
     Map<ShardId, RecordRequest.Builder> requests = new TreeMap<>();
+    boolean namesSurvivors = FeatureLevel.SAFETY_RULES.isActive(host.getState().cluster());
     for (Duplicate duplicate : pendingDuplicates) {
       ByteString laterHash = duplicate.later.record().source();
+      DocumentRecord earlier = duplicate.earlier.record();
+      if (namesSurvivors
+          && (duplicate.later.record().isLive() || duplicate.later.isRemovedDuplicate())) {
+        Lifetime lifetime =
+            earlier.origins().lifetime().withSurvivorUuid(duplicate.later.index().getUuid());
+        earlier = earlier.withOrigins(earlier.origins().withLifetime(lifetime));
+      }
       requests
           .computeIfAbsent(duplicate.earlier.shardId(), _ -> RecordRequest.newBuilder())
-          .addRemovals(duplicate.earlier.record().toMessage().toBuilder().setSource(laterHash));
+          .addRemovals(earlier.toMessage().toBuilder().setSource(laterHash));
     }
     RecordLookup.sendRequests(
         host,

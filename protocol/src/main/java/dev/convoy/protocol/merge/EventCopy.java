@@ -7,13 +7,17 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.Origin;
 import dev.convoy.model.RetryWindow;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.DocumentRecordMessage;
+import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RecordResponse;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.CatalogMarks;
+import dev.convoy.protocol.controller.EpochProofs;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +26,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The record of one id in one index. {@code generation} is -1 for a plain index. */
 record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecord record) {
+  /** Whether one copy makes another a duplicate, from the weakest claim to the strongest. */
+  enum Verdict {
+    DISTINCT,
+    /** An outstanding tail or catalog can decide either way. */
+    UNDECIDED,
+    DUPLICATE;
+
+    static Verdict of(boolean isDuplicate) {
+      return isDuplicate ? DUPLICATE : DISTINCT;
+    }
+
+    /** Returns {@code verdict} once no former leader is awaited. */
+    static Verdict awaitTails(ClusterInfo cluster, Verdict verdict) {
+      return EpochProofs.listUnproven(cluster).isEmpty() ? verdict : UNDECIDED;
+    }
+
+    Verdict combine(Verdict other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+  }
+
   /** Returns null if the index was deleted. */
   static @Nullable EventCopy create(ClusterState state, ShardId shardId, DocumentRecord record) {
     IndexInfo index = state.indices().get(shardId.indexUuid());
@@ -75,18 +100,109 @@ record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecor
     return order != 0 ? order > 0 : generation > other.generation;
   }
 
-  /** Returns whether this document or tombstone makes {@code other} a duplicate. */
-  boolean supersedes(ClusterState state, EventCopy other) {
-    if (!other.record.isLive() || !getEvent().isPresent() || !takesPrecedence(other)) {
-      return false;
+  /**
+   * Decides whether this document or tombstone makes {@code other} a duplicate, by the model in
+   * docs/tail-recovery.md. Where the records cannot show that, both copies stay.
+   *
+   * @param copies every record of the id that may be of the same event, these two included
+   */
+  Verdict judgeDuplicate(ClusterState state, EventCopy other, List<EventCopy> copies) {
+    if (!other.record.isLive() || !getEvent().isPresent() || shardId.equals(other.shardId)) {
+      return Verdict.DISTINCT;
     }
-    // A delete or update here says nothing about a create in a later generation, whatever their
-    // branches: that create may follow an earlier delete of this event.
-    if (mayPrecedeCreateOf(other)) {
-      return hasSameTimestamp(other) && (record.isLive() || isRemovedDuplicate());
+    Verdict order = judgeOrder(state.cluster(), other, copies);
+    if (order == Verdict.DISTINCT) {
+      return order;
     }
-    return hasSameTimestamp(other)
-        || (!wasStoredBySameLeader(other) && RetryWindow.areCheckedById(state, index, other.index));
+    Verdict verdict = order.combine(judgeIdentity(state, other));
+    // A removal drops the source that a replay needs if a tail has deleted the remaining copy.
+    return other.getReplay().equals(Origin.NONE)
+        ? verdict
+        : verdict.combine(Verdict.awaitTails(state.cluster(), Verdict.DUPLICATE));
+  }
+
+  /** Decides whether this is the later state, if both copies are of one event. */
+  private Verdict judgeOrder(ClusterInfo cluster, EventCopy other, List<EventCopy> copies) {
+    if (!record.isLive()) {
+      // A removed replay gave way to an earlier copy, and a later replay undoes a delete.
+      if (record.origins().isRevived()
+          || other.getReplay().branch().compareTo(getEvent().origin().branch()) >= 0) {
+        return Verdict.DISTINCT;
+      }
+    } else if (record.origins().isRevived() != other.record.origins().isRevived()) {
+      // A replay stores nothing beside another copy.
+      return Verdict.of(other.record.origins().isRevived());
+    }
+    if (!takesPrecedence(other)) {
+      return Verdict.DISTINCT;
+    }
+    if (!mayHaveBeenCreatedBefore(other)
+        || (hasSameTimestamp(other) && (record.isLive() || isRemovedDuplicate()))) {
+      return Verdict.DUPLICATE;
+    }
+    // The other create was a retry only if no delete preceded it. Incarnations do not order writes
+    // to different shards, so only a later epoch shows that.
+    long createEpoch = other.record.origins().getCreateOrigin().branch().epoch();
+    if (copies.stream().anyMatch(copy -> copy.mayHaveDeleteUpTo(createEpoch))) {
+      return Verdict.DISTINCT;
+    }
+    return Verdict.awaitTails(cluster, Verdict.of(isMergedSince(cluster, createEpoch)));
+  }
+
+  /**
+   * Decides whether both copies are of one event. The id alone shows that inside the retry window
+   * of the later generation, which only that generation's leader is sure to know.
+   */
+  private Verdict judgeIdentity(ClusterState state, EventCopy other) {
+    if (hasSameTimestamp(other)) {
+      return Verdict.DUPLICATE;
+    }
+    if (!RetryWindow.areCheckedById(state, index, other.index)) {
+      return Verdict.DISTINCT;
+    }
+    EventCopy earlier = generation < other.generation ? this : other;
+    EventCopy later = generation < other.generation ? other : this;
+    if (earlier.getCreateBranch().compareTo(later.getCreateBranch()) > 0) {
+      // Neither leader saw the other's event, so no window decided anything.
+      return Verdict.DUPLICATE;
+    }
+    if (wasStoredBySameLeader(state.cluster(), other)) {
+      return Verdict.DISTINCT;
+    }
+    return isMergedSince(state.cluster(), later.index.getOrigin().getEpoch())
+        ? Verdict.DUPLICATE
+        : Verdict.awaitTails(state.cluster(), Verdict.DISTINCT);
+  }
+
+  /** Returns whether the leader has the catalogs and tails of the epochs from {@code epoch} on. */
+  private static boolean isMergedSince(ClusterInfo cluster, long epoch) {
+    return cluster.getLeadership().getEpochsList().stream()
+        .map(EpochRecord::getEpoch)
+        .filter(other -> other >= epoch && other != cluster.getEpoch())
+        .allMatch(other -> EpochProofs.isAccountedFor(cluster, other));
+  }
+
+  private boolean mayHaveDeleteUpTo(long epoch) {
+    DocumentOrigins origins = record.origins();
+    return !origins.lastDelete().equals(Origin.NONE)
+        && origins.lifetime().firstDelete().branch().epoch() <= epoch;
+  }
+
+  private Origin getReplay() {
+    return record.origins().lifetime().replay();
+  }
+
+  /** Unlike other writes, the creates of one stream are ordered by their branches. */
+  private boolean mayHaveBeenCreatedBefore(EventCopy other) {
+    Origin create = record.origins().lifetime().create();
+    int order = create.branch().compareTo(other.record.origins().getCreateOrigin().branch());
+    return (create.equals(Origin.NONE) || order == 0 || involvesJoiner(other))
+        ? mayPrecedeCreateOf(other)
+        : order < 0;
+  }
+
+  private boolean involvesJoiner(EventCopy other) {
+    return index.getCreatedOutsideCatalog() || other.index.getCreatedOutsideCatalog();
   }
 
   /**
@@ -111,14 +227,22 @@ record EventCopy(ShardId shardId, IndexInfo index, int generation, DocumentRecor
 
   /**
    * A leader stores an id again only once it has left the retry window, which this cluster's
-   * catalog may not show. A joiner's events get the leader's branch without that check.
+   * catalog may not show. Only in its latest incarnations, whose window it has, is it known to have
+   * missed an event of its own epoch. A joiner's events get the leader's branch without that check.
    */
-  private boolean wasStoredBySameLeader(EventCopy other) {
-    Branch branch = getEvent().origin().branch();
-    return branch.equals(other.getEvent().origin().branch())
-        && !branch.isInitialLevel()
-        && !index.getCreatedOutsideCatalog()
-        && !other.index.getCreatedOutsideCatalog();
+  private boolean wasStoredBySameLeader(ClusterInfo cluster, EventCopy other) {
+    Branch own = getCreateBranch();
+    Branch others = other.getCreateBranch();
+    var base = new Branch(cluster.getEpoch(), cluster.getLeadership().getBaseIncarnation());
+    return own.epoch() == others.epoch()
+        && (own.compareTo(base) < 0) == (others.compareTo(base) < 0)
+        && !(own.isInitialLevel() && others.isInitialLevel())
+        && !involvesJoiner(other);
+  }
+
+  private Branch getCreateBranch() {
+    Origin create = record.origins().getCreateOrigin();
+    return (create.equals(Origin.NONE) ? getEvent().origin() : create).branch();
   }
 
   /**

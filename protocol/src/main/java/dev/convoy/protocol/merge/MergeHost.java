@@ -21,6 +21,9 @@ import java.util.function.Function;
 public interface MergeHost {
   ClusterState getState();
 
+  /** Returns the time of a monotonic clock. */
+  long getNowNanos();
+
   /**
    * Throws a 503 unless this node's copy is the primary of {@code term} and has applied its log.
    */

@@ -120,6 +120,12 @@ public final class Purges {
       }
     }
     return record.withOrigins(
-        new DocumentOrigins(base, false, origins.lastDelete(), origins.fields(), origins.event()));
+        new DocumentOrigins(
+            base,
+            false,
+            origins.lastDelete(),
+            origins.fields(),
+            origins.event(),
+            origins.lifetime()));
   }
 }

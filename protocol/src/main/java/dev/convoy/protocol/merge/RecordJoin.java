@@ -11,22 +11,77 @@ import dev.convoy.model.merge.DocumentOrigins;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.EventVersion;
 import dev.convoy.model.merge.FieldPath;
+import dev.convoy.model.merge.Lifetime;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins two records of one id. The result is that of applying the operations of both in origin
- * order, so the join is commutative, associative and idempotent.
+ * order, so the join is commutative, associative and idempotent. A replay is the exception to
+ * associativity: once it has taken effect, it counts as a put against a third record.
  */
 final class RecordJoin {
   private RecordJoin() {}
 
   static DocumentRecord joinRecords(DocumentRecord own, DocumentRecord offered) {
+    DocumentRecord resolved = resolveRemoval(offered, own);
+    return joinOperations(applyReplay(own, resolved), applyReplay(resolved, own));
+  }
+
+  /**
+   * A removed duplicate that arrives with its source is stored, unless this log has had it. This
+   * leader then decides on its removal, and can undo that from its own history.
+   */
+  private static DocumentRecord resolveRemoval(DocumentRecord offered, DocumentRecord own) {
+    DocumentOrigins origins = offered.origins();
+    boolean isStored =
+        origins.isRemoved()
+            && !offered.source().isEmpty()
+            && origins.base().isAfter(own.origins().base());
+    return offered.withOrigins(isStored ? origins.undoRemoval() : origins);
+  }
+
+  /**
+   * Turns the replay of {@code side} into a put if, by {@code other}, the id had no document at
+   * that time. A removal that was decided without the replay is undone too, and is then decided
+   * again.
+   */
+  private static DocumentRecord applyReplay(DocumentRecord side, DocumentRecord other) {
+    DocumentOrigins origins = side.origins();
+    Origin replay = origins.lifetime().replay();
+    DocumentOrigins tombstone = other.origins();
+    boolean wasAbsent =
+        origins.isLive()
+            && !tombstone.isPut()
+            && hasLaterBase(tombstone, origins)
+            && replay.isAfter(tombstone.base())
+            && replay.isAfter(tombstone.lifetime().replay())
+            && Stream.concat(
+                    origins.fields().values().stream(), tombstone.fields().values().stream())
+                .noneMatch(update -> update.isAfter(tombstone.base()) && replay.isAfter(update));
+    if (!wasAbsent) {
+      return side;
+    }
+    var fields = new LinkedHashMap<>(origins.fields());
+    fields.values().removeIf(replay::isAfter);
+    return side.withOrigins(
+        new DocumentOrigins(
+            replay,
+            true,
+            origins.lastDelete(),
+            fields,
+            origins.event().withOrigin(replay),
+            origins.lifetime().withCreate(origins.getCreateOrigin())));
+  }
+
+  private static DocumentRecord joinOperations(DocumentRecord own, DocumentRecord offered) {
     DocumentRecord base = hasLaterBase(offered.origins(), own.origins()) ? offered : own;
     Origin baseOrigin = base.origins().base();
     var updates = new TreeMap<Origin, Set<FieldPath>>();
@@ -45,13 +100,45 @@ final class RecordJoin {
             base.origins().isPut(),
             Origin.max(own.origins().lastDelete(), offered.origins().lastDelete()),
             Map.of(),
-            offeredEvent.origin().isAfter(ownEvent.origin()) ? offeredEvent : ownEvent);
+            offeredEvent.origin().isAfter(ownEvent.origin()) ? offeredEvent : ownEvent,
+            Lifetime.NONE);
     for (var update : updates.entrySet()) {
       origins = origins.applyUpdate(update.getKey(), update.getValue());
     }
+    origins = origins.withLifetime(joinLifetimes(own.origins(), offered.origins(), origins));
     long version = Math.max(own.version(), offered.version());
     return new DocumentRecord(
         own.id(), origins, version, buildSource(origins, base, List.of(own, offered)));
+  }
+
+  private static Lifetime joinLifetimes(
+      DocumentOrigins own, DocumentOrigins offered, DocumentOrigins joined) {
+    boolean isCreateRecorded =
+        Stream.of(own, offered)
+            .anyMatch(
+                side ->
+                    side.event().equals(joined.event())
+                        && !side.lifetime().create().equals(Origin.NONE));
+    // An unknown first delete is none, which precedes every known one.
+    Origin firstDelete =
+        Stream.of(own, offered)
+            .filter(side -> !side.lastDelete().equals(Origin.NONE))
+            .map(side -> side.lifetime().firstDelete())
+            .min(Comparator.naturalOrder())
+            .orElse(Origin.NONE);
+    Origin replay = Origin.max(own.lifetime().replay(), offered.lifetime().replay());
+    return new Lifetime(
+        isCreateRecorded
+            ? Origin.max(own.getCreateOrigin(), offered.getCreateOrigin())
+            : Origin.NONE,
+        firstDelete,
+        joined.base().isAfter(replay) ? Origin.NONE : replay,
+        Stream.of(own, offered)
+            .filter(
+                side -> joined.isRemoved() && side.isRemoved() && side.base().equals(joined.base()))
+            .mapToLong(side -> side.lifetime().survivorUuid())
+            .max()
+            .orElse(0));
   }
 
   /**
@@ -61,7 +148,7 @@ final class RecordJoin {
   static @Nullable Conflict findConflict(
       ShardId shardId, DocumentRecord side, DocumentRecord joined, HighWaterMarks otherMarks) {
     DocumentOrigins result = joined.origins();
-    DocumentRecord undeleted = applyLastDelete(side, joined);
+    DocumentRecord undeleted = joinOperations(side, createLastDelete(joined));
     DocumentOrigins origins = undeleted.origins();
     var fields = new LinkedHashMap<>(origins.fields());
     fields
@@ -82,14 +169,18 @@ final class RecordJoin {
             losesBase,
             Origin.NONE,
             fields,
-            EventVersion.NONE);
+            EventVersion.NONE,
+            Lifetime.NONE);
     return Conflict.create(shardId, undeleted, displaced, "a later leader wrote the document");
   }
 
   /** Returns {@code record} without what precedes the last delete of {@code other}. */
   static DocumentRecord applyLastDelete(DocumentRecord record, DocumentRecord other) {
-    return joinRecords(
-        record, other.withOrigins(DocumentOrigins.NONE.applyDelete(other.origins().lastDelete())));
+    return joinRecords(record, createLastDelete(other));
+  }
+
+  private static DocumentRecord createLastDelete(DocumentRecord record) {
+    return record.withOrigins(DocumentOrigins.NONE.applyDelete(record.origins().lastDelete()));
   }
 
   /** The removal of a duplicate keeps the put's origin, and orders directly after it. */

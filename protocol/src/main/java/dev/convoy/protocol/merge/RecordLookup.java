@@ -170,10 +170,16 @@ public final class RecordLookup {
       removalCount++;
       DocumentRecord current = writer.findRecord(removal.id());
       sourceBytes += current.source().size();
-      if (current.isLive() && current.origins().base().equals(removal.origins().base())) {
+      if (current.isLive()
+          && current.origins().base().equals(removal.origins().base())
+          && current.origins().lifetime().replay().equals(removal.origins().lifetime().replay())) {
         conflicts.add(findConflict(ShardId.fromKey(request.getKey()), current, removal.source()));
         if (removedIds.add(current.id())) {
-          writer.putRecord(current.withOrigins(current.origins().applyRemoval()));
+          DocumentOrigins removed = current.origins().applyRemoval();
+          long survivorUuid = removal.origins().lifetime().survivorUuid();
+          writer.putRecord(
+              current.withOrigins(
+                  removed.withLifetime(removed.lifetime().withSurvivorUuid(survivorUuid))));
         }
       }
     }

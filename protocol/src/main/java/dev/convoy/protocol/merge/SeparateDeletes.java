@@ -48,6 +48,7 @@ record SeparateDeletes(Branch separateUntil) {
             origins.isPut(),
             Origin.NONE,
             origins.fields(),
-            isBase && !origins.isLive() ? EventVersion.NONE : origins.event()));
+            isBase && !origins.isLive() ? EventVersion.NONE : origins.event(),
+            origins.lifetime()));
   }
 }

@@ -56,7 +56,8 @@ record SiblingBranches(long fork, Map<Branch, Branch> siblings) {
             origins.isPut(),
             renameOrigin(origins.lastDelete()),
             origins.fields(),
-            origins.event().withOrigin(renameOrigin(origins.event().origin()))));
+            origins.event().withOrigin(renameOrigin(origins.event().origin())),
+            origins.lifetime().withCreate(renameOrigin(origins.lifetime().create()))));
   }
 
   private Origin renameOrigin(Origin origin) {

@@ -176,9 +176,15 @@ public final class TailExport {
         continue;
       }
       DocumentRecord record = siblings.renameOrigins(snapshot.findRecord(operation.getValue()));
+      record = dropUnusedEvent(record);
+      if (record.origins().lifetime().survivorUuid() != 0) {
+        // The requester may lack both copies.
+        ByteString source = snapshot.findRemovedSource(snapshot.findRecord(record.id()));
+        record = new DocumentRecord(record.id(), record.origins(), record.version(), source);
+      }
       sourceBytes += record.source().size();
       if (!isCovered(record.origins(), covered)) {
-        records.add(dropUnusedEvent(record));
+        records.add(record);
         response.addSeqNoGaps(operation.getKey() - previousSeqNo);
         previousSeqNo = operation.getKey();
       }
@@ -190,7 +196,7 @@ public final class TailExport {
 
   /** A removal has no origin of its own, so no mark shows whether the requester has it. */
   private static boolean isCovered(DocumentOrigins origins, HighWaterMarks marks) {
-    return !origins.isRemoved() && origins.streamOrigins().allMatch(marks::covers);
+    return !origins.isRemoved() && origins.streamAllOrigins().allMatch(marks::covers);
   }
 
   private DocumentRecord dropUnusedEvent(DocumentRecord record) {

@@ -13,6 +13,7 @@ import dev.convoy.model.TimeRanges;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.ShardContents;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
@@ -21,9 +22,11 @@ import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Generations;
+import dev.convoy.protocol.read.ReadAdmission;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,9 @@ final class TailImport {
 
   private LogLineage holder = LogLineage.EMPTY;
   private long holderImportedEpoch;
+
+  /** A time at which the catalog had recorded the start of this import. */
+  private OptionalLong flaggedAtNanos = OptionalLong.empty();
 
   TailImport(MergeHost host, TailTask task) {
     this.host = host;
@@ -194,10 +200,14 @@ final class TailImport {
     long seqNo = page.getFirstSeqNo();
     for (int i = 0; i < page.getDocumentsCount(); i++) {
       seqNo += page.getSeqNoGaps(i);
-      records.put(seqNo, DocumentRecord.fromMessage(page.getDocuments(i)));
+      DocumentRecord record = DocumentRecord.fromMessage(page.getDocuments(i));
+      // An event that was deleted with its remaining copy's generation stays removed.
+      boolean keepsSource =
+          host.getState().indices().containsKey(record.origins().lifetime().survivorUuid());
+      records.put(seqNo, keepsSource ? record : record.withOrigins(record.origins()));
     }
     records.values().stream()
-        .flatMap(record -> record.origins().streamOrigins())
+        .flatMap(record -> record.origins().streamAllOrigins())
         .forEach(origin -> offeredBranches.add(origin.branch()));
     HighWaterMarks holderMarks = HighWaterMarks.parse(page.getMarks().toByteArray());
     HighWaterMarks marksToLog =
@@ -263,11 +273,28 @@ final class TailImport {
       host.submitCommand(
           task.createReport(ShardReport.newBuilder().setTailRecoveryStarted(start)),
           () -> prepareCatalog(page, next));
-    } else if (!TimeRanges.covers(index.getTimeRanges(), page.getTimeRanges())) {
+      return;
+    }
+    checkFlagDelayElapsed(state.cluster(), index);
+    if (!TimeRanges.covers(index.getTimeRanges(), page.getTimeRanges())) {
       host.submitCommand(
           Generations.createWideningCommand(index.getUuid(), page.getTimeRanges()), next);
     } else {
       next.run();
+    }
+  }
+
+  /** After a switchover or {@code accept_loss}, only the index's flag announces the duplicates. */
+  private void checkFlagDelayElapsed(ClusterInfo cluster, IndexInfo index) {
+    if (flaggedAtNanos.isEmpty()) {
+      flaggedAtNanos = OptionalLong.of(host.getNowNanos());
+    }
+    if (index.getMayHaveDuplicates()
+        && Completeness.isTracked(cluster)
+        && !Completeness.mayLackWrites(cluster)
+        && host.getNowNanos() - flaggedAtNanos.getAsLong() < ReadAdmission.FLAG_DELAY_NANOS) {
+      throw ConvoyException.shardUnavailable(
+          "some nodes may not know yet that index [" + index.getName() + "] is incomplete");
     }
   }
 

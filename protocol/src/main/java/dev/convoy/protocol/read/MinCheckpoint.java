@@ -11,12 +11,15 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.protocol.controller.Aliases;
 import dev.convoy.protocol.controller.CatalogChanges;
 import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -66,7 +69,7 @@ public record MinCheckpoint(CheckpointToken token) {
     boolean hasSameEpoch = token.epoch() == cluster.getEpoch();
     if (!token.hasPositions()
         || (hasSameEpoch && (cluster.getEpoch() == Epochs.FIRST || Leadership.isLeader(cluster)))) {
-      return mayNameDuplicate(state)
+      return !listMergedStreams(state).isEmpty()
           ? new FreshnessPromise(0, promise.allowsIncomplete() || !promise.limitsStaleness(), true)
           : promise;
     }
@@ -113,12 +116,32 @@ public record MinCheckpoint(CheckpointToken token) {
       if (index != null && wasRenamed(index, shardId)) {
         String name = ClusterState.getAccessName(index);
         Set<String> names = readNames.get();
-        if (names.contains(AccessPatterns.getOriginalName(name)) && !names.contains(name)) {
+        if (readsName(state, names, AccessPatterns.getOriginalName(name))
+            && !names.contains(name)) {
           return name;
         }
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether a read lacks an index of the token. A token says nothing of aliases, so a later
+   * catalog may resolve the read's target to that index.
+   *
+   * @param readNames the streams and plain indices of the read
+   */
+  public boolean omitsIndex(ClusterState state, Set<String> readNames) {
+    return token.committedEnds().keySet().stream()
+        .map(shardId -> state.indices().get(shardId.indexUuid()))
+        .anyMatch(index -> index != null && !readNames.contains(ClusterState.getAccessName(index)));
+  }
+
+  /** A read of all targets of an alias counts as one of the alias. */
+  private static boolean readsName(ClusterState state, Set<String> readNames, String name) {
+    Resource alias = state.findResource(Resource.Kind.ALIAS, name);
+    return readNames.contains(name)
+        || (alias != null && readNames.containsAll(Aliases.listTargets(alias)));
   }
 
   /** Returns the marks that a copy of {@code shard} of {@code index} must cover. */
@@ -152,8 +175,9 @@ public record MinCheckpoint(CheckpointToken token) {
             .allMatch(getBaseBranch(cluster)::equals);
   }
 
-  /** Returns whether the token has a write to a shared stream that may have been in a tail. */
-  private boolean mayNameDuplicate(ClusterState state) {
+  /** Returns the shared streams in which the token has a write that may have been in a tail. */
+  Set<String> listMergedStreams(ClusterState state) {
+    Set<String> streams = new HashSet<>();
     Branch base = getBaseBranch(state.cluster());
     for (var entry : token.marks().entrySet()) {
       IndexInfo index = state.indices().get(entry.getKey().indexUuid());
@@ -162,10 +186,10 @@ public record MinCheckpoint(CheckpointToken token) {
           && (index.hasFollow() || Leadership.isLeader(state.cluster()))
           && entry.getValue().getEnds().keySet().stream()
               .anyMatch(branch -> branch.epoch() != base.epoch() || branch.compareTo(base) < 0)) {
-        return true;
+        streams.add(index.getStream());
       }
     }
-    return false;
+    return streams;
   }
 
   /**

@@ -6,7 +6,9 @@ import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.failover.NodeLeaseTracker;
+import dev.convoy.protocol.failover.WriteLease;
 import dev.convoy.protocol.replication.CopyStatus;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -26,6 +28,13 @@ public record ReadAdmission(
     long resumedAtNanos,
     long minServingFreshAtNanos,
     long nowNanos) {
+  /**
+   * A leader that reports no {@code incomplete} imports events only this long after it has flagged
+   * their index. A copy that has such events is therefore on a node that has the flag, or whose
+   * catalog is older than this.
+   */
+  public static final long FLAG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Creates the admission of a node that holds the catalog lease and was never absent. */
   public ReadAdmission(
       long catalogFreshAtNanos, ClusterState state, long minFreshAtNanos, long nowNanos) {
@@ -99,7 +108,7 @@ public record ReadAdmission(
   public Freshness assessCatalog(boolean hasIncompleteIndex, FreshnessPromise promise) {
     long freshAtNanos =
         Following.awaitsSkippedNames(state.cluster()) ? CopyStatus.NEVER : catalogFreshAtNanos;
-    return assess(freshAtNanos, false, hasIncompleteIndex, promise);
+    return assess(freshAtNanos, false, hasIncompleteIndex, false, promise);
   }
 
   /**
@@ -125,6 +134,8 @@ public record ReadAdmission(
         Math.min(freshAtNanos, catalogFreshAtNanos),
         stale,
         index.getIncomplete() || mayHoldMergedTail,
+        index.getMayHaveDuplicates()
+            && catalogFreshAtNanos < nowNanos - WriteLease.discountClockDrift(FLAG_DELAY_NANOS),
         promise);
   }
 
@@ -141,9 +152,13 @@ public record ReadAdmission(
   }
 
   private Freshness assess(
-      long freshAtNanos, boolean stale, boolean isFlagged, FreshnessPromise promise) {
+      long freshAtNanos,
+      boolean stale,
+      boolean isFlagged,
+      boolean mayLackFlag,
+      FreshnessPromise promise) {
     boolean incomplete = isFlagged || Completeness.mayLackWrites(state.cluster());
-    boolean predatesCompletion = freshAtNanos < minFreshAtNanos;
+    boolean predatesCompletion = mayLackFlag || freshAtNanos < minFreshAtNanos;
     if (predatesCompletion && !incomplete && !promise.allowsIncomplete()) {
       return new Freshness(Freshness.UNBOUNDED, stale, false);
     }

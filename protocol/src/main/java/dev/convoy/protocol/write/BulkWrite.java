@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,7 +221,11 @@ public final class BulkWrite {
   private void applyCheckResults(
       ClusterState state, ShardBatch batch, List<ShardBatch> comparisons) {
     boolean needsSources =
-        batch.isIdCheck() && OutstandingTails.mayChangeDocuments(state.cluster(), batch.index);
+        batch.isIdCheck()
+            && IntStream.range(0, batch.items.size())
+                .anyMatch(i -> hasCode(batch.getResult(i), ErrorCode.VERSION_CONFLICT))
+            && (OutstandingTails.mayChangeDocuments(state.cluster(), batch.index)
+                || OutstandingTails.mayRemoveEvents(state, batch.index));
     var comparison = new ShardBatch(batch.shardId, batch.index);
     for (int i = 0; i < batch.items.size(); i++) {
       WriteResult result = batch.getResult(i);

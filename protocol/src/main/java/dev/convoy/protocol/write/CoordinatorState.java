@@ -117,7 +117,7 @@ public final class CoordinatorState {
     long validUntilVersion = processedVersion;
     CachedGenerations cached = generations.get(stream.getName());
     if (cached != null
-        && cached.generations.getFeatureLevel() == state.cluster().getFeatureLevel()
+        && cached.generations.isValidFor(state)
         && cached.version <= state.version()
         && state.version() <= validUntilVersion) {
       return cached.generations;

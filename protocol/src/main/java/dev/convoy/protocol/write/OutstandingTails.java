@@ -1,13 +1,21 @@
 package dev.convoy.protocol.write;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.RemoteShard;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.Completeness;
 import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.MemberReports;
+import dev.convoy.protocol.controller.Members;
 
 /**
  * Tells whether writes that a former leader acknowledged may yet be merged, so that a write whose
@@ -24,13 +32,66 @@ public final class OutstandingTails {
   }
 
   /**
-   * Returns whether a shard of a backing index has imported events whose duplicates are yet to be
-   * removed. The later copy of such an event may already be deleted.
+   * Returns the position from which a shard of a backing index has imported events whose duplicates
+   * are yet to be removed, or {@link Long#MAX_VALUE}. The later copy of such an event may already
+   * be deleted.
    */
-  static boolean mayRemoveEvents(ClusterInfo cluster, IndexInfo index, ShardPlacement shard) {
+  static long findImportStart(ClusterInfo cluster, IndexInfo index, ShardPlacement shard) {
+    long start = Long.MAX_VALUE;
+    for (RemoteShard source : shard.getTailSourcesList()) {
+      if (source.hasRecoveryStart() && isAwaited(cluster, index, source)) {
+        start = Math.min(start, source.getRecoveryStart());
+      }
+    }
+    return start;
+  }
+
+  /** Returns how the primary of {@code shard} treats writes to its events. */
+  public static EventRules createEventRules(
+      ClusterInfo cluster, IndexInfo index, ShardPlacement shard) {
+    return index.getStream().isEmpty() || !FeatureLevel.SAFETY_RULES.isActive(cluster)
+        ? EventRules.NONE
+        : new EventRules(true, findImportStart(cluster, index, shard));
+  }
+
+  /**
+   * Returns whether the removal of duplicates is pending in any generation of the stream of {@code
+   * index}. It can remove an event of every other one. Takes time in the number of generations.
+   */
+  public static boolean mayRemoveEvents(ClusterState state, IndexInfo index) {
+    ClusterInfo cluster = state.cluster();
+    StreamInfo stream = state.streams().get(index.getStream());
+    if (stream == null || !Leadership.isLeader(cluster)) {
+      return false;
+    }
+    for (long uuid : stream.getIndexUuidsList()) {
+      IndexInfo generation = requireNonNull(state.indices().get(uuid));
+      if (!generation.getMayHaveDuplicates() && !generation.getIncomplete()) {
+        continue;
+      }
+      for (int shard = 0; shard < generation.getShardCount(); shard++) {
+        for (RemoteShard source :
+            requireNonNull(state.shards().get(new ShardId(uuid, shard))).getTailSourcesList()) {
+          if ((source.hasRecoveryStart() || source.getCluster().equals(cluster.getName()))
+              && isAwaited(cluster, generation, source)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * After {@code accept_loss}, writes wait only for a removal that can end: it needs a follower
+   * that holds the remaining copies.
+   */
+  private static boolean isAwaited(ClusterInfo cluster, IndexInfo index, RemoteShard source) {
     return FeatureLevel.SAFETY_RULES.isActive(cluster)
-        && Completeness.mayLackWrites(cluster, index)
-        && shard.getTailSourcesList().stream().anyMatch(RemoteShard::hasRecoveryStart);
+        && (Completeness.mayLackWrites(cluster, index)
+            || (source.getCluster().equals(cluster.getName())
+                && Members.listGrantors(cluster).stream()
+                    .anyMatch(member -> !MemberReports.isExcluded(cluster, member))));
   }
 
   public static boolean mayChangeDocuments(ClusterInfo cluster, IndexInfo index) {

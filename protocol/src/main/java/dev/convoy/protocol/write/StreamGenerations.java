@@ -9,6 +9,7 @@ import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.model.proto.TimeRangeSet;
+import dev.convoy.protocol.controller.Upgrades;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,19 +24,17 @@ final class StreamGenerations {
   /** Those outside the window whose ranges are not known yet: adopted or of the first release. */
   private final List<IndexInfo> unfinishedGenerations = new ArrayList<>();
 
-  private final int featureLevel;
+  private final boolean checksUnfinished;
 
   StreamGenerations(ClusterState state, StreamInfo stream) {
     List<Long> uuids = stream.getIndexUuidsList();
     window = RetryWindow.listWindow(state, requireNonNull(state.indices().get(uuids.getLast())));
     Set<Long> windowUuids = window.stream().map(IndexInfo::getUuid).collect(Collectors.toSet());
-    featureLevel = state.cluster().getFeatureLevel();
+    checksUnfinished = canCompareTimestamps(state);
     for (long uuid : uuids.subList(0, uuids.size() - 1)) {
       if (!windowUuids.contains(uuid)) {
         IndexInfo generation = requireNonNull(state.indices().get(uuid));
-        // A primary of the first release cannot compare timestamps.
-        boolean isAlwaysChecked =
-            FeatureLevel.BRANCHES.isActive(state.cluster()) && !RetryWindow.isFinished(generation);
+        boolean isAlwaysChecked = checksUnfinished && !RetryWindow.isFinished(generation);
         (isAlwaysChecked ? unfinishedGenerations : olderGenerations).add(generation);
       }
     }
@@ -43,8 +42,19 @@ final class StreamGenerations {
         TimeRanges.computeUnion(olderGenerations.stream().map(IndexInfo::getTimeRanges).toList());
   }
 
-  int getFeatureLevel() {
-    return featureLevel;
+  /** Returns whether the nodes and the feature level of {@code state} give the same selection. */
+  boolean isValidFor(ClusterState state) {
+    return checksUnfinished == canCompareTimestamps(state);
+  }
+
+  /**
+   * A primary of the first release cannot compare timestamps. A check stores nothing, so the other
+   * clusters do not matter.
+   */
+  private static boolean canCompareTimestamps(ClusterState state) {
+    return FeatureLevel.BRANCHES.isActive(state.cluster())
+        || state.nodes().values().stream().mapToInt(Upgrades::getSupportedLevel).min().orElse(0)
+            >= FeatureLevel.BRANCHES.getNumber();
   }
 
   /** Returns the generations in which any live document of the id conflicts. */

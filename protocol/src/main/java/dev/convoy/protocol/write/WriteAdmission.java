@@ -11,6 +11,7 @@ import dev.convoy.model.WriteErrors;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -63,9 +64,10 @@ public final class WriteAdmission {
   /**
    * Validate and log the write, unless the {@link RetryDetector} finds it in the log.
    *
-   * @param index is {@code incomplete} exactly if {@link OutstandingTails#mayChangeDocuments}
+   * @param index is {@code incomplete} exactly if a merge may still change the documents that the
+   *     write finds
    */
-  public record Validate(IndexInfo index) implements Decision {}
+  public record Validate(IndexInfo index, EventRules eventRules) implements Decision {}
 
   /** {@code state} is at least as new as the one that started {@code term}. */
   public WriteAdmission(ClusterState state, ShardId shardId, long term, Documents documents) {
@@ -109,7 +111,7 @@ public final class WriteAdmission {
     int checkCount = countIdChecks(write);
     if (!RunningTime.isRolledOver(index)) {
       // A check shows that the coordinator knows of a rollover which this node has yet to see.
-      return checkCount > 0 ? RETRY : createValidation(state, index);
+      return checkCount > 0 ? RETRY : createValidation(state, index, write);
     }
     // A state with this term precedes the next term, so the next primary knows the rollover too.
     // An id that is absent here therefore stays absent, even if this primary has been deposed.
@@ -124,7 +126,8 @@ public final class WriteAdmission {
           checkIds(
               write.items(),
               index,
-              OutstandingTails.mayRemoveEvents(state.cluster(), index, placement)));
+              OutstandingTails.findImportStart(state.cluster(), index, placement)
+                  != Long.MAX_VALUE));
     }
     if (areRangesReported && FeatureLevel.BRANCHES.isActive(state.cluster())) {
       TimeRangeSet ranges = documents.findTimeRanges(write.items(), index);
@@ -132,15 +135,22 @@ public final class WriteAdmission {
         return new UpdateCatalog(Generations.createWideningCommand(index.getUuid(), ranges));
       }
     }
-    return createValidation(state, index);
+    return createValidation(state, index, write);
   }
 
-  private static Validate createValidation(ClusterState state, IndexInfo index) {
-    boolean awaitsTail = OutstandingTails.mayChangeDocuments(state.cluster(), index);
+  private Validate createValidation(ClusterState state, IndexInfo index, ShardWrite write) {
+    // Creates in a write index, the common case, find no event of a former leader.
+    boolean mayFindEvents =
+        RunningTime.isRolledOver(index) || !write.items().stream().allMatch(WriteItem::onlyAdds);
+    boolean awaitsTail =
+        OutstandingTails.mayChangeDocuments(state.cluster(), index)
+            || (mayFindEvents && OutstandingTails.mayRemoveEvents(state, index));
     return new Validate(
         awaitsTail == index.getIncomplete()
             ? index
-            : index.toBuilder().setIncomplete(awaitsTail).build());
+            : index.toBuilder().setIncomplete(awaitsTail).build(),
+        OutstandingTails.createEventRules(
+            state.cluster(), index, requireNonNull(state.shards().get(shardId))));
   }
 
   private List<WriteResult> checkIds(

@@ -86,6 +86,17 @@ class UnblockedTakeoverTest extends TwoClusterTestCase {
   }
 
   @Test
+  void templateOfTheConflictStreamGivesItSettingsButNoMapping() {
+    putConflictTemplate(
+        "'template':{'settings':{'index.number_of_shards':2},'mappings':{'dynamic':'strict'}}");
+    home.create(ConflictStreamName.NAME);
+
+    IndexInfo index = home.getIndex(".ds-convoy-conflicts-000001");
+    assertThat(index.getShardCount()).isEqualTo(2);
+    assertThat(index.getMappingJson()).contains("reason").doesNotContain("strict");
+  }
+
+  @Test
   void invalidTemplateOfTheConflictStreamDoesNotPreventItsCreation() {
     home.putResource(COMPONENT_TEMPLATE, "fields", "{}");
     putConflictTemplate("'composed_of':['fields']");

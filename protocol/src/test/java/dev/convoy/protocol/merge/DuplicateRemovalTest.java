@@ -1,11 +1,14 @@
 package dev.convoy.protocol.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
+import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.HistorySlice;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.Origin;
@@ -23,6 +26,7 @@ import dev.convoy.model.merge.MergeWriter;
 import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.RecordRequest;
@@ -33,6 +37,8 @@ import dev.convoy.model.proto.TailRequest;
 import dev.convoy.model.proto.TailResponse;
 import dev.convoy.model.proto.TimeRangeSet;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +47,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +63,7 @@ class DuplicateRemovalTest implements MergeHost {
   private static final Branch CURRENT = new Branch(3, 4L << 50);
   private static final List<String> IDS = List.of("a", "b", "c");
   private static final long MILLIS = 60_000;
+  private static final ByteString SOURCE = ByteString.copyFromUtf8("{}");
 
   private final MetadataDelta.Builder snapshot = MetadataDelta.newBuilder().setVersion(1);
   private final List<Generation> generations = new ArrayList<>();
@@ -196,13 +204,145 @@ class DuplicateRemovalTest implements MergeHost {
 
   @Test
   void updateInAnEarlierGenerationLeavesAnotherEventOfItsId() throws IOException {
-    var updated = new Generation(FIRST, SECOND, MILLIS);
+    var updated = new Generation(FIRST, FIRST, MILLIS);
+    updated.deleteEvents(FIRST);
+    updated.changeEvents(
+        SECOND, (origins, origin) -> origins.applyPut(origin, origins.event().withOrigin(origin)));
     var created = new Generation(FIRST, FIRST, 2 * MILLIS);
     created.index.getRetryWindowBuilder().addIndexUuids(updated.index.getUuid());
 
     checkAllGenerations();
 
+    assertThat(pageCount).isPositive();
     assertThat(created.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
+  @Test
+  void updateByALaterLeaderRemovesARetryWithAnotherTimestamp() throws IOException {
+    var updated = new Generation(FIRST, FIRST, MILLIS);
+    updated.changeEvents(
+        CURRENT,
+        (origins, origin) -> origins.applyEventUpdate(origin, origins.event().withOrigin(origin)));
+    var retried = new Generation(SECOND, SECOND, 2 * MILLIS);
+    retried.index.getRetryWindowBuilder().addIndexUuids(updated.index.getUuid());
+
+    checkAllGenerations();
+
+    assertThat(updated.countLiveEvents()).isEqualTo(IDS.size());
+    assertThat(retried.countLiveEvents()).isZero();
+  }
+
+  @Test
+  void windowMakesNoDuplicatesOfTwoEventsThatALeaderStoredAroundItsBoot() throws IOException {
+    var earlier = new Generation(FIRST, FIRST, MILLIS);
+    var later = new Generation(FIRST, RESTORED, 2 * MILLIS);
+    later.index.getRetryWindowBuilder().addIndexUuids(earlier.index.getUuid());
+
+    checkAllGenerations();
+
+    assertThat(pageCount).isPositive();
+    assertThat(earlier.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PROVEN, true, 0", "PROVEN, false, 3", "LOSS_ACCEPTED, true, 3"})
+  void idAloneMatchesOnlyOnceTheWindowOfTheLaterGenerationIsMerged(
+      EpochRecord.Outcome outcome, boolean staysInWindow, int expectedCount) throws IOException {
+    var earlier = new Generation(FIRST, FIRST, MILLIS);
+    var later = new Generation(SECOND, SECOND, 2 * MILLIS);
+    later.index.getRetryWindowBuilder().addIndexUuids(earlier.index.getUuid());
+    EpochRecord.Builder epoch = addUnprovenEpoch(SECOND);
+    DuplicateRemoval removal = createRemoval(earlier);
+    assertThatThrownBy(() -> runRemoval(removal)).isInstanceOf(ConvoyException.class);
+
+    epoch.setOutcome(outcome);
+    if (!staysInWindow) {
+      later.index.getRetryWindowBuilder().clearIndexUuids();
+    }
+    runRemoval(removal);
+
+    assertThat(earlier.countLiveEvents()).isEqualTo(expectedCount);
+  }
+
+  /** Only a restored leader creates an event in a generation that has a successor. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteRemovesTheCopyOfALaterGenerationIfItsEventWasCreatedAfterThatCopy(
+      boolean isCreatedAgain) throws IOException {
+    var deleted = new Generation(FIRST, isCreatedAgain ? RESTORED : FIRST, MILLIS);
+    deleted.changeEvents(
+        RESTORED,
+        (origins, origin) -> origins.applyEventUpdate(origin, origins.event().withOrigin(origin)));
+    deleted.changeEvents(RESTORED, DocumentOrigins::applyEventDelete);
+    var forgotten = new Generation(FIRST, FIRST, MILLIS);
+
+    checkAllGenerations();
+
+    assertThat(forgotten.countLiveEvents()).isEqualTo(isCreatedAgain ? 0 : IDS.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, 0", "own, 3", "other, 3"})
+  void deleteByALaterLeaderRemovesARetryUnlessAnEarlierDeleteMadeItANewEvent(
+      String earlierDelete, int expectedCount) throws IOException {
+    var first = new Generation(FIRST, FIRST, MILLIS);
+    if (earlierDelete.equals("own")) {
+      first.changeEvents(SECOND, DocumentOrigins::applyEventDelete);
+      first.changeEvents(SECOND, (origins, origin) -> origins.applyPut(origin, origins.event()));
+    } else if (earlierDelete.equals("other")) {
+      new Generation(SECOND, SECOND, MILLIS)
+          .changeEvents(SECOND, DocumentOrigins::applyEventDelete);
+    }
+    first.changeEvents(CURRENT, DocumentOrigins::applyEventDelete);
+    var last = new Generation(SECOND, SECOND, MILLIS);
+
+    checkAllGenerations();
+
+    assertThat(last.countLiveEvents()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void deleteLeavesAnEventThatWasReplayedAfterIt() throws IOException {
+    var replayed = new Generation(FIRST, FIRST, MILLIS);
+    replayed.changeEvents(CURRENT, DocumentOrigins::applyReplay);
+    new Generation(SECOND, SECOND, MILLIS).changeEvents(SECOND, DocumentOrigins::applyEventDelete);
+
+    checkAllGenerations();
+
+    assertThat(pageCount).isPositive();
+    assertThat(replayed.countLiveEvents()).isEqualTo(IDS.size());
+  }
+
+  @Test
+  void removalIsUndoneIfItsLeaderAndTheRemainingCopyAreLost() throws IOException {
+    snapshot.getClusterBuilder().setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber());
+    var removed = new Generation(FIRST, FIRST, MILLIS);
+    var survivor = new Generation(SECOND, SECOND, MILLIS);
+    checkAllGenerations();
+    removed.lineage = removed.lineage.addMarks(HighWaterMarks.EMPTY.raise(SECOND, 9));
+    snapshot.getClusterBuilder().getLeadershipBuilder().setLineage("lineage");
+    addUnprovenEpoch(SECOND).setOutcome(EpochRecord.Outcome.LOSS_ACCEPTED);
+    checkAllGenerations();
+    assertThat(removed.countLiveEvents()).isZero();
+
+    survivor.records.replaceAll((id, _) -> DocumentRecord.createAbsent(id));
+    survivor.index.clearTimeRanges();
+    runRemoval(createRemoval(removed));
+
+    assertThat(removed.countLiveEvents()).isEqualTo(IDS.size());
+    assertThat(commands.getLast().hasRollover()).isTrue();
+  }
+
+  @Test
+  void revivedEventGivesWayToItsCorrection() throws IOException {
+    var revived = new Generation(FIRST, SECOND, MILLIS);
+    revived.changeEvents(SECOND, (origins, _) -> origins.applyReplay(origins.base()));
+    var corrected = new Generation(FIRST, FIRST, MILLIS);
+
+    checkAllGenerations();
+
+    assertThat(revived.countLiveEvents()).isZero();
+    assertThat(corrected.countLiveEvents()).isEqualTo(IDS.size());
   }
 
   @ParameterizedTest
@@ -263,12 +403,28 @@ class DuplicateRemovalTest implements MergeHost {
 
   private void checkAllGenerations() throws IOException {
     for (Generation generation : generations) {
-      ShardId shardId = generation.shardId;
-      var task = new TailTask(shardId, CURRENT.epoch(), 0, "west", shardId, "", false, 0);
-      new DuplicateRemoval(this, task, RemoteShard.newBuilder().setCluster("west").build())
-          .removeDuplicates(() -> {});
-      runSteps();
+      runRemoval(createRemoval(generation));
     }
+  }
+
+  private DuplicateRemoval createRemoval(Generation generation) {
+    ShardId shardId = generation.shardId;
+    var task = new TailTask(shardId, CURRENT.epoch(), 0, "west", shardId, "", false, 0);
+    return new DuplicateRemoval(this, task, RemoteShard.newBuilder().setCluster("west").build());
+  }
+
+  private void runRemoval(DuplicateRemoval removal) throws IOException {
+    removal.removeDuplicates(() -> {});
+    runSteps();
+  }
+
+  private EpochRecord.Builder addUnprovenEpoch(Branch branch) {
+    return snapshot
+        .getClusterBuilder()
+        .getLeadershipBuilder()
+        .addEpochsBuilder()
+        .setEpoch(branch.epoch())
+        .setLeaderUuid("former");
   }
 
   private List<Conflict> findErasedEntries(ConflictErasure erasure) throws IOException {
@@ -290,6 +446,11 @@ class DuplicateRemovalTest implements MergeHost {
   }
 
   @Override
+  public long getNowNanos() {
+    return 0;
+  }
+
+  @Override
   public ShardContents openPrimary(ShardId shardId, long term) {
     return getGeneration(shardId.indexUuid());
   }
@@ -304,11 +465,16 @@ class DuplicateRemovalTest implements MergeHost {
             removal ->
                 records.computeIfPresent(
                     removal.getId(),
-                    (_, record) -> record.withOrigins(record.origins().applyRemoval())));
-    long end = getGeneration(request.getKey().getIndexUuid()).deleteCount;
+                    (_, record) ->
+                        record.withOrigins(
+                            DocumentRecord.fromMessage(removal).origins().applyRemoval())));
+    long end = getGeneration(request.getKey().getIndexUuid()).changeCount;
     RecordResponse.Builder response = RecordResponse.newBuilder().setInitialEnd(end);
     if (!request.hasKnownEnd() || request.getKnownEnd() != end) {
-      request.getIdsList().forEach(id -> response.addDocuments(records.get(id).toMessage()));
+      request.getIdsList().stream()
+          .map(records::get)
+          .filter(record -> !record.origins().equals(DocumentOrigins.NONE))
+          .forEach(record -> response.addDocuments(record.toMessage()));
     }
     steps.add(() -> next.accept(response.build()));
   }
@@ -333,7 +499,18 @@ class DuplicateRemovalTest implements MergeHost {
   @Override
   public <T> void runOnWriter(
       ShardId shardId, long term, Function<MergeWriter, T> step, Callback<T> next) {
-    throw new UnsupportedOperationException();
+    Map<String, DocumentRecord> records = getGeneration(shardId.indexUuid()).records;
+    InvocationHandler handler =
+        (_, _, arguments) ->
+            arguments[0] instanceof DocumentRecord record
+                ? records.put(record.id(), record)
+                : records.get(arguments[0]);
+    T result =
+        step.apply(
+            (MergeWriter)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {MergeWriter.class}, handler));
+    steps.add(() -> next.accept(result));
   }
 
   @Override
@@ -354,7 +531,7 @@ class DuplicateRemovalTest implements MergeHost {
     LogLineage lineage;
 
     /** Stands in for the end of the log in lookups. */
-    int deleteCount;
+    int changeCount;
 
     Generation(Branch creator, Branch writer, long millis) {
       generations.add(this);
@@ -380,7 +557,7 @@ class DuplicateRemovalTest implements MergeHost {
         var origin = new Origin(writer, records.size());
         DocumentOrigins origins =
             DocumentOrigins.NONE.applyPut(origin, new EventVersion(origin, millis));
-        records.put(id, new DocumentRecord(id, origins, 1, ByteString.copyFromUtf8("{}")));
+        records.put(id, new DocumentRecord(id, origins, 1, SOURCE));
       }
     }
 
@@ -394,9 +571,16 @@ class DuplicateRemovalTest implements MergeHost {
     }
 
     void deleteEvents(Branch branch) {
-      deleteCount++;
+      changeEvents(branch, DocumentOrigins::applyDelete);
+    }
+
+    void changeEvents(Branch branch, BiFunction<DocumentOrigins, Origin, DocumentOrigins> change) {
+      var origin = new Origin(branch, IDS.size() + changeCount++);
+      lineage = lineage.addMarks(HighWaterMarks.EMPTY.raise(branch, origin.seqNo() + 1));
       records.replaceAll(
-          (_, record) -> record.withOrigins(record.origins().applyDelete(new Origin(branch, 9))));
+          (id, record) ->
+              new DocumentRecord(id, record.origins(), 1, SOURCE)
+                  .withOrigins(change.apply(record.origins(), origin)));
     }
 
     /** Returns the erasure of an entry for the put of the first id. */
@@ -430,6 +614,11 @@ class DuplicateRemovalTest implements MergeHost {
     @Override
     public RecordSnapshot acquireRecords() {
       return this;
+    }
+
+    @Override
+    public ByteString findRemovedSource(DocumentRecord removed) {
+      return SOURCE;
     }
 
     @Override

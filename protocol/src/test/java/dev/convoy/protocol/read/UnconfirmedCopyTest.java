@@ -27,4 +27,21 @@ class UnconfirmedCopyTest {
     assertThat(unconfirmed.incomplete()).isTrue();
     assertThat(confirmed.incomplete()).isFalse();
   }
+
+  @Test
+  void copyThatAwaitsATailIsIncompleteOnANodeThatMayLackItsFlag() {
+    MetadataDelta.Builder snapshot = MetadataDelta.newBuilder().setVersion(1);
+    snapshot.getClusterBuilder().setName("east").setLeader("east").setEpoch(2);
+    ClusterState state = ClusterState.EMPTY.apply(snapshot.build());
+    long nowNanos = ReadAdmission.FLAG_DELAY_NANOS;
+    var lagging = new ReadAdmission(0, state, CopyStatus.NEVER, nowNanos);
+    var current = new ReadAdmission(nowNanos, state, CopyStatus.NEVER, nowNanos);
+    IndexInfo merged = IndexInfo.newBuilder().setStream("events").build();
+    IndexInfo waiting = merged.toBuilder().setMayHaveDuplicates(true).build();
+    var promise = new FreshnessPromise(Freshness.UNBOUNDED, true, false);
+
+    assertThat(lagging.assessCopy(waiting, 0, false, promise).incomplete()).isTrue();
+    assertThat(lagging.assessCopy(merged, 0, false, promise).incomplete()).isFalse();
+    assertThat(current.assessCopy(waiting, 0, false, promise).incomplete()).isFalse();
+  }
 }

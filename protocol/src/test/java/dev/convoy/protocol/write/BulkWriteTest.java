@@ -29,6 +29,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader of epoch 2 lacks the proof of epoch 1. Each step of a request has one item. */
 class BulkWriteTest implements WriteHost {
@@ -47,6 +49,19 @@ class BulkWriteTest implements WriteHost {
   private long nowNanos;
 
   private record SentWrite(ShardWrite write, Consumer<List<ShardWriteResponse>> callback) {}
+
+  /** Has a document for every id. */
+  private static final class StoredEvents implements WriteAdmission.Documents {
+    @Override
+    public List<WriteAdmission.Document> findDocuments(List<String> ids, IndexInfo index) {
+      return List.of(new WriteAdmission.Document(1, OptionalLong.empty()));
+    }
+
+    @Override
+    public TimeRangeSet findTimeRanges(List<WriteItem> items, IndexInfo index) {
+      return TimeRangeSet.getDefaultInstance();
+    }
+  }
 
   @BeforeEach
   void createCatalog() {
@@ -175,12 +190,54 @@ class BulkWriteTest implements WriteHost {
   }
 
   @Test
+  void importInOneGenerationLeavesTheEventsOfTheOthersUndecided() throws IOException {
+    setOutcome(EpochRecord.Outcome.PROVEN);
+    snapshot.getIndicesBuilder(2).setIncomplete(true);
+    snapshot.getShardsBuilder(2).addTailSourcesBuilder().setCluster("east").setRecoveryStart(0);
+    BulkItem create = createItem(CREATE, "events", "a");
+    startBulk(create);
+
+    answerLastWrite(CONFLICT);
+
+    assertThat(completions).isEmpty();
+    assertThat(sentWrites.getLast().write.items()).containsExactly(create.getWrite());
+    assertThat(admitWrite(2).index().getIncomplete()).isTrue();
+  }
+
+  @Test
+  void writerIsToldOfAnImportUntilItsDuplicatesAreRemoved() throws IOException {
+    setOutcome(EpochRecord.Outcome.PROVEN);
+    snapshot.getIndicesBuilder(1).setIncomplete(true);
+    snapshot.getShardsBuilder(1).addTailSourcesBuilder().setCluster("east").setRecoveryStart(7);
+    assertThat(admitWrite(2).eventRules().importStart()).isEqualTo(7);
+    assertThat(admitWrite(2).index().getIncomplete()).isTrue();
+
+    snapshot.getShardsBuilder(1).clearTailSources();
+    assertThat(admitWrite(2).eventRules().importStart()).isEqualTo(Long.MAX_VALUE);
+    assertThat(admitWrite(2).index().getIncomplete()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void createChecksEveryGenerationOnceTheNodesOfItsClusterAreUpgraded(boolean isUpgraded) {
+    snapshot.getClusterBuilder().clearFeatureLevel();
+    snapshot
+        .getNodesBuilder(0)
+        .setSupportedFeatureLevel(isUpgraded ? FeatureLevel.LATEST.getNumber() : 0);
+    snapshot.getIndicesBuilder(2).getRetryWindowBuilder().clearIndexUuids();
+
+    startBulk(createItem(CREATE, "events", "a"));
+
+    assertThat(sentWrites.getFirst().write.shardId().indexUuid()).isEqualTo(isUpgraded ? 2 : 3);
+  }
+
+  @Test
   void writerIsToldOfAnUnprovenEpochAndNotOfTheIndexFlag() throws IOException {
-    assertThat(admitWrite().getIncomplete()).isTrue();
+    assertThat(admitWrite(1).index().getIncomplete()).isTrue();
 
     setOutcome(EpochRecord.Outcome.PROVEN);
     snapshot.getIndicesBuilder(0).setIncomplete(true);
-    assertThat(admitWrite().getIncomplete()).isFalse();
+    assertThat(admitWrite(1).index().getIncomplete()).isFalse();
   }
 
   @Override
@@ -205,7 +262,7 @@ class BulkWriteTest implements WriteHost {
 
   @Override
   public Function<WriteItem, OptionalLong> getTimestampParser(IndexInfo index) {
-    return _ -> OptionalLong.empty();
+    return _ -> OptionalLong.of(1);
   }
 
   @Override
@@ -222,32 +279,20 @@ class BulkWriteTest implements WriteHost {
     throw new UnsupportedOperationException();
   }
 
-  private IndexInfo admitWrite() throws IOException {
-    var shardId = new ShardId(1, 0);
+  private WriteAdmission.Validate admitWrite(long indexUuid) throws IOException {
+    var shardId = new ShardId(indexUuid, 0);
     var write = new ShardWrite(shardId, 1, RequestId.INTERNAL, ShardWrite.FIRST_ATTEMPT, List.of());
-    var admission = new WriteAdmission(getState(), shardId, 1, null);
-    return ((WriteAdmission.Validate) admission.admitWrite(getState(), write)).index();
+    var admission = new WriteAdmission(getState(), shardId, 1, new StoredEvents());
+    return (WriteAdmission.Validate) admission.admitWrite(getState(), write);
   }
 
   private WriteResult checkStoredId() throws IOException {
-    var documents =
-        new WriteAdmission.Documents() {
-          @Override
-          public List<WriteAdmission.Document> findDocuments(List<String> ids, IndexInfo index) {
-            return List.of(new WriteAdmission.Document(1, OptionalLong.empty()));
-          }
-
-          @Override
-          public TimeRangeSet findTimeRanges(List<WriteItem> items, IndexInfo index) {
-            throw new UnsupportedOperationException();
-          }
-        };
     var shardId = new ShardId(2, 0);
     WriteItem check =
         createItem(CREATE, "events", "a").getWrite().toIdCheck(WriteItem.ANY_TIMESTAMP);
     var write =
         new ShardWrite(shardId, 1, new RequestId(1, 1), ShardWrite.FIRST_ATTEMPT, List.of(check));
-    var admission = new WriteAdmission(getState(), shardId, 1, documents);
+    var admission = new WriteAdmission(getState(), shardId, 1, new StoredEvents());
     return ((WriteAdmission.Answer) admission.admitWrite(getState(), write)).results().getFirst();
   }
 

@@ -78,6 +78,11 @@ final class BlockingMergeHost implements MergeHost {
   }
 
   @Override
+  public long getNowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
   public ShardContents openPrimary(ShardId shardId, long term) {
     return getPrimary(shardId, term).getIndex();
   }

@@ -3,14 +3,17 @@ package dev.convoy.server.reconcile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.convoy.index.mapping.Mapping;
 import dev.convoy.model.Branch;
 import dev.convoy.model.ClusterState;
+import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import dev.convoy.model.Origin;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.merge.DocumentRecord;
 import dev.convoy.model.merge.IdPage;
 import dev.convoy.model.merge.RecordSnapshot;
@@ -18,6 +21,7 @@ import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.Rollover;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
 import dev.convoy.protocol.controller.ConflictStreamName;
@@ -126,8 +130,44 @@ final class ConflictStream {
     }
     var items = new ArrayList<BulkItem>();
     conflicts.forEach(conflict -> addEntries(state, conflict, items));
-    writeItems(items);
+    try {
+      writeItems(items);
+    } catch (ConvoyException refusal) {
+      if (refusal.isInvalidRequest()) {
+        restoreBuiltInMapping();
+      }
+      throw refusal;
+    }
     conflictCount.add(conflicts.size());
+  }
+
+  /**
+   * Rolls over a write index whose mapping a user has changed, or an earlier release took from a
+   * user's template. The next attempt of the merge writes to the new one.
+   */
+  private void restoreBuiltInMapping() {
+    ClusterState state = metadata.getState();
+    StreamInfo stream = state.streams().get(NAME);
+    if (stream == null || !FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
+      return;
+    }
+    IndexInfo writeIndex =
+        requireNonNull(state.indices().get(stream.getIndexUuidsList().getLast()));
+    String builtInJson =
+        Json.MAPPER
+            .readTree(ConflictStreamName.DEFAULT_TEMPLATE.getJson())
+            .at("/template/mappings")
+            .toString();
+    if (!Mapping.parse(writeIndex.getMappingJson())
+        .toJson()
+        .equals(Mapping.parse(builtInJson).toJson())) {
+      var rollover =
+          Rollover.newBuilder()
+              .setStream(NAME)
+              .setExpectedWriteIndex(writeIndex.getUuid())
+              .setForRecovery(true);
+      metadata.submit(Command.newBuilder().setRollover(rollover).build()).join();
+    }
   }
 
   /** Writes like a client. Throws any failure but a version conflict. */

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class IdleShards {
   final SummarySet summaries;
 
-  /** One index for each distinct way in which the idle shards compile and limit a search. */
+  /**
+   * One index for each distinct way in which the idle shards compile, limit and assess a search.
+   */
   final List<IndexInfo> distinctIndices = new ArrayList<>(1);
 
   /** The shards that must be checked one by one. */
@@ -77,9 +79,11 @@ final class IdleShards {
         || admission.mayLackRefreshedWrites(stalenessNanos)) {
       return null;
     }
-    // With a bounded staleness, only the incomplete flag of an index matters, and none has it.
-    Freshness freshness =
-        admission.assessCopy(distinctIndices.getFirst(), stalenessNanos, false, promise);
+    // With a bounded staleness, only the flags of an index matter, and none is incomplete.
+    Freshness freshness = Freshness.CURRENT;
+    for (IndexInfo index : distinctIndices) {
+      freshness = freshness.combine(admission.assessCopy(index, stalenessNanos, false, promise));
+    }
     return promise.findViolation(freshness) == null ? freshness : null;
   }
 
@@ -99,7 +103,10 @@ final class IdleShards {
       } else {
         idleSummaries.add(summary);
         if (indexKeys.add(
-            List.of(index.getMappingJson(), SearchLimits.getMaxResultWindow(index)))) {
+            List.of(
+                index.getMappingJson(),
+                SearchLimits.getMaxResultWindow(index),
+                index.getMayHaveDuplicates()))) {
           distinctIndices.add(index);
         }
       }

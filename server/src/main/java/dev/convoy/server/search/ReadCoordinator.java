@@ -12,6 +12,7 @@ import dev.convoy.protocol.read.Freshness;
 import dev.convoy.protocol.read.FreshnessPromise;
 import dev.convoy.protocol.read.MinCheckpoint;
 import dev.convoy.protocol.read.ReadAdmission;
+import dev.convoy.protocol.read.RemovalWatch;
 import dev.convoy.protocol.read.Violation;
 import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a read against the catalog: checks that the catalog is fresh enough, resolves the shards,
@@ -33,6 +35,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
   private static final long RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long PARTIAL_RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** An operation and the shards that it reads, in the order in which a node should read them. */
@@ -78,6 +81,9 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
     }
   }
 
+  /** The read's catalogs have had {@code watch} since {@code sinceNanos}. */
+  private record WatchPeriod(RemovalWatch watch, long sinceNanos) {}
+
   /**
    * Must be called within an admitted read. {@code planner} runs once per attempt, and {@code
    * finisher} once, while the results still count toward the memory limit.
@@ -88,11 +94,12 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       Function<CompletedRead<R>, T> finisher) {
     SearchBudget budget = options.createBudget(executor);
     return CompletableFuture.completedFuture(budget)
-        .thenCompose(_ -> runAttempt(options, planner, budget, true))
+        .thenCompose(_ -> runAttempt(options, planner, budget, null, true))
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof ConvoyException error && error.isIndexNotFound()
-                    ? waitForCatalog().thenCompose(_ -> runAttempt(options, planner, budget, false))
+                    ? waitForCatalog()
+                        .thenCompose(_ -> runAttempt(options, planner, budget, null, false))
                     : CompletableFuture.failedFuture(failure))
         .thenApply(finisher)
         .whenComplete((_, _) -> budget.close());
@@ -106,6 +113,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       ReadOptions options,
       Function<ClusterState, Plan<R>> planner,
       SearchBudget budget,
+      @Nullable WatchPeriod previousPeriod,
       boolean isFirst) {
     ReadAdmission admission = metadata.createReadAdmission();
     ClusterState state = admission.state();
@@ -113,20 +121,41 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       throw ConvoyException.shardUnavailable("this node has not joined its cluster yet");
     }
     long requestAgeNanos = admission.nowNanos() - options.receivedNanos();
-    FreshnessPromise promise = options.resolvePromise(state).addElapsedTime(requestAgeNanos);
+    RemovalWatch watch = RemovalWatch.create(state, options.minCheckpoint());
+    // The promise dates from the request, unless a merge may have removed an event since.
+    WatchPeriod period =
+        previousPeriod != null && previousPeriod.watch.equals(watch)
+            ? previousPeriod
+            : new WatchPeriod(
+                watch,
+                isFirst || !options.minCheckpoint().isPresent()
+                    ? options.receivedNanos()
+                    : admission.nowNanos());
+    FreshnessPromise promise =
+        options.resolvePromise(state).addElapsedTime(admission.nowNanos() - period.sinceNanos);
     Freshness catalog = admission.assessCatalog(IndexLookup.hasIncompleteIndex(state), promise);
     Violation violation = promise.findViolation(catalog);
     if (violation == null
-        && options.minCheckpoint().mayLackIndex(state, catalog, requestAgeNanos)) {
+        && (watch.isRemovalPending()
+            || options.minCheckpoint().mayLackIndex(state, catalog, requestAgeNanos))) {
       violation = Violation.BEFORE_CHECKPOINT;
     }
     if (violation != null) {
       if (promise.isTransient(violation, catalog) && mayRetry(options, budget)) {
-        return retryLater(options, planner, budget);
+        return retryLater(options, planner, budget, period);
       }
-      throw new ConvoyException(ErrorCode.STALE_COPY, "the catalog " + violation.describe(catalog));
+      throw createCatalogError(violation, catalog);
     }
     Plan<R> plan = expandCheckpointSets(planner.apply(state), state, options.minCheckpoint());
+    if (options.minCheckpoint().isPresent()
+        && catalog.stalenessNanos() > requestAgeNanos
+        && (plan.read.mayQueryAliases()
+            || options.minCheckpoint().omitsIndex(state, plan.listNames(state)))) {
+      if (mayRetry(options, budget)) {
+        return retryLater(options, planner, budget, period);
+      }
+      throw createCatalogError(Violation.BEFORE_CHECKPOINT, catalog);
+    }
     String omittedName =
         options.minCheckpoint().findOmittedName(state, () -> plan.listNames(state));
     if (omittedName != null) {
@@ -150,18 +179,56 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
         .thenCompose(
             outcome -> {
               if (shouldRetry(outcome, options) && mayRetry(options, budget)) {
-                return retryLater(options, planner, budget);
+                return retryLater(options, planner, budget, period);
               }
               Freshness freshness = outcome.freshness().combine(catalog);
-              return CompletableFuture.completedFuture(
+              var completed =
                   new CompletedRead<>(
                       state,
                       plan.countShards(),
                       outcome.results(),
                       freshness,
                       outcome.failures(),
-                      budget));
+                      budget);
+              return options.minCheckpoint().isPresent()
+                  ? confirmNoRemoval(options, planner, period, completed, budget, System.nanoTime())
+                  : CompletableFuture.completedFuture(completed);
             });
+  }
+
+  private static ConvoyException createCatalogError(Violation violation, Freshness catalog) {
+    return new ConvoyException(ErrorCode.STALE_COPY, "the catalog " + violation.describe(catalog));
+  }
+
+  /** Repeats a read whose snapshots, the last at {@code endNanos}, may surround a removal. */
+  private <R> CompletableFuture<CompletedRead<R>> confirmNoRemoval(
+      ReadOptions options,
+      Function<ClusterState, Plan<R>> planner,
+      WatchPeriod period,
+      CompletedRead<R> completed,
+      SearchBudget budget,
+      long endNanos) {
+    ReadAdmission admission = metadata.createReadAdmission();
+    boolean isUnchanged =
+        period.watch.equals(RemovalWatch.create(admission.state(), options.minCheckpoint()));
+    if (isUnchanged
+        && (!period.watch.needsCurrentCatalog() || admission.catalogFreshAtNanos() >= endNanos)) {
+      return CompletableFuture.completedFuture(completed);
+    }
+    if (!isUnchanged && mayRetry(options, budget)) {
+      return retryLater(options, planner, budget, period);
+    }
+    if (!isUnchanged
+        || admission.nowNanos() - endNanos > RETRY_WINDOW_NANOS
+        || budget.getRemainingNanos() < 2 * CATALOG_POLL_NANOS) {
+      throw new ConvoyException(
+          ErrorCode.STALE_COPY,
+          "a merge may have moved the write of [min_checkpoint] during the read");
+    }
+    var delay = new CompletableFuture<SearchBudget>();
+    var _ = executor.schedule(() -> delay.complete(budget), CATALOG_POLL_NANOS);
+    return delay.thenCompose(
+        _ -> confirmNoRemoval(options, planner, period, completed, budget, endNanos));
   }
 
   /** A set carries no checkpoint, so a token's rolled-over generations are sent one by one. */
@@ -235,9 +302,12 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
   }
 
   private <R> CompletableFuture<CompletedRead<R>> retryLater(
-      ReadOptions options, Function<ClusterState, Plan<R>> planner, SearchBudget budget) {
+      ReadOptions options,
+      Function<ClusterState, Plan<R>> planner,
+      SearchBudget budget,
+      WatchPeriod period) {
     var delay = new CompletableFuture<SearchBudget>();
     var _ = executor.schedule(() -> delay.complete(budget), computeRetryDelayNanos(options));
-    return delay.thenCompose(_ -> runAttempt(options, planner, budget, false));
+    return delay.thenCompose(_ -> runAttempt(options, planner, budget, period, false));
   }
 }

@@ -49,6 +49,11 @@ record SearchRead(SearchRequest request) implements ShardRead<PartialResult> {
   }
 
   @Override
+  public boolean mayQueryAliases() {
+    return IndexAliases.mayBeQueriedBy(request.body());
+  }
+
+  @Override
   public Action getAction() {
     return Action.SEARCH;
   }

@@ -23,6 +23,11 @@ interface ShardRead<R> {
     return false;
   }
 
+  /** Returns whether the aliases of the catalog can change the result, apart from the target. */
+  default boolean mayQueryAliases() {
+    return false;
+  }
+
   /** Returns {@code targets}, which are newest first, in the order in which to read them. */
   default List<ShardTarget> orderTargets(List<ShardTarget> targets) {
     return targets;

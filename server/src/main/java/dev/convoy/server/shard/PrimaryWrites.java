@@ -255,13 +255,16 @@ final class PrimaryWrites {
           enqueueAnswer(submission, null, results);
       case WriteAdmission.UpdateCatalog(Command command) ->
           resubmitAfter(submitCommand(command, submission), submission);
-      case WriteAdmission.Validate(IndexInfo index) ->
-          validateWrite(state.cluster(), submission, write, index);
+      case WriteAdmission.Validate validation ->
+          validateWrite(state.cluster(), submission, write, validation);
     }
   }
 
   private void validateWrite(
-      ClusterInfo cluster, Submission submission, ShardWrite write, IndexInfo index)
+      ClusterInfo cluster,
+      Submission submission,
+      ShardWrite write,
+      WriteAdmission.Validate validation)
       throws IOException {
     if (!isWriterCheckScheduled) {
       isWriterCheckScheduled = true;
@@ -287,7 +290,8 @@ final class PrimaryWrites {
       resubmitAfter(mappingUpdate.revalidation, submission);
       return;
     }
-    runTask(submission, submission.task, index);
+    writer.setEventRules(validation.eventRules());
+    runTask(submission, submission.task, validation.index());
   }
 
   private void runTask(Submission submission, WriterTask task, IndexInfo index) throws IOException {

@@ -18,7 +18,10 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.EventRules;
 import dev.convoy.model.merge.MergeWriter;
+import dev.convoy.model.merge.RecordSnapshot;
 import dev.convoy.model.merge.ShardContents;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
@@ -68,6 +71,7 @@ final class Region implements MergeHost, Closeable {
   long maxStepBytes;
 
   boolean delaysApply;
+  long nowNanos;
 
   /** Runs before every effect of a merge, and interrupts the merge by throwing. */
   Runnable faultInjector = () -> {};
@@ -80,6 +84,7 @@ final class Region implements MergeHost, Closeable {
   private ShardWriter writer;
   private IndexInfo hiddenEntry;
   private Region holder;
+  private TailRecovery recovery;
 
   Region(Path directory, ShardId shardId) throws IOException {
     this.directory = directory;
@@ -127,6 +132,29 @@ final class Region implements MergeHost, Closeable {
             .putDeletedEnds(0, ByteString.copyFrom(ends))
             .setPendingDeletion(PendingDeletion.getDefaultInstance())
             .build();
+  }
+
+  /** Makes later writes count as those of a leader that lacks a tail, or ends that. */
+  void setTailOutstanding(boolean isOutstanding) {
+    catalogEntry = catalogEntry.toBuilder().setIncomplete(isOutstanding).build();
+  }
+
+  /** Logs the current term's writes like those to a backing index at the latest feature level. */
+  void recordLifetimes() {
+    catalogEntry = catalogEntry.toBuilder().setStream("events").build();
+    writer.setEventRules(new EventRules(true, Long.MAX_VALUE));
+  }
+
+  /** Makes this a backing index of a leader that reports no {@code incomplete}. */
+  void markCompleteWithTailSource() {
+    cluster.getLeadershipBuilder().setLineage("lineage").setCompletionId(1);
+    catalogEntry = catalogEntry.toBuilder().setStream("events").setMayHaveDuplicates(true).build();
+  }
+
+  DocumentOrigins findOrigins(String id) throws IOException {
+    try (RecordSnapshot snapshot = index.acquireRecords()) {
+      return snapshot.findRecord(id).origins();
+    }
   }
 
   void mergeMapping(String json) {
@@ -241,7 +269,12 @@ final class Region implements MergeHost, Closeable {
     var task =
         new TailTask(
             shardId, cluster.getEpoch(), 0, "holder", source.shardId, "address", isFromJoiner, 0);
-    new TailRecovery(this, task).startAttempt(() -> {});
+    recovery = new TailRecovery(this, task);
+    continueImport();
+  }
+
+  void continueImport() throws IOException {
+    recovery.startAttempt(() -> {});
     runSteps();
   }
 
@@ -266,7 +299,15 @@ final class Region implements MergeHost, Closeable {
       delta.addIndices(hiddenEntry);
     }
     delta.addShardsBuilder().setKey(shardId.toKey()).addTailSourcesBuilder().setCluster("holder");
+    if (!catalogEntry.getStream().isEmpty()) {
+      delta.getShardsBuilder(0).getTailSourcesBuilder(0).setRecoveryStart(0);
+    }
     return ClusterState.EMPTY.apply(delta.build());
+  }
+
+  @Override
+  public long getNowNanos() {
+    return nowNanos;
   }
 
   @Override

@@ -86,6 +86,10 @@ final class ReadCluster implements AutoCloseable {
     volatile ShardIndex index;
     volatile State state = State.STARTED;
     volatile long stalenessNanos;
+
+    /** If present, the staleness grows from this time. */
+    volatile Long freshAtNanos;
+
     volatile long initialEnd;
     volatile boolean isPrimary;
     volatile boolean isSettling;
@@ -103,7 +107,8 @@ final class ReadCluster implements AutoCloseable {
       return switch (method) {
         case "getIndex" -> index;
         case "getState" -> state;
-        case "getStalenessNanos" -> stalenessNanos;
+        case "getStalenessNanos" ->
+            freshAtNanos == null ? stalenessNanos : System.nanoTime() - freshAtNanos;
         case "isSettling" -> isSettling;
         case "watchIdleState" -> {
           watcher = (AtomicLong) arguments[0];

@@ -11,9 +11,12 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.CorruptDataException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.Resource;
 import dev.convoy.server.copy.ShardService.State;
 import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.server.search.ReadCluster.Copy;
@@ -322,6 +325,72 @@ final class ReadCoordinatorTest extends ReadClusterTestCase {
         origin.toBuilder().setEpoch(branch.epoch()).setIncarnation(branch.incarnation()).build());
 
     assertThat(searchStream("min_checkpoint=" + token.build(true)).status()).isEqualTo(status);
+  }
+
+  @Test
+  void minCheckpointReadThatAnAliasMayAffectNeedsACatalogFromAfterTheRequest() {
+    cluster.metadata.addIndex(9, "orders", "", "a");
+    Function<Long, String> formatToken =
+        uuid ->
+            "timeout=2s&min_checkpoint=" + new CheckpointToken(1, Map.of(new ShardId(uuid, 0), 1L));
+    String aliasQuery = "&q=_index:current";
+    assertThat(searchStream(formatToken.apply(9L)).status()).isEqualTo(200);
+    assertThat(searchStream(formatToken.apply(1L) + aliasQuery).status()).isEqualTo(200);
+
+    cluster.metadata.setCatalogStalenessNanos(HOUR_NANOS);
+
+    assertThat(searchStream(formatToken.apply(9L)).formatError()).isEqualTo(STALE_ERROR);
+    assertThat(searchStream(formatToken.apply(1L) + aliasQuery).formatError())
+        .isEqualTo(STALE_ERROR);
+    assertThat(searchStream(formatToken.apply(1L)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void minCheckpointIsRefusedThroughAnAliasThatHasTheFormerNameOfItsIndex() {
+    cluster.metadata.addIndex(9, "orders-recovered-0123456789abcdef-e1", "", "a");
+    cluster.updateIndex(
+        9, index -> index.setOrigin(IndexOrigin.newBuilder().setEpoch(2).setIncarnation(2L << 40)));
+    Resource.Builder alias =
+        Resource.newBuilder()
+            .setKind(Resource.Kind.ALIAS)
+            .setName("orders")
+            .setJson("[\"events\"]");
+    cluster.metadata.applyDelta(MetadataDelta.newBuilder().addResources(alias));
+    var token = new CheckpointToken.Builder(0);
+    token.addShard(new ShardId(9, 0), new Branch(0, 1L << 40), 1);
+
+    Response response =
+        cluster.sendRequest("a", "GET /orders/_search?min_checkpoint=" + token.build(true), "");
+
+    assertThat(response.formatError()).isEqualTo(STALE_ERROR);
+    assertThat(response.body().toString()).contains("orders-recovered");
+  }
+
+  /** The merge ends while the read waits for the token's shard, whose copy of the event is gone. */
+  @Test
+  void minCheckpointReadThatOverlapsAMergeWaitsForTheRemainingCopy() throws IOException {
+    ClusterInfo.Builder promoted =
+        ClusterInfo.newBuilder().setEpoch(2).setName("east").setLeader("east");
+    cluster.metadata.applyDelta(MetadataDelta.newBuilder().setCluster(promoted));
+    cluster.updateIndex(1, index -> index.setMayHaveDuplicates(true));
+    cluster.rollOver(2);
+    var token = new CheckpointToken.Builder(1);
+    token.addShard(new ShardId(1, 0), new Branch(1, 0), 1);
+    cluster.listCopies(1).forEach(copy -> copy.state = State.RECOVERING);
+    CompletableFuture<Response> response =
+        startSearch("timeout=5s&min_checkpoint=" + token.build(true));
+    waitUntilEveryCopyWasAsked(1);
+
+    // These copies are fresh as of the request, and lack the replay that follows it.
+    long replayNanos = System.nanoTime();
+    cluster.listCopies(2).forEach(copy -> copy.freshAtNanos = replayNanos);
+    cluster.rollOver(3);
+    cluster.updateIndex(1, IndexInfo.Builder::clearMayHaveDuplicates);
+    cluster.listCopies(1).forEach(copy -> copy.state = State.STARTED);
+
+    assertThat(response.join().formatError()).isEqualTo(STALE_ERROR);
+    cluster.listCopies(2).forEach(copy -> copy.freshAtNanos = null);
+    assertThat(searchStream("min_checkpoint=" + token.build(true)).status()).isEqualTo(200);
   }
 
   @Test

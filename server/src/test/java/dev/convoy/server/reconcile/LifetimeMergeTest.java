@@ -1,0 +1,167 @@
+package dev.convoy.server.reconcile;
+
+import static dev.convoy.model.WriteItem.Type.CREATE;
+import static dev.convoy.model.WriteItem.Type.DELETE;
+import static dev.convoy.model.WriteItem.Type.INDEX;
+import static dev.convoy.model.WriteItem.Type.UPDATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.ErrorCode;
+import dev.convoy.model.Origin;
+import dev.convoy.model.WriteErrors;
+import dev.convoy.model.merge.DocumentOrigins;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.merge.Lifetime;
+import dev.convoy.model.merge.RecordSnapshot;
+import dev.convoy.model.proto.RecordRequest;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every region has document {@code a} of epoch 1, and east leads epoch 2 without home's tail. */
+class LifetimeMergeTest extends ThreeRegionTestCase {
+  private static final String SOURCE = "{'@timestamp':1000,'n':1}";
+
+  @BeforeEach
+  void promoteEast() throws IOException {
+    for (Region region : new Region[] {home, east, west}) {
+      region.mergeMapping(
+          "{\"properties\":{\"@timestamp\":{\"type\":\"date\"},\"n\":{\"type\":\"long\"}}}");
+    }
+    home.startEpoch(1);
+    home.write(CREATE, "a", SOURCE);
+    east.follow(home, ALL_RECORDS);
+    west.follow(home, ALL_RECORDS);
+    east.startEpoch(2);
+    east.setTailOutstanding(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayUndoesADeleteInTheTail(boolean isCompacted) throws IOException {
+    home.write(DELETE, "a", "");
+    replayCreate();
+    if (isCompacted) {
+      compactLog(east);
+    }
+
+    east.importTail(home);
+
+    assertThat(east.findSource("a")).isEqualTo(SOURCE);
+    assertThat(east.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void replayInATailUndoesAnEarlierDelete() throws IOException {
+    home.write(DELETE, "a", "");
+    replayCreate();
+    home.startEpoch(3);
+
+    home.importTail(east);
+
+    assertThat(home.findSource("a")).isEqualTo(SOURCE);
+  }
+
+  @Test
+  void updateAfterTheReplayAppliesToTheWholeDocument() throws IOException {
+    home.write(DELETE, "a", "");
+    replayCreate();
+    east.write(UPDATE, "a", "{'doc':{'n':2}}");
+
+    east.importTail(home);
+
+    assertThat(east.findSource("a")).isEqualTo("{'@timestamp':1000,'n':2}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayLeavesADocumentThatTheTailWrote(boolean isDeletedFirst) throws IOException {
+    if (isDeletedFirst) {
+      home.write(DELETE, "a", "");
+    }
+    home.write(INDEX, "a", "{'n':2}");
+    replayCreate();
+
+    east.importTail(home);
+
+    assertThat(east.findSource("a")).isEqualTo("{'n':2}");
+    assertThat(east.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void deleteAfterTheReplayHolds() throws IOException {
+    replayCreate();
+    west.startEpoch(3);
+    west.write(DELETE, "a", "");
+
+    west.importTail(east);
+
+    assertThat(west.findSource("a")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tombstoneKeepsTheCreateAndTheFirstDeleteOfItsEvent(boolean isCompacted) throws IOException {
+    Origin create = home.findOrigins("a").base();
+    home.recordLifetimes();
+    home.write(DELETE, "a", "");
+    east.recordLifetimes();
+    for (int n : new int[] {2, 2, 3}) {
+      east.write(UPDATE, "a", "{'doc':{'n':" + n + "}}");
+      if (isCompacted) {
+        compactLog(east);
+      }
+    }
+    east.write(DELETE, "a", "");
+    assertThat(east.findOrigins("a").getCreateOrigin()).isEqualTo(create);
+
+    east.importTail(home);
+    east.write(CREATE, "a", SOURCE);
+    if (isCompacted) {
+      compactLog(east);
+    }
+
+    DocumentOrigins origins = east.findOrigins("a");
+    assertThat(origins.getCreateOrigin()).isEqualTo(origins.base());
+    assertThat(origins.lifetime().firstDelete()).isEqualTo(home.findOrigins("a").lastDelete());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderThatNeverHadARemovedDuplicateGetsItsSource(boolean wasPutCompacted)
+      throws IOException {
+    home.write(CREATE, "b", SOURCE);
+    if (wasPutCompacted) {
+      compactLog(home);
+    }
+    DocumentOrigins origins = home.findOrigins("b");
+    Lifetime lifetime = origins.lifetime().withSurvivorUuid(Region.SHARD_ID.indexUuid());
+    var removal = new DocumentRecord("b", origins.withLifetime(lifetime), 1, ByteString.EMPTY);
+    home.answerRecordRequest(RecordRequest.newBuilder().addRemovals(removal.toMessage()));
+    assertThat(home.findSource("b")).isNull();
+    east.write(CREATE, "c", SOURCE);
+
+    east.importTail(home);
+
+    // A second page can repeat the record, and then removes the document that the first one stored.
+    try (RecordSnapshot snapshot = east.index.acquireRecords()) {
+      DocumentRecord record = snapshot.findRecord("b");
+      ByteString source = record.isLive() ? record.source() : snapshot.findRemovedSource(record);
+      assertThat(source.toStringUtf8().replace('"', '\'')).isEqualTo(SOURCE);
+    }
+    assertThat(east.findOrigins("b").base()).isEqualTo(origins.base());
+  }
+
+  private void replayCreate() {
+    assertThat(WriteErrors.hasCode(east.write(CREATE, "a", SOURCE), ErrorCode.VERSION_CONFLICT))
+        .isTrue();
+  }
+
+  private static void compactLog(Region region) throws IOException {
+    region.logReset(0);
+    region.compactLog();
+  }
+}
