@@ -29,7 +29,7 @@ class CatalogLeaseMutationTest extends MutationTestCase {
         new Mutation(
             "a node needs no lease",
             "failover.NodeLeaseTracker",
-            "return !requiresCatalogLease",
-            "return true"));
+            "return stateFreshness.getReachedNanos()",
+            "return true || stateFreshness.getReachedNanos()"));
   }
 }

@@ -24,11 +24,14 @@ public final class NodeLeaseTracker {
    */
   private static final long MAX_CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A Raft leader of a release without catalog leases answers this long after its replacement. */
+  private static final long MAX_DEPOSED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final VersionedTimes catalogFreshness = new VersionedTimes();
   private final VersionedTimes stateFreshness = new VersionedTimes();
 
-  /** False while the newest Raft leader runs a release that grants no catalog lease. */
-  private volatile boolean requiresCatalogLease = true;
+  /** False while the newest Raft leader runs a release that announces no epoch. */
+  private volatile boolean requiresAnnouncement = true;
 
   private volatile long leaderHeardAtNanos = CopyStatus.NEVER;
   private volatile WriteLease lease = WriteLease.NONE;
@@ -65,8 +68,10 @@ public final class NodeLeaseTracker {
     }
     if (status.getRaftTerm() >= leaderTerm) {
       leaderTerm = status.getRaftTerm();
-      requiresCatalogLease = status.getGrantsCatalogLeases();
-      if (!requiresCatalogLease) {
+      requiresAnnouncement = status.getGrantsCatalogLeases();
+      if (!requiresAnnouncement) {
+        // The next leader takes this answer for a lease that it has inherited.
+        stateFreshness.addTime(status.getStateVersion(), sentAtNanos - MAX_DEPOSED_NANOS);
         // Writes already flow in this epoch, and an upgraded Raft leader need not stop them.
         announcedEpoch = stateEpoch;
       } else if (status.getAnnouncedEpoch() != 0) {
@@ -178,9 +183,8 @@ public final class NodeLeaseTracker {
    * acknowledged to a user; see {@link CatalogLeases}.
    */
   public boolean hasCatalogLease(long nowNanos) {
-    return !requiresCatalogLease
-        || stateFreshness.getReachedNanos()
-            > nowNanos - WriteLease.discountClockDrift(CatalogLeases.DURATION_NANOS);
+    return stateFreshness.getReachedNanos()
+        > nowNanos - WriteLease.discountClockDrift(CatalogLeases.DURATION_NANOS);
   }
 
   /** Returns whether a primary may take and acknowledge writes, which needs both leases. */
@@ -197,7 +201,7 @@ public final class NodeLeaseTracker {
     return cluster.getEpoch() == announcedEpoch
         || cluster.getEpoch() == Epochs.FIRST
         || !Leadership.isLeader(cluster)
-        || !requiresCatalogLease;
+        || !requiresAnnouncement;
   }
 
   /**

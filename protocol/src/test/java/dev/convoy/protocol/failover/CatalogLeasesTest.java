@@ -98,11 +98,12 @@ class CatalogLeasesTest {
   }
 
   @Test
-  void nodeNeedsNoLeaseWhileTheNewestRaftLeaderGrantsNone() {
+  void answerOfARaftLeaderThatGrantsNoLeaseCountsAsOneThatExpires() {
     ControllerStatus oldRelease = ControllerStatus.newBuilder().setRaftTerm(1).build();
     assertThat(tracker.hasCatalogLease(0)).isFalse();
     tracker.recordStatus(oldRelease, 0, 0);
-    assertThat(tracker.hasCatalogLease(10 * DURATION_NANOS)).isTrue();
+    assertThat(tracker.hasCatalogLease(DURATION_NANOS / 2)).isTrue();
+    assertThat(tracker.hasCatalogLease(DURATION_NANOS)).isFalse();
 
     tracker.recordStatus(sendHeartbeat(HOLDER_ID, 1, 0).toBuilder().setRaftTerm(2).build(), 0, 0);
     tracker.recordStatus(oldRelease, 0, 0);
