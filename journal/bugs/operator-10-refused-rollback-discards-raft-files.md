@@ -30,7 +30,8 @@ moving anything. This release reads the boot record before it starts Raft.
 
 ## Cost
 
-None. A cluster that the release of level 2 upgraded has no such directory until it runs this release.
+The first release words its refusal as if the controllers had changed. `RollingUpgradeTest` accepts that message, and now also checks that no Raft file was moved.
+A cluster that the release of level 2 upgraded has no such directory until it runs this release.
 
 ## Test
 

@@ -85,7 +85,10 @@ class RollingUpgradeTest {
         .hasMessageContaining("west-1 exited");
     assertThat(cluster.getDataDirectory("west-1").resolveSibling("output.log"))
         .content()
-        .containsPattern("Exception: .*version");
+        // The first release refuses the marker directory in raft/, and names no version.
+        .containsPattern("Exception: .*version|raft was created with another");
+    assertThat(cluster.getDataDirectory("west-1"))
+        .isDirectoryNotContaining("glob:**/raft-corrupt-*");
     upgradeNode("west-1");
     waitUntilAsserted(() -> load.assertDocuments(cluster.getClient("west-1")));
   }
