@@ -29,9 +29,8 @@ voter that has reached that end makes the operator unnecessary.
 
 ## What no fix can detect
 
-Let every voter of a majority return from a snapshot of the same boot, while the others were down since before it. Every disk is then, byte for
-byte, what a power loss at the time of the snapshots would have left. The same holds for an only voter. Any rule that stops this cluster also
-stops it after every power loss. Such an election begins an incarnation, so followers return the writes, and `mark_restored` reports the restore.
+A whole majority that returns from snapshots looks like a power loss: [repair-1](repair-1-majority-of-snapshots.md). Evidence outside the votes is still
+unused: [repair-2](repair-2-old-disk-of-only-voter.md).
 
 For the same reason two crashed nodes of three must both return: the missing one may be the only holder of a write. A node cannot prove that
 its disk is no snapshot, so its vote cannot stand in.

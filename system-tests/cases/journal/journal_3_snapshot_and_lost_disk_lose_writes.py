@@ -4,11 +4,11 @@ Promise: A shard that may lack an acknowledged write is quarantined, and health 
 Steps: three nodes hold 100 documents. Kill home-2, and take a snapshot of home-0. The other two acknowledge 100 more and are killed.
 Home-0 returns from the snapshot, home-1 with an empty disk, and home-2 as it was.
 Expected: health that is not green, or a failed read, until an operator accepts the loss. Actual: 100 of 200, complete and green.
---control leaves the disk of home-0 as it was.
+--control leaves the disk of home-0 as it was. The cluster cannot tell the difference, so the shard is quarantined too.
 """
 from _journal import IS_CONTROL, index_documents, save_snapshot
 
-from common import count_documents, wait_until
+from common import count_documents, send_request, wait_until
 from faults import get_health, run_fault_scenario
 
 
@@ -25,7 +25,8 @@ def check_election(cluster):
     if not IS_CONTROL:
         cluster.restore_data("home-0")
     cluster.run_command("start", "home")
-    wait_until(lambda: count_documents(port, "accounts", "max_staleness=2s")[0] == 200 and get_health(port) == "green", 50)
+    wait_until(lambda: "quarantined_copies" in str(send_request(port, "GET", "/_cluster/health"))
+               or (get_health(port) == "green" and count_documents(port, "accounts", "max_staleness=2s")[0] == 200), 50)
     status, document_count, freshness = count_documents(port, "accounts", "max_staleness=2s")
     health = get_health(port)
     return status == 200 and document_count < 200 and health == "green", (
