@@ -226,8 +226,10 @@ final class CatalogChangeChecker {
     for (Write write : writes.subList(0, acknowledged.earlierWriteCount())) {
       Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY.check(
           !deletes(acknowledged, write)
-              || !holdsDocument(leader, isTarget, write.documentId())
-              || mayBeVoid(acknowledged),
+              || !holdsDocument(
+                  leader,
+                  isTarget.and(index -> !mayBeSpared(leader, index, acknowledged)),
+                  write.documentId()),
           () ->
               "%s acknowledged the deletion of %s, but %s has its document %s"
                   .formatted(
@@ -238,14 +240,22 @@ final class CatalogChangeChecker {
     }
   }
 
-  /** Returns whether a later branch may have used the deleted name before it knew of that. */
-  private boolean mayBeVoid(AppliedChange deletion) {
+  /**
+   * Returns whether a later branch, which may not have known of {@code deletion}, has written to
+   * {@code index} or merged a later index into it.
+   */
+  private boolean mayBeSpared(Region leader, IndexInfo index, AppliedChange deletion) {
     return mayLeaderLackChanges
-        && appliedChanges.stream()
-            .anyMatch(
-                other ->
-                    reverses(other, deletion)
-                        && other.getBranch().compareTo(deletion.getBranch()) > 0);
+        && (index.getMergedUuidsList().stream()
+                .map(uuid -> requireNonNull(leader.getState().indices().get(uuid)).getOrigin())
+                .anyMatch(
+                    origin ->
+                        new Branch(origin.getEpoch(), origin.getIncarnation())
+                                .compareTo(deletion.getBranch())
+                            > 0)
+            || writes.stream()
+                .filter(write -> write.existence().getBranch().compareTo(deletion.getBranch()) > 0)
+                .anyMatch(write -> holdsDocument(leader, index::equals, write.documentId())));
   }
 
   private void checkChange(ClusterState state, AppliedChange acknowledged) {

@@ -12,6 +12,7 @@ import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.Aliases;
 import dev.convoy.protocol.controller.Leadership;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -120,7 +121,7 @@ final class CatalogWorkload {
     return switch (world.scheduler.random.nextInt(3)) {
       case 0 -> createCredentialChange("key-" + number, isPut ? Integer.toString(++lastValue) : "");
       case 1 -> createSettingChange(index.getUuid(), Integer.toString(++lastValue));
-      default -> createAliasChange("alias-" + number, isPut);
+      default -> createAliasChange("alias-" + number, index.getUuid(), isPut);
     };
   }
 
@@ -182,7 +183,18 @@ final class CatalogWorkload {
         command);
   }
 
-  private Change createAliasChange(String alias, boolean isIncluded) {
+  /**
+   * Returns whether {@code alias} includes index {@code uuid}, which a merge may have renamed. A
+   * removal leaves the alias on any other index that once had the same name.
+   */
+  private static boolean includesIndex(ClusterState state, String alias, long uuid) {
+    Resource resource = state.findResource(Resource.Kind.ALIAS, alias);
+    IndexInfo index = state.indices().get(uuid);
+    return resource != null
+        && (index == null || Aliases.listTargets(resource).contains(index.getName()));
+  }
+
+  private Change createAliasChange(String alias, long indexUuid, boolean isIncluded) {
     Command.Builder command = Command.newBuilder();
     command
         .getUpdateAliasesBuilder()
@@ -193,7 +205,11 @@ final class CatalogWorkload {
     return new Change(
         alias,
         Boolean.toString(isIncluded),
-        state -> Boolean.toString(state.findResource(Resource.Kind.ALIAS, alias) != null),
+        state ->
+            Boolean.toString(
+                isIncluded
+                    ? state.findResource(Resource.Kind.ALIAS, alias) != null
+                    : includesIndex(state, alias, indexUuid)),
         command);
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.simulation;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
@@ -43,7 +44,7 @@ record ReadChecker(World world) {
     world.histories.checkHoldsWrites(
         Invariant.NO_SILENT_GAP,
         copy,
-        selectRequiredWrites(state.cluster(), freshness),
+        selectRequiredWrites(state.cluster(), freshness, copy.getApplied().branch),
         toTrueNanos(freshness));
   }
 
@@ -57,7 +58,7 @@ record ReadChecker(World world) {
     world.histories.checkListsShards(
         Invariant.NO_SILENT_GAP,
         state,
-        selectRequiredWrites(state.cluster(), freshness),
+        selectRequiredWrites(state.cluster(), freshness, Branch.NONE),
         toTrueNanos(freshness));
   }
 
@@ -95,14 +96,17 @@ record ReadChecker(World world) {
         () -> "%s accepts the token of %s with %s".formatted(copy, write, contents));
   }
 
-  private Predicate<History> selectRequiredWrites(ClusterInfo cluster, Freshness freshness) {
+  /** {@code lastBranch} is that of the reading copy's last record. */
+  private Predicate<History> selectRequiredWrites(
+      ClusterInfo cluster, Freshness freshness, Branch lastBranch) {
     if (!freshness.incomplete() && world.hasJoined(cluster)) {
       return write -> !world.exemptions.isWaived(write, cluster);
     }
-    // Where two leaders can overlap, a follower's bound may come from either of them.
+    // Where two leaders can overlap, a follower's bound may come from either of them, until its
+    // copy has a record of the current one.
     return Leadership.isLeader(cluster) || world.exemptions.hadOnlyOutages()
         ? selectOwnWrites(cluster)
-        : _ -> false;
+        : selectOwnWrites(cluster).and(write -> write.branch.equals(lastBranch));
   }
 
   private long toTrueNanos(Freshness freshness) {
