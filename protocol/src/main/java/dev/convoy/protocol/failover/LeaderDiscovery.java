@@ -24,7 +24,7 @@ final class LeaderDiscovery {
     if (isRebuiltGroupMember(transaction.getState(), response)) {
       Following.join(transaction, response.getCluster());
     }
-    if (completesJoin(transaction.getCluster(), response)) {
+    if (completesJoin(transaction.getState(), response)) {
       if (response.getEpoch() != transaction.getCluster().getEpoch()) {
         Following.startLocalTerms(transaction);
       }
@@ -110,15 +110,19 @@ final class LeaderDiscovery {
   /**
    * A rebuilt cluster waits while the sender still takes its name for the leader's. If it led that
    * catalog, the followers would mirror its emptiness. A cluster also waits while its own epoch is
-   * higher, because the origins of its local indices must keep ascending.
+   * higher, because the origins of its local indices must keep ascending. Without an index, it does
+   * not wait for a leader that ignores it.
    */
-  private static boolean completesJoin(ClusterInfo cluster, FailoverMessage message) {
+  private static boolean completesJoin(ClusterState state, FailoverMessage message) {
+    ClusterInfo cluster = state.cluster();
+    boolean isIgnored =
+        message.getReceiverIsUnlisted() && message.getReceiverBoot().getClusterUuid().isEmpty();
     return Leadership.isJoining(cluster)
         && (message.getCluster().equals(cluster.getLeader())
             || (message.getEpoch() > Epochs.FIRST
                 && Leadership.hasGroup(cluster)
                 && hasSameMembers(cluster, message)))
-        && message.getEpoch() >= cluster.getEpoch()
+        && (message.getEpoch() >= cluster.getEpoch() || (isIgnored && state.indices().isEmpty()))
         && !message.getLineage().isEmpty()
         && (!message.getLeader().equals(cluster.getName())
             || message.getLineage().startsWith(cluster.getUuid()));

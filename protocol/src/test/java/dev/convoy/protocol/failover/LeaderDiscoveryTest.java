@@ -12,6 +12,8 @@ import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderDiscoveryTest {
   private static final List<String> GROUP = List.of("home", "east", "west");
@@ -55,6 +57,36 @@ class LeaderDiscoveryTest {
     ClusterInfo cluster = observeEast("earlier", 4, "west");
     assertThat(cluster.getLeader()).isEqualTo("west");
     assertThat(cluster.getEpoch()).isEqualTo(4);
+  }
+
+  /**
+   * A leader begins no epoch for a follower with a restricted certificate, and does not list it.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unlistedJoinerTakesALowerEpochUnlessItHasAnIndex(boolean hasIndex) {
+    if (hasIndex) {
+      home.execute(Command.newBuilder().setAutoCreate("orders"));
+    }
+    FailoverMessage response =
+        FailoverMessage.newBuilder()
+            .setCluster("east")
+            .setLeader("east")
+            .setLineage("other")
+            .setEpoch(Epochs.FIRST)
+            .setReceiverIsUnlisted(true)
+            .build();
+
+    home.getController()
+        .update(
+            0,
+            transaction -> {
+              Leadership.promote(transaction, Epochs.pack(2, 1), Leadership.Handover.NONE);
+              Following.join(transaction, "east");
+              LeaderDiscovery.joinLineage(transaction, response);
+            });
+
+    assertThat(Leadership.isJoining(home.getState().cluster())).isEqualTo(hasIndex);
   }
 
   @Test
