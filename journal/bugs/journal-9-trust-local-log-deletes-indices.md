@@ -45,4 +45,4 @@ objects are reported only in the log, because after a restore the followers usua
 
 ## Test
 
-`MetadataRollbacksTest`, `GarbageCollectorTest`, and `system-tests/cases/journal/journal_9_trust_local_log_deletes_indices.py`.
+`LostMetadataTest`, `MetadataRollbacksTest`, `GarbageCollectorTest`, and `system-tests/cases/journal/journal_9_trust_local_log_deletes_indices.py`.
