@@ -41,6 +41,12 @@ public class ConvoyException extends RuntimeException {
     return new ConvoyException(ErrorCode.SHARD_UNAVAILABLE, reason);
   }
 
+  /** Returns the 503 for a request that a node has begun and cannot finish before it stops. */
+  public static ConvoyException nodeStopping() {
+    return shardUnavailable(
+        "a node stopped during the request, which is not acknowledged but may have taken effect");
+  }
+
   /** Returns an error of the same kind with {@code newReason}. */
   public ConvoyException withReason(String newReason) {
     return new ConvoyException(code, status, type, newReason);

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -116,6 +117,9 @@ final class Dispatcher {
     if (cause instanceof ConvoyException error) {
       // A handler's own TransportException says nothing about the delivery of this request.
       return error.withReason(error.getReason());
+    }
+    if (cause instanceof RejectedExecutionException) {
+      return ConvoyException.nodeStopping();
     }
     LOG.error("The handler of {} failed", action, cause);
     return new ConvoyException(ErrorCode.INTERNAL, action + " failed: " + cause);

@@ -32,6 +32,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The user event that closes a connection once its current request is answered. */
   static final Object DRAIN_EVENT = new Object();
 
+  /** The user event that answers the current request with 503, unless it has a response. */
+  static final Object ABORT_EVENT = new Object();
+
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
   private final HttpServer.Options options;
@@ -105,6 +108,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event.equals(DRAIN_EVENT)) {
       isClosing = true;
+    } else if (event.equals(ABORT_EVENT)) {
+      isClosing = true;
+      abortReceiving(ConvoyException.nodeStopping());
+      if (exchange != null) {
+        exchange.abortHandler(ConvoyException.nodeStopping());
+      }
     } else if (event instanceof ChannelInputShutdownEvent) {
       abortReceiving(ConvoyException.illegalArgument("the request body is incomplete"));
       isClosing = true;

@@ -52,6 +52,7 @@ final class HttpExchange implements RequestContext {
   private final MemoryAccount treeMemory;
   private Router.@Nullable Match match;
   private @Nullable Admission admission;
+  private @Nullable CompletableFuture<RestResponse> handlerResult;
   private @Nullable RestResponse response;
   private boolean isOversized;
 
@@ -168,11 +169,13 @@ final class HttpExchange implements RequestContext {
     }
     admission = null;
 
-    var _ =
+    handlerResult =
         CompletableFuture.completedFuture(ioThread)
             .thenCompose(
                 _ -> admitted == null ? confirmRefusal(ioThread) : passGate(admitted, ioThread))
-            .thenApply(this::admitResponse)
+            .thenApply(this::admitResponse);
+    var _ =
+        handlerResult
             .exceptionally(RestResponse::ofError)
             .thenAcceptAsync(
                 result -> {
@@ -182,6 +185,16 @@ final class HttpExchange implements RequestContext {
                   onResponse.run();
                 },
                 ioThread);
+  }
+
+  /**
+   * Answers with {@code reason} if the handler still runs. Only for a node that stops: the handler
+   * continues without its reservations.
+   */
+  void abortHandler(ConvoyException reason) {
+    if (handlerResult != null) {
+      handlerResult.completeExceptionally(reason);
+    }
   }
 
   /** Must be called once, when there is a response, and be followed by {@link #releaseMemory}. */

@@ -33,6 +33,9 @@ public final class HttpServer implements Closeable {
   private static final int MAX_CONNECTIONS = 16_384;
   private static final int MAX_IO_THREADS = 8;
 
+  /** The time to send the responses that end a drain. */
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
+
   private final Options options;
 
   /**
@@ -75,11 +78,19 @@ public final class HttpServer implements Closeable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
-  /** Stops accepting requests and waits until those in progress are answered. */
+  /**
+   * Stops accepting requests and waits until those in progress are answered. After {@code timeout}
+   * the remaining ones get 503.
+   */
   public void drain(Duration timeout) {
     var _ = listener.close().awaitUninterruptibly();
+    closeConnections(HttpConnection.DRAIN_EVENT, timeout);
+    closeConnections(HttpConnection.ABORT_EVENT, ABORT_TIMEOUT);
+  }
+
+  private void closeConnections(Object event, Duration timeout) {
     for (Channel connection : connections) {
-      connection.pipeline().fireUserEventTriggered(HttpConnection.DRAIN_EVENT);
+      connection.pipeline().fireUserEventTriggered(event);
     }
     connections.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
   }

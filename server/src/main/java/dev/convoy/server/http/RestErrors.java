@@ -5,6 +5,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -27,6 +28,7 @@ public final class RestErrors {
       case JacksonException malformed ->
           new ConvoyException(
               ErrorCode.JSON_PARSE, "malformed JSON: " + Json.describeError(malformed));
+      case RejectedExecutionException _ -> ConvoyException.nodeStopping();
       default -> {
         LOGGER.error("request failed with an unexpected error", failure);
         yield new ConvoyException(ErrorCode.INTERNAL, failure.toString());

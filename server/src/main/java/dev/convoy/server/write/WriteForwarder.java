@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -39,7 +40,7 @@ public final class WriteForwarder implements PrimarySender {
     if (node.getName().equals(nodeName)) {
       // Until this future completes, a waiting primary keeps the whole request reachable.
       return CompletableFuture.completedFuture(writes)
-          .thenCompose(localWriter)
+          .thenCompose(this::writeLocally)
           .completeOnTimeout(
               Collections.nCopies(writes.size(), new ShardWriteResponse.Retry(true)),
               timeout.toNanos(),
@@ -51,12 +52,22 @@ public final class WriteForwarder implements PrimarySender {
         .thenApply(ShardWriteCodec::decodeResponses);
   }
 
+  /** A node that stops closes its workers before its transport. A rejected task logged nothing. */
+  private CompletableFuture<List<ShardWriteResponse>> writeLocally(List<ShardWrite> writes) {
+    try {
+      return localWriter.apply(writes);
+    } catch (RejectedExecutionException _) {
+      return CompletableFuture.completedFuture(
+          Collections.nCopies(writes.size(), new ShardWriteResponse.Retry(false)));
+    }
+  }
+
   private CompletableFuture<byte[]> handleRequest(byte[] payload) {
     int reservedBytes = payload.length;
     budget.reserve(reservedBytes);
     return CompletableFuture.completedFuture(payload)
         .thenApply(ShardWriteCodec::decodeRequest)
-        .thenCompose(localWriter)
+        .thenCompose(this::writeLocally)
         .thenApply(ShardWriteCodec::encodeResponses)
         .whenComplete((_, _) -> budget.release(reservedBytes));
   }

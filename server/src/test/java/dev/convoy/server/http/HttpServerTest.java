@@ -389,6 +389,19 @@ class HttpServerTest {
   }
 
   @Test
+  void answers503ToARequestThatOutlastsTheDrainTimeout() throws Exception {
+    try (Socket busy = sendRequest(formatRequest("POST /_deferred", ""))) {
+      CompletableFuture<RestResponse> response = deferred.take();
+      server.drain(Duration.ofMillis(10));
+      server.close();
+      assertThat(readUntilClosed(busy))
+          .startsWith("HTTP/1.1 503")
+          .contains("may have taken effect");
+      response.complete(RestResponse.ofAcknowledgement());
+    }
+  }
+
+  @Test
   void survivesDamagedRequests() throws IOException {
     var random = new Random(1);
     byte[] valid =
