@@ -37,6 +37,8 @@ public enum Action {
 
   NODE_OVERVIEW(50, Purpose.ADMINISTRATION, false),
   REGION_OVERVIEW(51, Purpose.ADMINISTRATION, true),
+  IMPAIRMENT_SURVEY(56, Purpose.ADMINISTRATION, false),
+  LINK_PROBE(57, Purpose.ADMINISTRATION, true),
   NODE_STATISTICS(30, Purpose.ADMINISTRATION, false),
   CLOCK_READ(55, Purpose.METADATA, true);
 

@@ -93,8 +93,9 @@ final class Topology {
     if (node == null || !node.getAlive()) {
       return Health.DEAD;
     }
-    if (node.getDraining() || node.getDiskLevel() == NodeInfo.DiskLevel.FULL) {
-
+    if (node.getDraining()
+        || node.getDiskLevel() == NodeInfo.DiskLevel.FULL
+        || node.getImpairment() != NodeInfo.Impairment.NONE) {
       return Health.RELEASING_PRIMARIES;
     }
     return node.getDiskLevel() == NodeInfo.DiskLevel.LOW ? Health.LOW_DISK : Health.HEALTHY;

@@ -2,6 +2,7 @@ package dev.convoy.protocol.failover;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Leadership;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,8 @@ public enum WriteObstacle {
   NO_LEASE("no majority of the failover group grants the write lease"),
   NEW_EPOCH("this cluster was promoted, and waits until each of its nodes knows that"),
   NO_WRITABLE_SHARD(
-      "no shard of a write index is known to have an active primary and a majority with working disks and free space");
+      "no shard of a write index is known to have an active primary and a majority with working disks and free space"),
+  ISOLATED_NODE("this node cannot reach most other nodes of its cluster");
 
   /** Outlasts the replacement of a Raft leader, during which writes continue. */
   private static final long CONTROLLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -49,6 +51,12 @@ public enum WriteObstacle {
       return NEW_EPOCH;
     }
     return tracker.lacksWritableShard() ? NO_WRITABLE_SHARD : null;
+  }
+
+  /** Returns why the node {@code name} cannot pass writes to the primaries, or null. */
+  public static @Nullable WriteObstacle findNodeObstacle(ClusterState state, String name) {
+    NodeInfo node = state.nodes().getOrDefault(name, NodeInfo.getDefaultInstance());
+    return node.getImpairment() == NodeInfo.Impairment.ISOLATED ? ISOLATED_NODE : null;
   }
 
   public String getDescription() {

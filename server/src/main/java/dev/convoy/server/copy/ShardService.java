@@ -36,6 +36,9 @@ public interface ShardService {
   /** Returns whether a write of the node's log has waited so long that it counts as failing. */
   boolean isLogStalled();
 
+  /** Returns how long the current write of the node's log has waited, unless for disk space. */
+  Duration getLogWait();
+
   /** Returns null if this node has none. */
   default @Nullable TermDirectory getTermDirectory() {
     return null;

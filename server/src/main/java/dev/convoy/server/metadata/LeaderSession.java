@@ -29,6 +29,7 @@ final class LeaderSession implements Closeable {
   private final LeaderContext context;
   private final CommitLoop loop;
   private final ShardSurveyor surveyor;
+  private final ImpairmentSurveyor impairments;
   private final CatalogFetcher catalogFetcher;
   private final FailoverDriver failover;
   private final LeadershipConfirmation confirmation;
@@ -43,6 +44,7 @@ final class LeaderSession implements Closeable {
     catalogLeases = new CatalogLeases(context.history().getState().version(), System.nanoTime());
     loop = new CommitLoop(context);
     surveyor = new ShardSurveyor(context.transport(), loop);
+    impairments = new ImpairmentSurveyor(context.transport(), context.raft(), loop);
     var remotes = new RemoteClusters(context);
     catalogFetcher = new CatalogFetcher(loop, remotes, context.suspensions(), context.executors());
     failover = new FailoverDriver(loop, context, remotes, surveyor);
@@ -238,6 +240,7 @@ final class LeaderSession implements Closeable {
     if (nowNanos - lastMaintenanceNanos >= MAINTENANCE_INTERVAL_NANOS) {
       lastMaintenanceNanos = nowNanos;
       surveyor.tick(controller);
+      impairments.tick(controller);
       controller.setLeaseHeld(holdsLease(controller));
       controller.tick(System.currentTimeMillis());
     }

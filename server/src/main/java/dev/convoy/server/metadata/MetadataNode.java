@@ -124,6 +124,7 @@ public final class MetadataNode implements MetadataService, Closeable {
   /** Lets the controller survey this node's shards, for lifecycle policies and switchovers. */
   public void attachShards(ShardService shards) {
     addListener(new DeletionChecker(config.nodeName(), this, shards, deletionCheckThread));
+    ImpairmentSampler.registerHandlers(transport, shards::getLogWait);
     var sampler = new ShardSampler(config.nodeName(), shards, this, searchCounts);
     transport.registerRequestHandler(
         Action.SHARD_SURVEY,
@@ -253,7 +254,10 @@ public final class MetadataNode implements MetadataService, Closeable {
 
   @Override
   public @Nullable WriteObstacle findWriteObstacle() {
-    return WriteObstacle.findObstacle(getState(), heartbeats.getTracker(), System.nanoTime());
+    ClusterState state = getState();
+    WriteObstacle obstacle =
+        WriteObstacle.findObstacle(state, heartbeats.getTracker(), System.nanoTime());
+    return obstacle != null ? obstacle : WriteObstacle.findNodeObstacle(state, config.nodeName());
   }
 
   public ControllerAdministration getControllerAdministration() {

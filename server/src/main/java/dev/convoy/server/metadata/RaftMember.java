@@ -352,6 +352,11 @@ final class RaftMember implements Closeable {
     LOGGER.warn(
         "giving up the Raft leadership: the followers' logs have been ahead of this disk for {} s",
         MAX_DISK_LAG.toSeconds());
+    transferLeadership(null);
+  }
+
+  /** Starts a transfer to {@code successor}, or to any member if it is null. It may fail. */
+  void transferLeadership(@Nullable String successor) throws IOException {
     var _ =
         server.transferLeadershipAsync(
             new TransferLeadershipRequest(
@@ -359,8 +364,12 @@ final class RaftMember implements Closeable {
                 server.getId(),
                 groupId,
                 lastCallId.incrementAndGet(),
-                /* newLeader= */ null,
+                successor == null ? null : RaftPeerId.valueOf(successor),
                 MAX_DISK_LAG.toMillis()));
+  }
+
+  String getName() {
+    return server.getId().toString();
   }
 
   /** Starts an election at once, as if {@code deadLeader} had transferred its leadership here. */

@@ -227,11 +227,16 @@ public final class DataNode implements ShardService, Closeable {
 
   @Override
   public boolean isLogStalled() {
+    return getLogWait().compareTo(LOG_STALL_TIMEOUT) > 0;
+  }
+
+  @Override
+  public Duration getLogWait() {
     WriteAheadLog startedLog = log;
     // The wait for disk space is reported as a full disk.
-    return startedLog != null
-        && startedLog.getWriteWaitNanos() > LOG_STALL_TIMEOUT.toNanos()
-        && !context.diskSpace.isWriteBlocked();
+    return startedLog == null || context.diskSpace.isWriteBlocked()
+        ? Duration.ZERO
+        : Duration.ofNanos(startedLog.getWriteWaitNanos());
   }
 
   @Override
