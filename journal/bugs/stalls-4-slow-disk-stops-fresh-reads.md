@@ -1,6 +1,6 @@
 # stalls-4: one hung disk stops fresh reads in every region
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: hang. Trigger: ordinary fault.
 
@@ -12,6 +12,13 @@ Found by a model tester at commit 034bf420. Kind: hang. Trigger: ordinary fault.
 
 `CopyStatus` advances freshness only when the primary has applied, which needs its own fsync, and `Feed` passes that value to every copy.
 
+## Fix
+
+The node hands its primaries over, as in stalls-3. Fresh reads fail for the seconds until it has. The rule also covers fsyncs of 5 s.
+
+Not done: vouching for a committed end that the primary has not applied. It would shorten that interval, but change the rule on which every
+fresh read depends.
+
 ## Test
 
-`system-tests/cases/stalls/stalls_4_slow_disk_stops_fresh_reads.py`
+`ImpairmentDetectorTest`, and `system-tests/cases/stalls/stalls_4_slow_disk_stops_fresh_reads.py`.

@@ -1,6 +1,6 @@
 # stalls-5: two nodes that cannot reach each other fail all their bulks
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: hang. Trigger: ordinary fault.
 
@@ -18,6 +18,24 @@ and both nodes reported that they were writable.
 
 `WriteOperation` sends only to the primary, and reports no failure to the controller.
 
+## Fix
+
+Nodes report closed connections to the Raft leader, which has all nodes probe those addresses. Both ends of a link that fails while other nodes'
+links work are [impaired](../../docs/placement.md#impaired-nodes), and hand their primaries to voters that both can reach. The probes continue
+until the link works, because the handovers end the traffic that revealed the fault.
+
+Rejected: probing all pairs all the time, which grows with the square of the node count.
+
+## Same mistake
+
+A node that reaches the Raft leader and few other nodes is impaired alone, and fails `/_failover/writable`. A shard without another voter cannot
+move, so a coordinator that cannot reach it answers 503 after `timeout`, as for any shard without a reachable primary.
+
+## Cost
+
+By the timeouts, bulks fail for about 20 s until the fault is confirmed. In a cluster of three nodes, one then holds all primaries. A new Raft
+leader does not know the failed link, so the fault can show once more after an election.
+
 ## Test
 
-`system-tests/cases/stalls/stalls_5_partial_partition_fails_bulks.py`
+`ImpairmentDetectorTest`, and `system-tests/cases/stalls/stalls_5_partial_partition_fails_bulks.py`.

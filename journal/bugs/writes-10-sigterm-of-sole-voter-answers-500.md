@@ -1,6 +1,6 @@
 # writes-10: SIGTERM of a shard's only voter answers 500 to writes from other nodes
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: operator action.
 
@@ -18,14 +18,15 @@ Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: opera
 `DataNode.close` closes the workers while the transport still takes requests. `WriteQueue.submit` throws, `RestErrors.translate` makes that
 a 500, and `WriteCoordinator.translateFailure` does not retry it.
 
-## Proposed fix, untested
+## Fix
 
-`DataNode.write` answers `Retry(false)` once closing has begun or the task is rejected. Writes that were logged need `Retry(true)`.
+`WriteForwarder` answers `Retry(false)` for a write that the workers reject, since nothing was logged. A write that the workers took and never
+answer, as after `PrimaryWrites.resubmitAfter`, fails when the transport closes, and is retried as possibly logged.
 
 ## Same mistake
 
-By reading, `RequestTasks.submitTask` passes on the same exception, and `PrimaryWrites.resubmitAfter` never answers after it.
+Any other task that a closed executor rejects, in a transport handler or a REST request, now gets a 503 that says that it may have taken effect.
 
 ## Test
 
-`system-tests/cases/writes/writes_10_sigterm_of_sole_voter_answers_500.py`
+`WriteForwarderTest`, and `system-tests/cases/writes/writes_10_sigterm_of_sole_voter_answers_500.py`.

@@ -1,6 +1,6 @@
 # writes-11: SIGTERM of a follower's node closes forwarded writes without a response, if the leader takes more than 5 s
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: broken promise (minor: a client must retry after no response as after 503). Trigger:
 several faults.
@@ -19,14 +19,18 @@ With a leader that answered within 5 s (a 1 s round trip, a 3 s pause, 2,000 ite
 
 `HttpServer.drain` only waits, and `HttpServer.close` drops the connections. Nothing ends `LeaderForwarder.runningForwards`.
 
-## Proposed fix, untested
+## Fix
 
-Shortly before the drain timeout, answer each request whose handler still runs with a 503 that says that it may have been stored.
+At the drain timeout, `HttpServer` answers each request that has no response yet with a 503 that says that it may have taken effect.
 
 ## Same mistake
 
-By reading, `WriteCoordinator.close` for local writes that wait for a primary.
+The rule covers every endpoint, including local writes that wait for a primary, and requests whose body is still arriving.
+
+## Cost
+
+A stop takes up to 2 s longer if a client does not read its response.
 
 ## Test
 
-`system-tests/cases/writes/writes_11_sigterm_aborts_forwarded_writes.py`
+`HttpServerTest.answers503ToARequestThatOutlastsTheDrainTimeout` is deterministic. `system-tests/cases/writes/writes_11_sigterm_aborts_forwarded_writes.py` shows it with real processes.

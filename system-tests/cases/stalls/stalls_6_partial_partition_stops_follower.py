@@ -1,6 +1,6 @@
 """A follower region that cannot reach one leader node stops following that node's shards, although it reaches their backups.
 
-VARIANT=follower_node cuts one follower node off from the leader region instead.
+VARIANT=follower_node cuts one follower node off from the leader region instead, and VARIANT=follower_raft_leader the follower's Raft leader.
 Expected: max_staleness=2s reads on the follower succeed in the last 20 of 60 s.
 """
 import os
@@ -17,8 +17,10 @@ def check_follower(cluster):
     load = Load(streams, [home], [east])
     if not observe_load(load, 5, "baseline")["reads"].get(200):
         raise RuntimeError("no read succeeded on east before the fault")
-    region, other_region = ("east", "home") if os.environ.get("VARIANT") == "follower_node" else ("home", "east")
-    node = next(name for name in list_node_names(cluster, region) if name != get_raft_leader(cluster, region))
+    variant = os.environ.get("VARIANT", "")
+    region, other_region = ("east", "home") if variant.startswith("follower_") else ("home", "east")
+    raft_leader = get_raft_leader(cluster, region)
+    node = next(name for name in list_node_names(cluster, region) if (name == raft_leader) == variant.endswith("_raft_leader"))
     cluster.run_command("partition", node, other_region)
     time.sleep(40)
     last = observe_load(load, 20, "last 20 s")
