@@ -45,7 +45,7 @@ once two others have answered; that is not changed here.
 - A lost disk or a removed node, together with a crash of a second voter, needs `accept_data_loss`, although usually nothing is lost. That includes a
   power loss that destroys one disk or corrupts the end of one log. `_remove` alone no longer restarts a shard whose other voter has crashed.
 - A new reason in `REFUSE`, from feature level 3 on.
-- `OldDiskTest`, `RandomFaultTest` and the simulator expected a crash beside an empty disk to heal unaided, which is the state of this bug. Their operator
+- `OldDiskTest`, `RandomFaultTest`, `NodeMaintenanceTest` and the simulator expected a crash beside an empty or removed disk to heal unaided, which is the state of this bug. Their operator
   now accepts the loss of a quarantined shard, and their checks still require every acknowledged write. Their faults are unchanged, except that the
   simulator damages no majority of copies while such an acceptance is in force.
 

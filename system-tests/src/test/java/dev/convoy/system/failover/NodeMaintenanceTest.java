@@ -35,6 +35,12 @@ class NodeMaintenanceTest {
 
     cluster.getControl().start("home-3");
     client.post("/_nodes/home-4/_remove", null);
+    // The disk of home-3 could be a snapshot, and home-4 the only holder of the later writes.
+    waitUntilAsserted(
+        () ->
+            assertThat(client.send("GET", "/_cluster/health", null).body())
+                .contains("quarantined_copies"));
+    client.post("/events-*/_repair?accept_data_loss=true", null);
     client.post("/_nodes/home-5/_drain", null);
     waitUntilAsserted(
         () -> assertThat(client.get("/_nodes/home-5/_drain").required("copies").asInt()).isZero());
