@@ -10,5 +10,6 @@ Status: fixed
 - **Remains from** [catalog-2](catalog-2-unfollow-then-failover.md).
 - **Fix.** A follower compares its offset with those of the members in each catalog of the leader. If one is equal, it stores a shift
   that its name's rank determines. The later of the two learns of the other with its first catalog, before it can unfollow anything.
+- **Same mistake.** Fixed: a leader's next incarnation could equal a follower's own, if it began within two seconds of the last. It skips those values.
 - **Cost.** None. The shift only rises, so the follower's branch does too.
-- **Test.** `LocalIndexTest.followersWithOneOffsetWriteInDifferentBranches`.
+- **Test.** `LocalIndexTest.followersWithOneOffsetWriteInDifferentBranches` and `leaderDoesNotBeginTheIncarnationInWhichAFollowerWrites`.

@@ -17,3 +17,4 @@ Status: fixed
   very delete that caused it. Storing the document as a new write would outrank its own leader's later delete.
 - **Cost.** A document that one copy deleted and the other changed exists after the merge.
 - **Test.** `SeparateDeletesTest`, and `LocalIndexTest.unfollowOfAFormerlyLocalIndexKeepsTheLongerPolicy` for the branch.
+- **Script.** `system-tests/cases/catalog/residual_2_delete_in_unfollowed_copy.py`

@@ -1,8 +1,12 @@
 package dev.convoy.protocol.controller;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An incarnation is a period in which a leader has forgotten none of its own writes. Its value
@@ -43,7 +47,10 @@ public final class Incarnations {
         Math.max(
             (highest >>> ID_BITS) + 1,
             Math.clamp(clockSeconds, MIN_CLOCK_SECONDS, MAX_CLOCK_SECONDS));
-    long incarnation = number << ID_BITS | transaction.getRandom().nextInt(1 << ID_BITS);
+    long incarnation =
+        skipLocalIncarnations(
+            transaction.getCluster(),
+            number << ID_BITS | transaction.getRandom().nextInt(1 << ID_BITS));
     transaction.updateCluster(cluster -> cluster.setIncarnation(incarnation));
   }
 
@@ -61,5 +68,21 @@ public final class Incarnations {
     } else {
       transaction.updateCluster(cluster -> cluster.setIncarnation(incarnation));
     }
+  }
+
+  /**
+   * Returns the first value from {@code candidate} on in which no member writes its own indices.
+   */
+  private static long skipLocalIncarnations(ClusterInfo cluster, long candidate) {
+    Set<Long> usedIncarnations =
+        cluster.getLeadership().getMembersMap().values().stream()
+            .flatMap(member -> Stream.of(member.getFirstUuid(), member.getBoot().getClusterUuid()))
+            .map(uuid -> cluster.getIncarnation() + Branch.computeLocalOffset(uuid))
+            .collect(Collectors.toSet());
+    long incarnation = candidate;
+    while (usedIncarnations.contains(incarnation)) {
+      incarnation++;
+    }
+    return incarnation;
   }
 }

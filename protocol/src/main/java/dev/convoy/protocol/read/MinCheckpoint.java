@@ -9,6 +9,7 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.LogLineage;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.EpochRecord;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.Resource;
@@ -88,7 +89,8 @@ public record MinCheckpoint(CheckpointToken token) {
     if (!isPresent()) {
       return false;
     }
-    if (token.epoch() > state.cluster().getEpoch()) {
+    if (token.epoch() > state.cluster().getEpoch()
+        || mayLackUnnamedLeader(state.cluster(), catalog)) {
       return true;
     }
     for (ShardId shardId : token.committedEnds().keySet()) {
@@ -167,6 +169,23 @@ public record MinCheckpoint(CheckpointToken token) {
   /** Returns the branch since which the leader has needed no member's tail. */
   private static Branch getBaseBranch(ClusterInfo cluster) {
     return new Branch(cluster.getEpoch(), cluster.getLeadership().getBaseIncarnation());
+  }
+
+  /**
+   * Returns whether the token asks for every acknowledged write without naming their leader, as
+   * those of earlier releases do, while the writes of some former leader may be missing.
+   */
+  private boolean mayLackUnnamedLeader(ClusterInfo cluster, Freshness catalog) {
+    return token.epoch() == 0
+        && token.hasPositions()
+        && !token.committedEnds().containsKey(ALL_SHARDS)
+        && cluster.getEpoch() != Epochs.FIRST
+        && (catalog.incomplete()
+            || cluster.getLeadership().getEpochsList().stream()
+                .map(EpochRecord::getEpoch)
+                .anyMatch(
+                    epoch ->
+                        epoch < cluster.getEpoch() && !EpochProofs.isAccountedFor(cluster, epoch)));
   }
 
   private boolean namesCurrentLeader(ClusterInfo cluster, ShardId shardId) {

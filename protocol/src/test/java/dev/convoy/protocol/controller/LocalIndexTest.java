@@ -430,6 +430,28 @@ class LocalIndexTest extends TwoClusterTestCase {
   }
 
   @Test
+  void leaderDoesNotBeginTheIncarnationInWhichAFollowerWrites() {
+    // The twin has the same random numbers. The id of this incarnation exceeds any next one's.
+    var twin = new ControllerFixture("home", 3, "east");
+    long incarnation = getBranch(home).incarnation() | 0xfffff;
+    for (ControllerFixture leader : List.of(home, twin)) {
+      leader.update(
+          transaction -> transaction.updateCluster(info -> info.setIncarnation(incarnation)));
+    }
+    twin.update(transaction -> Incarnations.beginAbove(transaction, 0));
+    long offset = getBranch(twin).incarnation() - incarnation;
+    String uuid = "" + (char) ((offset - 1) / 31) + (char) ((offset - 1) % 31);
+    assertThat(Branch.computeLocalOffset(uuid)).isEqualTo(offset);
+    home.update(
+        transaction ->
+            Members.updateMember(transaction, "east", member -> member.setFirstUuid(uuid)));
+
+    home.update(transaction -> Incarnations.beginAbove(transaction, 0));
+
+    assertThat(getBranch(home).incarnation()).isNotEqualTo(incarnation + offset);
+  }
+
+  @Test
   void partialLeaderDoesNotAdoptAnExpiredGeneration() {
     var west = new ControllerFixture("west", 3, "home", "east");
     home.putStreamTemplate("{}");

@@ -15,6 +15,8 @@ import dev.convoy.model.proto.MetadataDelta;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The token names an index that a follower's current and complete catalog lacks. */
 class MinCheckpointTest {
@@ -69,6 +71,23 @@ class MinCheckpointTest {
       assertThat(checkpoint.mayLackIndex(successor, Freshness.CURRENT, 1))
           .isEqualTo(outcome != EpochRecord.Outcome.PROVEN);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOSS_ACCEPTED", "PROVEN"})
+  void tokenOfAllWritesWithoutALeaderNeedsTheProofOfEveryEpoch(EpochRecord.Outcome outcome) {
+    var checkpoint = new MinCheckpoint(new CheckpointToken(0, Map.of(new ShardId(1, 0), 0L)));
+    ClusterState successor =
+        createState(
+                createCluster(LATER_EPOCH, LATER_EPOCH, createRecord(EPOCH).setOutcome(outcome)))
+            .apply(
+                MetadataDelta.newBuilder()
+                    .addIndices(IndexInfo.newBuilder().setUuid(1).setName("orders"))
+                    .build());
+
+    assertThat(checkpoint.mayLackIndex(successor, new Freshness(0, false, true), 1)).isTrue();
+    assertThat(checkpoint.mayLackIndex(successor, Freshness.CURRENT, 1))
+        .isEqualTo(outcome != EpochRecord.Outcome.PROVEN);
   }
 
   @Test

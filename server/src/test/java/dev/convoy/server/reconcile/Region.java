@@ -157,6 +157,12 @@ final class Region implements MergeHost, Closeable {
     }
   }
 
+  void setSeparateUntil(long epoch) {
+    IndexInfo.Builder entry = catalogEntry.toBuilder();
+    entry.getSeparateUntilBuilder().setEpoch(epoch);
+    catalogEntry = entry.build();
+  }
+
   void mergeMapping(String json) {
     Mapping merged = Mapping.parse(catalogEntry.getMappingJson()).mergeDynamic(Mapping.parse(json));
     catalogEntry = catalogEntry.toBuilder().setMappingJson(merged.toJson()).build();

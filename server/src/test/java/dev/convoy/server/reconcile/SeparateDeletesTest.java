@@ -1,0 +1,76 @@
+package dev.convoy.server.reconcile;
+
+import static dev.convoy.model.WriteItem.Type.DELETE;
+import static dev.convoy.model.WriteItem.Type.INDEX;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.Origin;
+import dev.convoy.model.merge.DocumentRecord;
+import dev.convoy.model.proto.RecordRequest;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** East has unfollowed the index, and the two copies are one index again from epoch 3 on. */
+class SeparateDeletesTest extends ThreeRegionTestCase {
+  @BeforeEach
+  void shareDocument() throws IOException {
+    home.startEpoch(1);
+    home.write(INDEX, "shared", "{'v':0}");
+    east.follow(home, ALL_RECORDS);
+    home.setSeparateUntil(3);
+    east.setSeparateUntil(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void deleteSparesTheDocumentsOfTheOtherCopy(boolean repeatsOrigins, boolean isHomeLeader)
+      throws IOException {
+    east.startEpoch(repeatsOrigins ? 1 : 2);
+    home.write(INDEX, "unseen", "{'v':1}");
+    east.write(DELETE, "shared", "");
+    east.write(DELETE, "unseen", "");
+    Region leader = isHomeLeader ? home : east;
+    Region holder = isHomeLeader ? east : home;
+    leader.startEpoch(3);
+
+    leader.importTail(holder);
+    leader.importTail(holder);
+    holder.follow(leader, ALL_RECORDS);
+
+    assertThat(holder.findSource("unseen")).isEqualTo("{'v':1}");
+    assertThat(holder.findSource("shared")).isEqualTo(repeatsOrigins ? "{'v':0}" : null);
+    assertThat(holder.readDigest()).isEqualTo(leader.readDigest());
+  }
+
+  @Test
+  void versionThatAPutAfterADeleteDisplacesIsAConflict() throws IOException {
+    east.startEpoch(2);
+    home.write(INDEX, "id", "{'v':1}");
+    east.write(DELETE, "id", "");
+    east.write(INDEX, "id", "{'v':2}");
+    east.startEpoch(3);
+
+    east.importTail(home);
+
+    assertThat(east.findSource("id")).isEqualTo("{'v':2}");
+    assertThat(east.listConflicts()).containsExactly("id{'v':1}");
+    DocumentRecord record =
+        DocumentRecord.fromMessage(
+            east.answerRecordRequest(RecordRequest.newBuilder().addIds("id")).getDocuments(0));
+    assertThat(record.origins().lastDelete()).as("would erase the entry").isEqualTo(Origin.NONE);
+  }
+
+  @Test
+  void deleteAfterThePromotionRemovesTheDocumentOfEitherCopy() throws IOException {
+    home.write(INDEX, "id", "{'v':1}");
+    east.startEpoch(3);
+    east.write(DELETE, "id", "");
+
+    east.importTail(home);
+
+    assertThat(east.findSource("id")).isNull();
+  }
+}
