@@ -1,6 +1,6 @@
 # bucket-6: `_erasure` omits a deleted document of a former leader's tail
 
-Status: open
+Status: fixed
 
 Found by a model tester of the object store. Kind: wrong answer. Trigger: a region failover.
 
@@ -20,15 +20,23 @@ fails once, its store holds the document too, until the shard's next upload.
 The document never enters the new leader's log, so no copy counts garbage. The rollback replaces the former leader's copy, but requests no
 erasure of its log, and nothing records that the store needs a collection. `ErasureReport` looks only at the current copy's `lastGarbageEnd`.
 
-## Proposed fix, untested
+## Fix
 
-When a rebuild replaces a copy, call `LogRetention.requestErasure`, and report the copy until that has finished. Retry a failed
-`ObjectCommitStore.collectReplacedObjects`, and report the store meanwhile.
+A copy that a rebuild replaces is erased and reported like the removed one of [operator-12](operator-12-erasure-omits-drained-node.md), whether
+or not any copy counts garbage. A failed deletion of replaced objects is repeated until it succeeds, and `_erasure` lists the store meanwhile.
+It also lists the store while a reader pins a follower's replaced commit.
+
+A node that restarts forgets its failed deletions, so each new primary of a following shard collects its garbage once, and reports the store
+until then.
+
+Cost: as in operator-12, for each rebuild of a copy that was not empty. One listing per following shard and change of its primary.
 
 ## Same mistake
 
-[operator-12](operator-12-erasure-omits-drained-node.md) concerns the log of a removed copy.
+A rollback to an empty history clears the stored commit, and nothing can be collected without one. The store is then listed until the next
+upload has deleted the objects.
 
 ## Test
 
-`system-tests/cases/objects/bucket_6_rolled_back_tail_escapes_erasure.py` shows the log.
+`ObjectCommitStoreTest.failedDeletionOfReplacedObjectsIsReportedAndRepeated`, `ErasureReportTest`, and
+`system-tests/cases/objects/bucket_6_rolled_back_tail_escapes_erasure.py`.

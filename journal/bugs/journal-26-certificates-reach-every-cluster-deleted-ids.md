@@ -1,6 +1,6 @@
 # journal-26: certificates reach every cluster, deleted ids stay, and a bucket can be listed
 
-Status: suspected
+Status: dismissed
 
 Found by a model tester at commit 034bf420, by reading, and not reproduced. Kind: security. Trigger: plain use.
 
@@ -20,10 +20,12 @@ cluster can download every index; only security.md warns of it.
 
 (a) there is no revocation list; (b) `Purges.IS_ENABLED` is false (journal-29); (c) Convoy does not control the bucket.
 
-## Proposed fix, untested
+## Why it breaks no promise
 
-(a) would be a feature. (b) needs purges or hashed ids. (c) state the exception in object-store.md.
+All three are true, by reading, and each is a stated limit.
 
-## Same mistake
-
-None found.
+- (a) The first promise concerns the identity that a certificate proves, not what that identity may do. The limits in security.md state that
+  it has full access and cannot be revoked singly. A revocation list would be a feature.
+- (b) compaction.md exempts ids and their `@timestamp` from erasure. A merge needs the tombstone to keep a deleted document from returning.
+- (c) Convoy does not control the bucket's policy. The fault was in object-store.md, which now names the exception. An import sends only
+  `GetObject` to a remote store, so a `--follow` cluster needs no more.

@@ -1,6 +1,6 @@
 # operator-11: a cancelled download stays in `rebuilds/`, with erased documents
 
-Status: open
+Status: fixed
 
 Found by a model tester at commit 034bf420. Kind: broken promise. Trigger: plain use.
 
@@ -18,14 +18,16 @@ Remove a search replica during its download, delete a document and compact. `_er
 
 CopyRebuild.close deletes only the salvage directory. DataDirectory.deleteRebuildsExcept runs only at a boot.
 
-## Proposed fix, untested
+## Fix
 
-Delete the directory once the copy is removed or needs no rebuild, after the download's threads have ended.
+`CopyLeftovers` deletes a shard's directory in `rebuilds/` once no rebuild runs and the copy is removed or started. It does so under the lock
+that a download holds until its last thread has ended. A failed rebuild keeps the directory, so that the next one resumes. `_erasure` lists a
+node while the directory exists and the shard has ever deleted or replaced a document. No cost.
 
 ## Same mistake
 
-CopyErasure.advanceErasedEnd ignores `rebuilds/` for a copy that stays.
+A copy that stays, and no longer needs its download, loses it at its next compaction at the latest.
 
 ## Test
 
-`system-tests/cases/operator/operator_11_cancelled_download_stays.py`
+`DataNodeTest.downloadOfARemovedCopyIsDeleted`, `ErasureReportTest`, and `system-tests/cases/operator/operator_11_cancelled_download_stays.py`.

@@ -169,6 +169,10 @@ public final class CopyCoverage {
         BinaryOperator.maxBy(Comparator.comparingLong(ShardSummary::getSequence)));
   }
 
+  synchronized void dropUnclaimedSummary(ShardId shardId) {
+    unclaimedSummaries.remove(shardId);
+  }
+
   synchronized void dropUnclaimedSummaries() {
     unclaimedSummaries.clear();
   }

@@ -187,9 +187,10 @@ public final class TermDirectory implements Closeable {
 
   /**
    * Returns whether the files hold no hash of a document that the shard has replaced or deleted,
-   * and otherwise starts to remove them.
+   * and otherwise starts to remove them. Call it only once the node's copies are registered.
    */
   public boolean advanceErasure(ShardId shardId) {
+    coverage.dropUnclaimedSummary(shardId);
     if (!shardsBeingIndexed.contains(shardId)
         && view.runs.stream().noneMatch(run -> hasGarbage(run, shardId))) {
       return true;

@@ -97,6 +97,13 @@ public final class LogReplay {
     copiesById.values().forEach(RecoveredCopy::recordGap);
   }
 
+  /** Returns the shard of each copy, including the copies that newer ones have replaced. */
+  public Map<Long, ShardId> getShardsByCopyId() {
+    Map<Long, ShardId> shards = new TreeMap<>();
+    copiesById.forEach((copyId, copy) -> shards.put(copyId, copy.getShardId()));
+    return shards;
+  }
+
   /** Returns the newest copy of each shard. */
   public List<RecoveredCopy> listCopies() {
     Map<ShardId, RecoveredCopy> newest = new TreeMap<>();

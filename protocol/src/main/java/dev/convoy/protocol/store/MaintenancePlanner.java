@@ -5,8 +5,13 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -25,11 +30,24 @@ public final class MaintenancePlanner {
     IMPORT
   }
 
+  /** The time between two calls of {@link #selectShardsToRecheck}. */
+  public static final Duration RECHECK_INTERVAL = Duration.ofMinutes(5);
+
+  private static final long RECHECKS_PER_REPETITION =
+      Duration.ofHours(6).dividedBy(RECHECK_INTERVAL);
+
+  /** The recheck in which this node first saw {@code term} and {@code collectedStart}. */
+  private record Observation(long term, long collectedStart, long recheckNumber) {}
+
   private final String nodeName;
   private final Set<ShardId> damagedShards = new TreeSet<>();
   private final Set<ShardId> shardsWithOldPins = new HashSet<>();
   private final Set<ShardId> unpinnedShards = new TreeSet<>();
   private final Set<ShardId> removedShards = new TreeSet<>();
+  private final Map<ShardId, Long> followingTerms = new HashMap<>();
+  private final Set<ShardId> inheritedShards = new TreeSet<>();
+  private Map<ShardId, Observation> observations = Map.of();
+  private long recheckNumber;
 
   public MaintenancePlanner(String nodeName) {
     this.nodeName = nodeName;
@@ -73,13 +91,62 @@ public final class MaintenancePlanner {
     return takeAll(unpinnedShards);
   }
 
+  /**
+   * Returns, once, each following shard that this node has taken over. Its previous primary may
+   * have died before it deleted the objects of a rolled-back tail.
+   */
+  public synchronized List<ShardId> takeInheritedShards() {
+    return takeAll(inheritedShards);
+  }
+
   /** Returns, once, each shard that was deleted while this node was the sweeper. */
   public synchronized List<ShardId> takeRemovedShards() {
     return takeAll(removedShards);
   }
 
+  /**
+   * Returns the primaries whose garbage must be collected again. A write can take effect after its
+   * sender has given up or died, and nothing else lists an idle shard. Each shard that may have
+   * erased or rolled back a document is returned one to two intervals after its collection or a
+   * change of its primary, and every six hours from then on.
+   */
+  public synchronized List<ShardId> selectShardsToRecheck(ClusterState state) {
+    recheckNumber++;
+    Map<ShardId, Observation> current = new HashMap<>();
+    List<ShardId> dueShards = new ArrayList<>();
+    state
+        .shards()
+        .forEach(
+            (shardId, placement) -> {
+              if (!placement.getPrimary().equals(nodeName)
+                  || (placement.getCollectedStart() == 0 && !placement.hasUpstream())) {
+                return;
+              }
+              Observation observation = observations.get(shardId);
+              if (observation == null
+                  || observation.term != placement.getTerm()
+                  || observation.collectedStart != placement.getCollectedStart()) {
+                observation =
+                    new Observation(
+                        placement.getTerm(), placement.getCollectedStart(), recheckNumber);
+              }
+              current.put(shardId, observation);
+              if ((recheckNumber - observation.recheckNumber) % RECHECKS_PER_REPETITION == 1) {
+                dueShards.add(shardId);
+              }
+            });
+    observations = current;
+    return dueShards;
+  }
+
   private void trackPlacement(ShardId shardId, ShardPlacement placement) {
     boolean isPrimary = placement.getPrimary().equals(nodeName);
+    if (!isPrimary || !placement.hasUpstream() || placement.getTerm() <= 1) {
+      followingTerms.remove(shardId);
+    } else if (!Objects.equals(
+        followingTerms.put(shardId, placement.getTerm()), placement.getTerm())) {
+      inheritedShards.add(shardId);
+    }
     if (isPrimary && placement.getDamagedObjectsCount() > 0) {
       damagedShards.add(shardId);
     } else {

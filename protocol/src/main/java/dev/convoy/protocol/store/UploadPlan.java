@@ -43,12 +43,21 @@ public final class UploadPlan {
    */
   public static UploadPlan create(
       ClusterState state, ShardId shardId, long term, long firstAttemptVersion) {
+    return new UploadPlan(state, getPlacementInTerm(state, shardId, term), firstAttemptVersion);
+  }
+
+  /** Fails once the term has ended, after which the controller would refuse the commit. */
+  public void checkTerm(ClusterState state) {
+    var _ = getPlacementInTerm(state, ShardId.fromKey(base.getKey()), base.getTerm());
+  }
+
+  private static ShardPlacement getPlacementInTerm(ClusterState state, ShardId shardId, long term) {
     ShardPlacement placement = state.shards().get(shardId);
     if (placement == null || placement.getTerm() != term) {
       throw ConvoyException.shardUnavailable(
           "term " + term + " of shard [" + shardId + "] is no longer current");
     }
-    return new UploadPlan(state, placement, firstAttemptVersion);
+    return placement;
   }
 
   /**

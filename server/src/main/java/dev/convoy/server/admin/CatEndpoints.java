@@ -150,7 +150,7 @@ final class CatEndpoints {
           switch (copy.role()) {
             case PRIMARY -> "p";
             case BACKUP, LEARNER -> "r";
-            case SEARCH -> "s";
+            case SEARCH, NONE -> "s";
           },
           copy.isServing() ? status.getState().name() : inactiveState,
           copy.isServing() ? status.getDocumentCount() : null,

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.CopyRequest.Operation;
 import dev.convoy.model.proto.CopyResponse;
 import dev.convoy.model.proto.CopyStatus;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.server.admin.CopyReport.Role;
 import dev.convoy.server.http.RestRequest;
@@ -93,7 +94,9 @@ final class CopyClient {
     Map<String, NodeRequest> requests = new HashMap<>();
     argumentsByShard.forEach(
         (shardId, argument) -> {
-          for (CopyReport copy : listCopies(state, shardId)) {
+          List<CopyReport> copies = listCopies(state, shardId);
+          for (CopyReport copy :
+              operation == Operation.READ_ERASURE ? addOtherDataNodes(state, copies) : copies) {
             NodeRequest request = requests.computeIfAbsent(copy.node(), NodeRequest::new);
             request.copies.add(copy);
             request.message.addTargets(
@@ -126,6 +129,21 @@ final class CopyClient {
             copies.add(
                 new CopyReport(index, shardId, node, role, CopyStatus.getDefaultInstance())));
     return copies;
+  }
+
+  private static List<CopyReport> addOtherDataNodes(ClusterState state, List<CopyReport> copies) {
+    List<CopyReport> reports = new ArrayList<>(copies);
+    for (NodeInfo node : state.nodes().values()) {
+      if (node.getHoldsData()
+          && !copies.isEmpty()
+          && copies.stream().noneMatch(copy -> copy.node().equals(node.getName()))) {
+        CopyReport first = copies.getFirst();
+        reports.add(
+            new CopyReport(
+                first.index(), first.shardId(), node.getName(), Role.NONE, first.status()));
+      }
+    }
+    return reports;
   }
 
   private CompletableFuture<List<CopyReport>> sendRequest(

@@ -158,7 +158,10 @@ final class CopyEndpoints {
         .thenApply(
             reports ->
                 RestResponse.ofJson(
-                    summarizeShards(reports)
+                    summarizeShards(
+                            reports.stream()
+                                .filter(copy -> copy.role() != CopyReport.Role.NONE)
+                                .toList())
                         .setAll(ErasureReport.formatReport(metadata.getState(), reports))));
   }
 

@@ -17,7 +17,9 @@ record CopyReport(IndexInfo index, ShardId shardId, String node, Role role, Copy
     PRIMARY,
     BACKUP,
     LEARNER,
-    SEARCH
+    SEARCH,
+    /** The node has no copy, but may have had one. Only an erasure report asks it. */
+    NONE
   }
 
   static Map<String, List<CopyReport>> groupByIndex(List<CopyReport> copies) {

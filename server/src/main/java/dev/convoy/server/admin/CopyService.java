@@ -112,6 +112,11 @@ final class CopyService implements Transport.RequestHandler {
                 target ->
                     CompletableFuture.completedFuture(target)
                         .thenCompose(_ -> runOnCopy(request.getOperation(), target))
+                        .thenApply(
+                            status ->
+                                request.getOperation() == CopyRequest.Operation.READ_ERASURE
+                                    ? addLeftovers(ShardId.fromKey(target.getKey()), status)
+                                    : status)
                         .exceptionally(CopyService::describeFailure))
             .toList());
   }
@@ -204,6 +209,20 @@ final class CopyService implements Transport.RequestHandler {
       throw new UncheckedIOException(failure);
     }
     return status.build();
+  }
+
+  private CopyStatus addLeftovers(ShardId shardId, CopyStatus status) {
+    try {
+      ShardService.LeftoverStatus leftovers = shards.readLeftovers(shardId);
+      return status.toBuilder()
+          .setHasFormerCopy(leftovers.hasFormerCopy())
+          .setHasUnusedFiles(leftovers.hasUnusedFiles())
+          .setIsStoring(leftovers.isStoring())
+          .setIsCollectionPending(leftovers.isCollectionPending())
+          .build();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private static void addErasure(

@@ -32,17 +32,18 @@ final class ErasureReport {
         state.shards().getOrDefault(primary.shardId(), ShardPlacement.getDefaultInstance());
     long garbageEnd =
         CopyReport.summarizeStatistic(copies, false, CopyStatus::getLastGarbageEnd).getMax();
-    // A copy that does not serve, or has yet to apply a delete, may hold anything.
     List<String> nodes =
         copies.stream()
-            .filter(
-                copy ->
-                    !copy.isServing()
-                        || copy.status().getIsErasurePending()
-                        || copy.status().getAppliedEnd() < garbageEnd)
+            .filter(copy -> isNodePending(copy, garbageEnd))
             .map(CopyReport::node)
             .toList();
-    boolean isStorePending = placement.getCollectedStart() < garbageEnd;
+    boolean isStorePending =
+        placement.getCollectedStart() < garbageEnd
+            || copies.stream().anyMatch(ErasureReport::mayHaveLeftObjects)
+            // A follower's replaced commit may hold a tail that was rolled back.
+            || (placement.hasUpstream()
+                && placement.getCommitPinsList().stream()
+                    .anyMatch(pin -> !pin.getCommit().equals(placement.getCommit())));
     if (nodes.isEmpty() && !isStorePending) {
       return;
     }
@@ -69,5 +70,25 @@ final class ErasureReport {
         .filter(obstacle -> !obstacle.isEmpty())
         .findFirst()
         .ifPresent(obstacle -> shard.put("blocked_by", obstacle));
+  }
+
+  private static boolean isNodePending(CopyReport copy, long garbageEnd) {
+    CopyStatus status = copy.status();
+    // No copy counts a document of a rolled-back tail as garbage.
+    if (status.getHasFormerCopy() || (garbageEnd > 0 && status.getHasUnusedFiles())) {
+      return true;
+    }
+    if (copy.role() == CopyReport.Role.NONE) {
+      // A node that has yet to learn of its removal still has its copy.
+      return garbageEnd > 0 && (copy.hasFailed() || copy.isServing());
+    }
+    // A copy that does not serve, or has yet to apply a delete, may hold anything.
+    return !copy.isServing() || status.getIsErasurePending() || status.getAppliedEnd() < garbageEnd;
+  }
+
+  /** A former primary's upload can store objects after its successor has collected the garbage. */
+  private static boolean mayHaveLeftObjects(CopyReport copy) {
+    return copy.status().getIsCollectionPending()
+        || (copy.status().getIsStoring() && copy.role() != CopyReport.Role.PRIMARY);
   }
 }

@@ -66,6 +66,23 @@ public interface ShardService {
    */
   record ErasureStatus(CompactionStatus compaction, boolean isPending, String obstacle) {}
 
+  /** Reads the disk. The node need not have a copy of the shard. */
+  LeftoverStatus readLeftovers(ShardId shardId) throws IOException;
+
+  /**
+   * What this node may hold of a shard beside its copy, or may have left in the object store.
+   *
+   * @param hasFormerCopy whether anything of a removed or replaced copy remains
+   * @param hasUnusedFiles whether a download remains, or other files of a shard without a copy
+   * @param isStoring whether an upload or import runs
+   * @param isCollectionPending whether the node has yet to delete unreachable objects
+   */
+  record LeftoverStatus(
+      boolean hasFormerCopy,
+      boolean hasUnusedFiles,
+      boolean isStoring,
+      boolean isCollectionPending) {}
+
   /** One copy on this node. */
   interface LocalCopy extends IdleWatch.Member {
     ShardId getShardId();

@@ -229,6 +229,9 @@ final class CopyCompaction {
 
   /** Also starts to erase from the node's other files what a compaction has dropped. */
   ShardService.ErasureStatus advanceErasure() throws IOException {
+    if (Files.exists(context.directory.getRebuildDirectory(copy.getShardId()))) {
+      context.leftovers.deleteUnusedDownload(copy.getShardId());
+    }
     CompactionStatus status = copy.getIndex().getCompactionStatus();
     boolean isPending =
         status.lastGarbageEnd() > 0 && copy.erasure.advanceErasedEnd() < status.lastGarbageEnd();

@@ -126,15 +126,22 @@ final class CopyHostAdapter implements CopyHost {
   @Override
   public void delete() {
     copy.withdraw();
+    ShardId shardId = copy.getShardId();
+    // Every bootstrap replaces an empty copy, and the replacement's own erasure covers the log.
+    if (copy.getAppliedEnd() > 0 || context.copies.find(shardId) == null) {
+      context.leftovers.eraseFormerCopy(shardId);
+    }
+    context.leftovers.deleteUnusedDownload(shardId);
+    Runnable deletionCallback = context.leftovers.trackRemoval(shardId);
     context.flushers.execute(
         () -> {
           try {
             copy.closeIndex();
             context.directory.obsoleteFiles.deleteRecursively(
-                context.directory.getCopyDirectory(copy.getShardId(), copy.copyId));
+                context.directory.getCopyDirectory(shardId, copy.copyId));
+            deletionCallback.run();
           } catch (IOException failure) {
-            LOGGER.warn(
-                "could not delete copy {} of shard {}", copy.copyId, copy.getShardId(), failure);
+            LOGGER.warn("could not delete copy {} of shard {}", copy.copyId, shardId, failure);
           }
         });
   }

@@ -54,6 +54,7 @@ final class CopyRebuild implements RebuildHost {
   private final ShardId shardId;
   private final long copyId;
   private final Path salvageDirectory;
+  private final Runnable downloadRelease;
   private volatile boolean isClosed;
 
   // Confined to the protocol loop.
@@ -68,6 +69,7 @@ final class CopyRebuild implements RebuildHost {
     this.copyId = context.protocol.allocateCopyId();
     this.salvageDirectory = context.directory.getScratchDirectory().resolve("salvage-" + copyId);
     this.stagingDirectory = salvageDirectory;
+    this.downloadRelease = context.leftovers.trackRebuild(shardId);
   }
 
   @Override
@@ -106,7 +108,18 @@ final class CopyRebuild implements RebuildHost {
         Command.newBuilder()
             .setReportShards(ShardReports.newBuilder().addReports(clearCommit))
             .build();
-    deliverResult(context.metadata.submit(command).thenApply(_ -> commit), callback);
+    deliverResult(
+        context
+            .metadata
+            .submit(command)
+            .thenApply(
+                _ -> {
+                  if (context.commitStore != null) {
+                    context.commitStore.scheduleCollection(shardId);
+                  }
+                  return commit;
+                }),
+        callback);
   }
 
   @Override
@@ -207,11 +220,15 @@ final class CopyRebuild implements RebuildHost {
 
   @Override
   public void close() {
+    if (isClosed) {
+      return;
+    }
     isClosed = true;
     storeRequest.cancel(false);
     var _ =
         currentStep.whenCompleteAsync(
             (_, _) -> {
+              downloadRelease.run();
               try {
                 IOUtils.rm(salvageDirectory);
               } catch (IOException failure) {

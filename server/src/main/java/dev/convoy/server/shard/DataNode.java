@@ -253,6 +253,18 @@ public final class DataNode implements ShardService, Closeable {
     return copy == null ? null : copy.compaction.advanceErasure();
   }
 
+  @Override
+  public LeftoverStatus readLeftovers(ShardId shardId) throws IOException {
+    CommitStore store = context.commitStore;
+    // Read first, because a failed transfer asks for its collection before it ends.
+    boolean isStoring = store != null && store.isStoring(shardId);
+    return new LeftoverStatus(
+        context.leftovers.hasFormerCopy(shardId),
+        recovery != null || context.leftovers.hasUnusedFiles(shardId),
+        isStoring,
+        store != null && store.isCollectionPending(shardId));
+  }
+
   public DiskSpace getDiskSpace() {
     return context.diskSpace;
   }

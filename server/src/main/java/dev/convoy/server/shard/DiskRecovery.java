@@ -56,6 +56,9 @@ final class DiskRecovery implements Closeable {
   /** The copies whose records {@link #contents} holds. */
   private final Set<Long> loadedCopyIds = new HashSet<>();
 
+  /** Every copy that has files or log entries. */
+  private final Map<Long, ShardId> shardsByCopyId = new HashMap<>();
+
   private DiskContents contents;
 
   /** Null while a corrupt log is in place. */
@@ -166,6 +169,8 @@ final class DiskRecovery implements Closeable {
               : CopyHostAdapter.publish(
                   context, new HostedCopy(context, copy.getShardId(), copy.getCopyId(), index));
         });
+    shardsByCopyId.keySet().removeAll(validator.listCurrentCopyIds());
+    Set.copyOf(shardsByCopyId.values()).forEach(context.leftovers::eraseFormerCopy);
   }
 
   /** Closes the copies that {@link #restoreCopies} has not passed on. */
@@ -281,6 +286,7 @@ final class DiskRecovery implements Closeable {
       FileWriteAheadLog.scanDamagedLog(
           directory.getLogDirectory(), (_, frame) -> scan.replay(frame), scan::recordGap);
     }
+    shardsByCopyId.putAll(replay.getShardsByCopyId());
     return new DiskContents(
         bootRecord,
         replay.listCopies(),

@@ -39,6 +39,7 @@ final class ShardContext {
   final FramePacking packing;
   final TermDirectory terms;
   final CopyRegistry copies = new CopyRegistry();
+  final CopyLeftovers leftovers = new CopyLeftovers(this);
   final ActivationWaiters activationWaiters = new ActivationWaiters(Duration.ofMillis(100));
 
   final DiskSpace diskSpace = new DiskSpace();

@@ -46,6 +46,18 @@ public interface CommitStore {
    */
   void collectGarbage(ShardId shardId) throws IOException;
 
+  /** Deletes the shard's unreachable objects in the background, until that succeeds. */
+  void scheduleCollection(ShardId shardId);
+
+  /** Returns whether this node has yet to delete objects that it may have left unreachable. */
+  boolean isCollectionPending(ShardId shardId);
+
+  /** Returns whether an upload or import of the shard is storing objects. */
+  boolean isStoring(ShardId shardId);
+
+  /** Runs {@code task} in the background, while no download of the shard writes a file. */
+  void runBetweenDownloads(ShardId shardId, Runnable task);
+
   /** Returns this node's running and recently completed downloads and imports. */
   List<RecoveryProgress> listRecoveries();
 }

@@ -146,6 +146,7 @@ final class CommitWriter {
                 .formatted(chunk.file().getName(), shardId));
       }
     }
+    plan.checkTerm(control.getState());
     ObjectKey key = plan.createKey(hash);
     repository.getStore().putObject(key.toString(), content);
     return key;

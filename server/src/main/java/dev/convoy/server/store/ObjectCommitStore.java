@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.convoy.index.CommitFiles;
 import dev.convoy.index.ShardIndex;
+import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
@@ -13,6 +14,7 @@ import dev.convoy.model.proto.CommitManifest;
 import dev.convoy.model.proto.StoreCommand;
 import dev.convoy.model.proto.StoredCommit;
 import dev.convoy.model.proto.StoredFile;
+import dev.convoy.protocol.store.GarbageRules;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.protocol.store.StoreOwnership;
 import dev.convoy.protocol.store.UploadPlan;
@@ -21,11 +23,14 @@ import dev.convoy.server.runtime.NodeExecutors;
 import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -53,6 +58,11 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
 
   private record ShardTerm(ShardId shardId, long term) {}
 
+  @FunctionalInterface
+  private interface Transfer {
+    StoredCommit storeCommit() throws IOException, InterruptedException;
+  }
+
   private final StoreControl control;
   private final Map<String, CommitRepository> repositories = new HashMap<>();
   private final CommitRepository localRepository;
@@ -72,6 +82,8 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final ShardLocks commitLocks = new ShardLocks();
   private final ShardLocks directoryLocks = new ShardLocks();
   private final ExecutorService executor;
+  private final CollectionQueue collections = new CollectionQueue(System::nanoTime);
+  private final Set<ShardId> storingShards = ConcurrentHashMap.newKeySet();
 
   /** Lets a repeated import reuse the chunks of a failed one, until any commit is recorded. */
   private final Cache<ShardTerm, Long> firstImportVersions =
@@ -147,6 +159,54 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
         LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
       }
     }
+  }
+
+  @Override
+  public void scheduleCollection(ShardId shardId) {
+    collections.addShard(shardId, Duration.ZERO);
+  }
+
+  @Override
+  public boolean isCollectionPending(ShardId shardId) {
+    return collections.containsShard(shardId);
+  }
+
+  @Override
+  public boolean isStoring(ShardId shardId) {
+    return storingShards.contains(shardId);
+  }
+
+  @Override
+  public void runBetweenDownloads(ShardId shardId, Runnable task) {
+    var _ =
+        startOperation(
+            () -> {
+              try (var _ = directoryLocks.lock(shardId)) {
+                task.run();
+                return StoredCommit.getDefaultInstance();
+              }
+            });
+  }
+
+  /** Runs the collections that failed transfers and deletions have made necessary. Blocks. */
+  void runDueCollections() throws IOException, InterruptedException {
+    collections.collectDueShards(this::collectLeftObjects);
+  }
+
+  private boolean collectLeftObjects(ShardId shardId) throws IOException, InterruptedException {
+    // A former primary may not know yet which commit has replaced its objects.
+    StoredCommit commit =
+        TransferPool.waitForResult(
+            control.submit(control.getLocalCluster(), shardId, GarbageRules.createReadBarrier()));
+    if (!commit.getManifestKey().isEmpty()) {
+      collectWithManifest(shardId);
+      return true;
+    }
+    ClusterState state = control.getState();
+    return !state.shards().containsKey(shardId)
+        || localRepository
+            .listObjects(ObjectKey.formatShardDirectory(state.cluster(), shardId))
+            .isEmpty();
   }
 
   /** The collector deletes nothing without the manifest, so a damaged one must be replaced. */
@@ -258,10 +318,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       if (files == null) {
         throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no commit to upload");
       }
-      StoredCommit commit = uploader.upload(shardId, files, writer);
+      StoredCommit commit =
+          storeCommit(shardId, writer, () -> uploader.upload(shardId, files, writer));
       firstImportVersions.invalidate(new ShardTerm(shardId, term));
       unfinishedUploads.invalidate(shardId);
-      collectReplacedObjects(shardId, writer);
       return commit;
     }
   }
@@ -283,18 +343,35 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       }
     }
     recovery.startAttempt(manifest);
-    StoredCommit commit =
-        writer.writeCommit(
-            remoteCommit,
-            manifest,
-            importPool,
-            chunk -> {
-              byte[] content = source.readObject(chunk.getKey(manifestKey));
-              recovery.recordChunk(chunk);
-              return content;
-            });
-    collectReplacedObjects(recovery.getShardId(), writer);
-    return commit;
+    return storeCommit(
+        recovery.getShardId(),
+        writer,
+        () ->
+            writer.writeCommit(
+                remoteCommit,
+                manifest,
+                importPool,
+                chunk -> {
+                  byte[] content = source.readObject(chunk.getKey(manifestKey));
+                  recovery.recordChunk(chunk);
+                  return content;
+                }));
+  }
+
+  /** Runs {@code transfer}, and sees to the objects that it leaves. Needs the commit lock. */
+  private StoredCommit storeCommit(ShardId shardId, CommitWriter writer, Transfer transfer)
+      throws IOException, InterruptedException {
+    storingShards.add(shardId);
+    try {
+      StoredCommit commit = transfer.storeCommit();
+      collectReplacedObjects(shardId, writer);
+      return commit;
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      collections.addShard(shardId, CollectionQueue.ABANDONED_WRITE_DELAY);
+      throw failure;
+    } finally {
+      storingShards.remove(shardId);
+    }
   }
 
   /** A region's store can outlive its nodes. Reading without a pin risks only a retry. */
@@ -313,9 +390,9 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private void collectReplacedObjects(ShardId shardId, CommitWriter writer) {
     try {
       collector.collectObjects(shardId, writer.getListedObjects());
-    } catch (IOException e) {
-      LOG.warn(
-          "The garbage of shard {} remains until its next upload: {}", shardId, e.getMessage());
+    } catch (IOException | RuntimeException e) {
+      LOG.info("The garbage of shard {} is collected later: {}", shardId, e.getMessage());
+      scheduleCollection(shardId);
     }
   }
 

@@ -39,12 +39,13 @@ final class StoreMaintenance implements MetadataService.Listener {
   private final MonitoredStore localStore;
   private final ShardService shards;
   private final MaintenancePlanner planner;
-  private final Set<ShardId> unpinnedShards = new LinkedHashSet<>();
+  private final Set<ShardId> shardsToCollect = new LinkedHashSet<>();
   private final Map<ShardId, Future<?>> repairImports = new HashMap<>();
   private final Map<ShardId, Future<?>> repairFlushes = new HashMap<>();
   private final LongSupplier nanoClock;
   private final List<RetriedTask> tasks;
   private long nextSweepNanos;
+  private long nextRecheckNanos;
 
   StoreMaintenance(
       String nodeName,
@@ -62,6 +63,7 @@ final class StoreMaintenance implements MetadataService.Listener {
     this.nanoClock = nanoClock;
     planner = new MaintenancePlanner(nodeName);
     nextSweepNanos = nanoClock.getAsLong();
+    nextRecheckNanos = nextSweepNanos;
     tasks =
         List.of(
             new RetriedTask(this::probeStore, Duration.ofSeconds(4)),
@@ -69,12 +71,14 @@ final class StoreMaintenance implements MetadataService.Listener {
             new RetriedTask(leaderMarker::updateRecord, Duration.ofSeconds(4)),
             new RetriedTask(this::repairDamagedShards, Duration.ofSeconds(10)),
             new RetriedTask(this::sweepDeletedShards, SWEEP_INTERVAL),
-            new RetriedTask(this::collectUnpinnedCommits, SWEEP_INTERVAL));
+            new RetriedTask(store::runDueCollections, Duration.ofSeconds(30)),
+            new RetriedTask(this::collectIdleShards, SWEEP_INTERVAL));
   }
 
   @Override
   public synchronized void onStateChanged(ClusterState state, MetadataDelta delta) {
     planner.trackChanges(state, delta);
+    planner.takeInheritedShards().forEach(store::scheduleCollection);
   }
 
   void runUntilInterrupted() {
@@ -104,8 +108,7 @@ final class StoreMaintenance implements MetadataService.Listener {
 
   private synchronized void trackInitialState() {
     ClusterState state = control.getState();
-    planner.trackChanges(
-        state, MetadataDelta.newBuilder().addAllShards(state.shards().values()).build());
+    onStateChanged(state, MetadataDelta.newBuilder().addAllShards(state.shards().values()).build());
   }
 
   /** After a failed repair the damage stays reported, so another one starts. */
@@ -144,15 +147,20 @@ final class StoreMaintenance implements MetadataService.Listener {
     }
   }
 
-  private void collectUnpinnedCommits() throws IOException {
-    unpinnedShards.addAll(planner.takeUnpinnedShards());
-    for (ShardId shardId : List.copyOf(unpinnedShards)) {
-      unpinnedShards.remove(shardId);
+  private void collectIdleShards() throws IOException {
+    shardsToCollect.addAll(planner.takeUnpinnedShards());
+    if (nanoClock.getAsLong() - nextRecheckNanos >= 0) {
+      nextRecheckNanos = nanoClock.getAsLong() + MaintenancePlanner.RECHECK_INTERVAL.toNanos();
+      shardsToCollect.addAll(planner.selectShardsToRecheck(control.getState()));
+    }
+    for (ShardId shardId :
+        shardsToCollect.stream().limit(CollectionQueue.MAX_SHARDS_PER_RUN).toList()) {
+      shardsToCollect.remove(shardId);
       try {
         store.getCollector().collectShard(shardId);
       } catch (IOException failure) {
         // It goes to the end of the set, so that it does not block the other shards.
-        unpinnedShards.add(shardId);
+        shardsToCollect.add(shardId);
         throw failure;
       }
     }

@@ -43,6 +43,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -384,6 +385,73 @@ class DataNodeTest {
     await()
         .atMost(TIMEOUT)
         .until(() -> learner.findCopy(SHARD_ID).getState() == ShardService.State.STARTED);
+  }
+
+  @Test
+  void recordsOfARemovedCopyAreReportedUntilTheyLeaveTheLog(@TempDir Path directory)
+      throws IOException {
+    List<DataNode> nodes = startShard(directory);
+    commitWrite(nodes.getFirst().findCopy(SHARD_ID), WriteItem.Type.CREATE, "{ \t \t \t }");
+    assertThat(readLog(directory.resolve("b"))).contains("{ \t \t \t }");
+
+    updatePlacement(placement -> placement.clearVoters().addVoters("a"));
+
+    DataNode removed = nodes.getLast();
+    await().atMost(TIMEOUT).until(() -> removed.findCopy(SHARD_ID) == null);
+    await().atMost(TIMEOUT).until(() -> !removed.readLeftovers(SHARD_ID).hasFormerCopy());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(NoSuchFileException.class)
+        .until(() -> !readLog(directory.resolve("b")).contains("{ \t \t \t }"));
+  }
+
+  @Test
+  void downloadOfARemovedCopyIsDeleted(@TempDir Path directory) throws IOException {
+    commitStore =
+        (CommitStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {CommitStore.class},
+                (_, method, arguments) -> {
+                  switch (method.getName()) {
+                    case "download" ->
+                        Files.write(
+                            Files.createDirectories((Path) arguments[1]).resolve("part"),
+                            new byte[1]);
+                    case "runBetweenDownloads" -> ((Runnable) arguments[1]).run();
+                    default -> {}
+                  }
+                  return method.getReturnType() == boolean.class
+                      ? Boolean.FALSE
+                      : new CompletableFuture<StoredCommit>();
+                });
+    commitWrite(startShard(directory).getFirst().findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
+    DataNode learner = startNode("c", directory);
+    updatePlacement(
+        placement -> placement.addLearners("c").setCommit(StoredCommit.newBuilder().setEnd(1)));
+    Path download = directory.resolve("c/rebuilds").resolve(SHARD_ID.toString());
+    await().atMost(TIMEOUT).until(() -> Files.exists(download.resolve("part")));
+    assertThat(learner.readLeftovers(SHARD_ID).hasUnusedFiles()).isTrue();
+    assertThat(download).exists();
+
+    updatePlacement(ShardPlacement.Builder::clearLearners);
+
+    await().atMost(TIMEOUT).until(() -> Files.notExists(download));
+  }
+
+  private void updatePlacement(UnaryOperator<ShardPlacement.Builder> change) {
+    ShardPlacement placement = metadata.getState().shards().get(SHARD_ID);
+    metadata.applyDelta(MetadataDelta.newBuilder().addShards(change.apply(placement.toBuilder())));
+  }
+
+  private static String readLog(Path dataDirectory) throws IOException {
+    var content = new StringBuilder();
+    try (var files = Files.newDirectoryStream(dataDirectory.resolve("wal"), "*.wal")) {
+      for (Path file : files) {
+        content.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+      }
+    }
+    return content.toString();
   }
 
   private static byte[] raiseSegmentVersion(byte[] bytes, boolean updatesChecksum) {

@@ -143,6 +143,39 @@ class ObjectCommitStoreTest {
   }
 
   @Test
+  void formerPrimaryDeletesAndReportsItsLateUpload() throws Exception {
+    var hook = new BlockingHook();
+    home.store.beforePut = hook;
+    var lateUpload = primary.upload(SHARD, 1, createCommit(1).toIndex());
+    hook.reached.get();
+    home.store.beforePut = () -> {};
+    home.updatePlacement(shard -> shard.setTerm(2));
+    uploadCommit(backup, createCommit(2));
+    assertThat(primary.isStoring(SHARD)).isTrue();
+
+    hook.released.complete(null);
+    assertThatThrownBy(lateUpload::get).hasMessageContaining("term");
+    assertThat(primary.isCollectionPending(SHARD)).isTrue();
+    primary.runDueCollections();
+
+    assertThat(home.store.objects).hasSize(2);
+  }
+
+  @Test
+  void failedDeletionOfReplacedObjectsIsReportedAndRepeated() throws Exception {
+    uploadCommit(primary, createCommit(1));
+    home.store.undeletableKeys.addAll(home.store.objects.keySet());
+    uploadCommit(primary, createCommit(2));
+    assertThat(primary.isCollectionPending(SHARD)).isTrue();
+
+    home.store.undeletableKeys.clear();
+    primary.runDueCollections();
+
+    assertThat(home.store.objects).hasSize(2);
+    assertThat(primary.isCollectionPending(SHARD)).isFalse();
+  }
+
+  @Test
   void collectionReportsAMissingManifest() throws Exception {
     uploadCommit(primary, new TestCommit(1, List.of(createFile("old", 10))));
     home.store.objects.remove(home.getPlacement().getCommit().getManifestKey());

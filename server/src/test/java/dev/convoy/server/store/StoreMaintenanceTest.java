@@ -97,6 +97,34 @@ class StoreMaintenanceTest {
     assertThat(region.store.objects).containsKey(undeletableKey).doesNotContainKey(unpinnedKey);
   }
 
+  @Test
+  void objectThatArrivesAfterACollectionIsDeleted() throws Exception {
+    commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
+    applyDelta(
+        MetadataDelta.newBuilder()
+            .addShards(region.getPlacement().toBuilder().setPrimary("node").setCollectedStart(1)));
+    for (Duration delay : List.of(Duration.ofMinutes(10), Duration.ofHours(6))) {
+      String lateKey = putUnreferencedObject(SHARD);
+      runMaintenance(delay);
+      assertThat(region.store.objects).hasSize(1).doesNotContainKey(lateKey);
+    }
+  }
+
+  @Test
+  void newPrimaryOfAFollowingShardReportsAndDeletesWhatItsPredecessorLeft() throws Exception {
+    commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
+    String leftKey = putUnreferencedObject(SHARD);
+    ShardPlacement.Builder placement = region.getPlacement().toBuilder();
+    placement.setPrimary("node").setTerm(2).getUpstreamBuilder().setCluster("east");
+    applyDelta(MetadataDelta.newBuilder().addShards(placement));
+    assertThat(commitStore.isCollectionPending(SHARD)).isTrue();
+
+    runMaintenance(Duration.ofSeconds(1));
+
+    assertThat(region.store.objects).doesNotContainKey(leftKey);
+    assertThat(commitStore.isCollectionPending(SHARD)).isFalse();
+  }
+
   private String putUnreferencedObject(ShardId shardId) throws IOException {
     byte[] content = {1};
     String directory = ObjectKey.formatShardDirectory(region.control.getState().cluster(), shardId);

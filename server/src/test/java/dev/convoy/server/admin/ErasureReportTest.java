@@ -1,0 +1,74 @@
+package dev.convoy.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.CopyStatus;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.server.admin.CopyReport.Role;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The shard's only copy has erased everything, and the node "other" has no copy. */
+class ErasureReportTest {
+  private static final ShardId SHARD_ID = new ShardId(1, 0);
+
+  @Test
+  void listsANodeWithoutACopyWhileItMayHoldAnErasedDocument() {
+    assertThat(formatShards(5, CopyStatus.newBuilder())).isEmpty();
+    for (CopyStatus.Builder status :
+        List.of(
+            CopyStatus.newBuilder().setError("down"),
+            CopyStatus.newBuilder().setHasUnusedFiles(true),
+            CopyStatus.newBuilder().setState(CopyStatus.State.STARTED))) {
+      assertThat(formatShards(5, status).at("/0/nodes/0").asString("")).isEqualTo("other");
+      assertThat(formatShards(0, status)).isEmpty();
+    }
+  }
+
+  @Test
+  void listsAFormerCopyAlthoughNoCopyCountsGarbage() {
+    assertThat(
+            formatShards(0, CopyStatus.newBuilder().setHasFormerCopy(true))
+                .at("/0/nodes/0")
+                .asString(""))
+        .isEqualTo("other");
+  }
+
+  @Test
+  void listsTheStoreWhileAFormerPrimaryMayHaveLeftObjects() {
+    for (CopyStatus.Builder status :
+        List.of(
+            CopyStatus.newBuilder().setIsStoring(true),
+            CopyStatus.newBuilder().setIsCollectionPending(true))) {
+      assertThat(formatShards(5, status).at("/0/object_store").asBoolean(false)).isTrue();
+    }
+  }
+
+  private static JsonNode formatShards(long lastGarbageEnd, CopyStatus.Builder otherStatus) {
+    IndexInfo index = IndexInfo.newBuilder().setUuid(1).setName("people").build();
+    ClusterState state =
+        ClusterState.EMPTY.apply(
+            MetadataDelta.newBuilder()
+                .setVersion(1)
+                .addShards(
+                    ShardPlacement.newBuilder().setKey(SHARD_ID.toKey()).setCollectedStart(9))
+                .build());
+    CopyStatus primaryStatus =
+        CopyStatus.newBuilder()
+            .setState(CopyStatus.State.STARTED)
+            .setAppliedEnd(9)
+            .setLastGarbageEnd(lastGarbageEnd)
+            .build();
+    return ErasureReport.formatReport(
+            state,
+            List.of(
+                new CopyReport(index, SHARD_ID, "primary", Role.PRIMARY, primaryStatus),
+                new CopyReport(index, SHARD_ID, "other", Role.NONE, otherStatus.build())))
+        .required("shards");
+  }
+}
