@@ -43,8 +43,8 @@ class LifecycleMutationTest extends MutationTestCase {
         new Mutation(
             "the key of a deleted object is used again",
             "store.UploadPlan",
-            "generation = state.version();",
-            "generation = 0;"));
+            "new ObjectKey(directory, generation, contentHash)",
+            "new ObjectKey(directory, 0, contentHash)"));
   }
 
   @Override
