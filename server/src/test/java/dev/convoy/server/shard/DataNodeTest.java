@@ -422,7 +422,7 @@ class DataNodeTest {
                     default -> {}
                   }
                   return method.getReturnType() == boolean.class
-                      ? Boolean.FALSE
+                      ? false
                       : new CompletableFuture<StoredCommit>();
                 });
     commitWrite(startShard(directory).getFirst().findCopy(SHARD_ID), WriteItem.Type.CREATE, "{}");
