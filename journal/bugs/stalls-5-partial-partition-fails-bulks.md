@@ -28,8 +28,8 @@ Rejected: probing all pairs all the time, which grows with the square of the nod
 
 ## Same mistake
 
-A node that reaches the Raft leader and few other nodes is impaired alone, and fails `/_failover/writable`. A shard without another voter cannot
-move, so a coordinator that cannot reach it answers 503 after `timeout`, as for any shard without a reachable primary.
+A node that reaches the Raft leader and few other nodes is impaired alone, and fails `/_failover/writable` (`VARIANT=isolated`). Its problem
+`writes` makes health red meanwhile. A shard without another voter cannot move, so a coordinator that cannot reach it answers 503 after `timeout`, as for any shard without a reachable primary.
 
 ## Cost
 
