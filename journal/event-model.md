@@ -38,6 +38,9 @@ test showed it before the change was committed.
 `DocumentChecker` also lost its exemption for a deleted source in the conflict stream, and the manual the matching limit. That needed a purged tombstone, and no release
 has purged one.
 
+A mutant in which a replay undoes no delete was tried and withdrawn. The simulator logs replays, but a short search found no seed that replays an event whose delete is
+in a tail. Only `LifetimeMergeTest` and a script cover that rule.
+
 ## Cost
 
 Two merge sections and a lifetime in stored origins, from feature level 3. A compacted event that was updated keeps an entry of origins. A replay that gets 409

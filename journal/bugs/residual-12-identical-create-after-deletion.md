@@ -12,5 +12,5 @@ Status: fixed
 - **Limit.** If one tail has a later version and another that version's deletion, and they arrive in that order, the revived document has that
   version's source. The replayed one is gone by then.
 - **Cost.** One logged no-op for each such 409, and a join in place of a fast-forward for its shard. It needs feature level 3. See [the model](../event-model.md).
-- **Tests.** `LifetimeMergeTest`, `DuplicateRemovalTest.revivedEventGivesWayToItsCorrection`, a mutation in `MergeMutationTest`, and
+- **Tests.** `LifetimeMergeTest`, `DuplicateRemovalTest.revivedEventGivesWayToItsCorrection`, and
   `system-tests/cases/merge/residual_12_identical_create_after_deletion.py`.

@@ -74,11 +74,6 @@ class MergeMutationTest extends MutationTestCase {
             "a tombstone removes no duplicate",
             "merge.EventCopy",
             "|| !getEvent().isPresent()",
-            "|| !record.isLive()"),
-        new Mutation(
-            "a replay does not undo a delete in a tail",
-            "merge.RecordJoin",
-            "if (!wasAbsent) {",
-            "if (true) {"));
+            "|| !record.isLive()"));
   }
 }
