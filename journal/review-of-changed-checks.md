@@ -1,0 +1,65 @@
+# Review of changed checks
+
+A model reviewer that wrote none of these changes judged whether each is as strict as before, or is justified by a promise. The review is by reading. Only
+`DuplicateRemovalTest` was run.
+
+## Changes from 34f5338c to 00af8ce2
+
+### Weaker
+
+None of these excuses a lost write: no checker reads `accept_data_loss`.
+
+| Check | What it no longer detects | What would make it strict |
+|---|---|---|
+| `DiskFaultInjector` | After a region's first loss of data, the operator accepts the loss of every later quarantine. A needless quarantine, or a plain `_repair` that wrongly refuses, passes. No majority is damaged for 30 s after an acceptance | Accept only if a second machine crashed before all voters were reliable again |
+| `RandomFaultTest` | The same, at the end of the run, in each region that had a disk replaced. It also waits for fresh reads before the release, so it times out if every stream is quarantined | Release only in a region that also had a crash, and do so before that wait |
+| Script of journal-3 | It stops at the first sight of a quarantine, so one that ends by itself with half the documents passes. It used to wait 50 s | Wait 15 s more for green |
+
+### Justified
+
+| Check | Verdict |
+|---|---|
+| `OldDiskTest`, `NodeMaintenanceTest` | They expected the election of [journal-3](bugs/journal-3-snapshot-and-lost-disk-lose-writes.md). They now assert the quarantine in that one state, and still require every write |
+| `ElectionTest` | Three expected winners became `POSSIBLE_LOSS`, as the promise of a quarantine requires. Each has a neighboring case that must still elect |
+| `RollingUpgradeTest` | It accepts the first release's earlier refusal, which names no version. It still requires the exit and the rejoin, and now that no Raft files were set aside |
+| Script of store-5 | Only a setup wait accepts yellow, with no unassigned shard and `orphaned_copies` as the sole problem. The verdict is unchanged |
+| `RetentionTest` | An index of the first release is deleted later, and the time is still exact. An upgrade may delay a deletion, and no clock may advance one |
+| `DuplicateRemovalTest` | The former fixture of `updateInAnEarlierGenerationLeavesAnotherEventOfItsId` fails now. Without a delete it describes a retry ([residual-30](bugs/residual-30-retry-with-other-timestamp.md)); the new one has the delete of history-9 |
+| `CatalogWorkload` | A removal from an alias is checked for its own index, under any name, and no longer for the whole alias. A recovered index rightly keeps the alias |
+| `Runbook` | The operator also accepts the loss after a restore at feature level 1, where no epoch can be proven. That waives writes in more runs, by the rule of later levels |
+| `RetentionChecker` | Four exemptions are narrower. One is new: a follower's local template replaces no shared one, which is how the catalog is specified |
+| Mutant withdrawn in 00af8ce2 | It was added within this range, so no earlier coverage is lost. `LifetimeMergeTest` asserts its rule; the simulator is not shown to detect a breach |
+
+### As strict or stricter
+
+| Check | Verdict |
+|---|---|
+| `CatalogLeasesTest` | It asserted a lease without end, and now asserts its expiry |
+| `DataNodeTest` | Every voter must sync the log position, not just an only copy |
+| `DocumentChecker` | It runs the manual's model in place of the product's rule, and has lost two exemptions. A delete spares only a create that follows it in real time or is in another generation |
+| `SimulatedRecord` | A joiner's document counts as a put at its adoption. As before, the expected source is the one that the merge wrote |
+| `HistoryChecker` | Each check covers at least what it did. Without a failover the prefix is still exact |
+| `CatalogChangeChecker`, `ReadChecker`, `EventShipper`, `Exemptions` | Exemptions were only narrowed or removed; see below |
+| Scripts of operator-5, operator-8, stalls-5 and stalls-6 | They gained variants or steps, and keep their limits |
+| Patterns of three mutants | They follow the code, and plant the same faults |
+| Other fixtures | They follow changed signatures, and no assertion is gone |
+
+## Checks that were loosened earlier
+
+| Check | As strict as its promise? |
+|---|---|
+| `RollingUpgradeTest`, rollovers on the leader | Yes. A follower must answer 403 |
+| `Exemptions` | No. It matches the limits in the manual, but not the promise of no silent gap: [journal-14](bugs/journal-14-reads-claim-to-be-complete-after-restores-force.md) is open |
+| `DocumentChecker`, both copies of an event | Yes. The exemption is gone, so a seed that shows [events-1](bugs/events-1-compacted-removal-is-not-undone.md) fails |
+| `DocumentChecker`, an id that a joiner deleted | Yes. A joiner's earlier deletions have no effect, so its tombstones are not stored |
+| `DocumentChecker`, purges | For the product, yes: the two remaining exemptions apply only after a purge, and purges are off. They must be reviewed before purges are switched on |
+| `EventShipper` | Yes. It withholds no replay at any level |
+| `ReadChecker` | Partly. After a restore or manual promotion, a follower's `incomplete` read must hold the leader's writes only once its copy has a record of that branch. Tokens are still checked only on copies |
+| `CatalogChangeChecker` | As strict as the manual: only an index that a later branch wrote to or merged into is spared. That limit remains an exception to "a deleted index does not return" |
+| Liveness in the simulator | Unchanged. It shows that merges end, and not that a tail is searchable within seconds |
+| Six withdrawn mutants | Unchanged. Only direct tests cover their rules |
+| `HistoryChecker` | Nearly. After a failover it checks client ids, complete gets inside a leadership, and the last leader's writes in `incomplete` reads. Once events were retried, a wrong set of client ids can pass as their deleted copies |
+| `UpdateBulkTest` | Yes for its promise, since a 429 under load is permitted. It still does not update on a full tail |
+| `WriteBalanceTest` | No promise depends on it |
+| `BinaryFuzzTest` | Yes. A parse exception is a clean failure |
+| The narrowed rules in [the audit](audit.md) | Cannot be judged, because that checker is not in the repository |
