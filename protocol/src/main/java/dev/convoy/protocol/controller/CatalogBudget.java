@@ -31,7 +31,8 @@ record CatalogBudget(long limitBytes) {
 
   private static boolean isRefusable(Command command, ClusterState state) {
     return switch (command.getKindCase()) {
-      case CREATE_INDEX, CREATE_STREAM, PUT_MAPPING, UPDATE_INDEX_SETTINGS, UPDATE_ALIASES -> true;
+      case CREATE_INDEX, CREATE_STREAM, UPDATE_INDEX_SETTINGS, UPDATE_ALIASES -> true;
+      case PUT_MAPPING -> !command.getPutMapping().getForMerge();
       case AUTO_CREATE -> !command.getAutoCreate().equals(ConflictStreamName.NAME);
       case PUT_RESOURCE -> isRefusable(command.getPutResource(), state);
       default -> false;

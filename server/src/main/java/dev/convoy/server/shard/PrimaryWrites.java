@@ -334,7 +334,11 @@ final class PrimaryWrites {
         PutMapping.newBuilder()
             .addIndexUuids(index.getUuid())
             .setMappingJson(mappingJson)
-            .setDynamic(true);
+            .setDynamic(true)
+            // Only the steps of a merge have documents but no items.
+            .setForMerge(
+                submission.write.items().isEmpty()
+                    && FeatureLevel.SAFETY_RULES.isActive(context.metadata.getState().cluster()));
     CompletableFuture<?> precondition =
         submitCommand(Command.newBuilder().setPutMapping(update).build(), submission)
             .exceptionallyCompose(
