@@ -29,8 +29,8 @@ voter that has reached that end makes the operator unnecessary.
 
 ## What no fix can detect
 
-A whole majority that returns from snapshots looks like a power loss: [repair-1](repair-1-majority-of-snapshots.md). Evidence outside the votes is still
-unused: [repair-2](repair-2-old-disk-of-only-voter.md).
+A whole majority that returns from snapshots looks like a power loss: [repair-1](repair-1-majority-of-snapshots.md). For evidence outside the votes,
+see [repair-2](repair-2-old-disk-of-only-voter.md).
 
 For the same reason two crashed nodes of three must both return: the missing one may be the only holder of a write. A node cannot prove that
 its disk is no snapshot, so its vote cannot stand in.

@@ -1,6 +1,6 @@
 # repair-2: an election ignores the evidence that a whole majority has returned on old disks
 
-Status: open
+Status: fixed
 
 Found by the model that fixed [journal-3](journal-3-snapshot-and-lost-disk-lose-writes.md), while looking for the same mistake. Kind: lost data. Trigger: the
 restore of an only voter's disk, or of a majority's.
@@ -22,12 +22,23 @@ Unlike in [repair-1](repair-1-majority-of-snapshots.md), there are two kinds of 
   record looks the same.
 - The search replica has a longer committed log. Only a repair [asks for it](writes-8-repair-prefers-empty-learner.md).
 
-## Proposed fix, untested
+## Fix
 
-Let a node tell the controllers once its boot record is durable, and record an unknown loss for a disk from before such a boot. The quarantine then
-lets `accept_data_loss` fetch the search replica's records. Fetching them in every election without a reliable majority is not safe by itself: the replica may
-hold a tail that the shard has rolled back, and a node that never finishes its boot would block the shard.
+If the controllers know of a boot that the winner's disk has missed, and no reliable majority has voted, the winner first takes the further committed records of every
+other copy, as in a repair. It never truncates its own log for them: after a crash, acknowledged records can look uncommitted. This applies to the leader cluster,
+from feature level 3 on.
+
+Fetching in every election without a reliable majority was rejected, because a search replica that is down would block its shard after every crash.
+
+## What remains
+
+Writes that no search replica or learner holds are still lost unnoticed: [stale-1](stale-1-missed-boot-is-not-reported.md).
+
+## Cost
+
+Such an election waits for every node with a copy of the shard, unless it is removed, and logs that as a `rebuild_failure`. A crash between a registration and the
+write of the boot record causes the same wait.
 
 ## Test
 
-`system-tests/cases/writes/repair_2_old_disk_of_only_voter.py`
+`ScriptedRepairTest.votersOnDisksOfAnEarlierBootTakeTheRecordsOfASearchReplica`, and `system-tests/cases/writes/repair_2_old_disk_of_only_voter.py`.

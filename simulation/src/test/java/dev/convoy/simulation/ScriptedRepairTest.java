@@ -30,15 +30,7 @@ class ScriptedRepairTest extends ScriptedTestCase {
     runScript(
         7,
         () -> {
-          home.submitCommand(
-              Command.newBuilder()
-                  .setUpdateIndexSettings(
-                      UpdateIndexSettings.newBuilder()
-                          .addAllIndexUuids(home.getState().indices().keySet())
-                          .setChange(
-                              SettingsChange.newBuilder()
-                                  .putUpdated(IndexSettings.SEARCH_REPLICA_COUNT, "4"))));
-          scheduler.runFor(5 * SECOND);
+          addSearchReplicas();
           home.store.available = false;
           List<Machine> voters = listVotersWithPrimaryFirst();
           Machine survivor = voters.getLast();
@@ -92,6 +84,54 @@ class ScriptedRepairTest extends ScriptedTestCase {
           home.store.available = true;
         });
     assertThat(world.counters).doesNotContainKey("quarantine events");
+  }
+
+  @Test
+  void votersOnDisksOfAnEarlierBootTakeTheRecordsOfASearchReplica() {
+    runScript(
+        7,
+        () -> {
+          addSearchReplicas();
+          home.store.available = false;
+          List<Machine> voters = listVotersWithPrimaryFirst();
+          long snapshotEnd = getAppliedEnd(voters.getFirst());
+          voters.forEach(machine -> machine.stopProcess(false));
+          List<Disk> snapshots =
+              voters.stream().map(machine -> machine.disk.createSnapshot()).toList();
+          voters.forEach(Machine::startProcess);
+          scheduler.runFor(10 * SECOND);
+          simulation.writing = false;
+          scheduler.runFor(5 * SECOND);
+          long committedEnd = getAppliedEnd(voters.getFirst());
+          assertThat(committedEnd).isGreaterThan(snapshotEnd + 5);
+
+          // The followers would return the writes too.
+          Runnable healLinks = disruptHomeLinks(Network.Effect.DROP, 1);
+          voters.forEach(machine -> machine.stopProcess(false));
+          for (int position = 0; position < voters.size(); position++) {
+            voters.get(position).disk = snapshots.get(position);
+          }
+          voters.forEach(Machine::startProcess);
+          scheduler.runFor(15 * SECOND);
+          assertThat(getAppliedEnd(listVotersWithPrimaryFirst().getFirst()))
+              .isGreaterThanOrEqualTo(committedEnd);
+
+          healLinks.run();
+          home.store.available = true;
+          simulation.writing = true;
+        });
+  }
+
+  private void addSearchReplicas() {
+    home.submitCommand(
+        Command.newBuilder()
+            .setUpdateIndexSettings(
+                UpdateIndexSettings.newBuilder()
+                    .addAllIndexUuids(home.getState().indices().keySet())
+                    .setChange(
+                        SettingsChange.newBuilder()
+                            .putUpdated(IndexSettings.SEARCH_REPLICA_COUNT, "4"))));
+    scheduler.runFor(5 * SECOND);
   }
 
   private Collection<ShardPlacement> listShards() {

@@ -138,6 +138,9 @@ public final class BootValidator {
       ReplicationNode node,
       Map<ShardId, LostLog> lostLogs,
       Function<RecoveredCopy, CopyHost> openCopy) {
+    if (!diskIsCurrent) {
+      node.recordMissedBoot();
+    }
     lostLogs.forEach(node::restoreDamage);
     for (RecoveredCopy prefix : listCurrentCopies()) {
       RecoveredCopy copy = disk.isLogDamaged() ? recoverFromDamagedLog(node, prefix) : prefix;

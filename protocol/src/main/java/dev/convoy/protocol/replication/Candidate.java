@@ -92,8 +92,7 @@ final class Candidate implements CopyRole {
       return false;
     }
     // A download is faster than fetching the same records, so it gets the first attempt.
-    if (placement.getAcceptsDataLoss()
-        && CopyFailurePolicy.shouldCollectRecords(copy, node.state.cluster())
+    if (shouldCollectRecords(votes)
         && (restoreAttempted || copy.log.getEnd() >= placement.getCommit().getEnd())
         && !collector.collectRecords(!Election.hasReliableMajority(placement, votes))) {
       return false;
@@ -146,6 +145,23 @@ final class Candidate implements CopyRole {
   /** A download has just found objects missing or corrupt, and this log has all that is intact. */
   void recordDamagedCommit(StoredCommit commit) {
     damagedCommit = commit;
+  }
+
+  /**
+   * Returns whether the best log may lack committed records that a copy without a vote holds. A
+   * missed boot does not prove that: a crash between a registration and the write of the boot
+   * record leaves the same evidence as an old disk.
+   */
+  private boolean shouldCollectRecords(NavigableMap<String, LogSummary> votes) {
+    ShardPlacement placement = copy.getPlacement();
+    if (placement.getAcceptsDataLoss()) {
+      return CopyFailurePolicy.shouldCollectRecords(copy, node.state.cluster());
+    }
+    return node.hasMissedBoot
+        && placement.getTerm() > 1
+        && !copy.getIndex().hasFollow()
+        && !Election.hasReliableMajority(placement, votes)
+        && FeatureLevel.SAFETY_RULES.isActive(node.state.cluster());
   }
 
   /**

@@ -25,6 +25,9 @@ final class NodeContext {
   boolean shuttingDown;
   long removedCopyCount;
 
+  /** Whether the controllers know of a boot of this node that its disk did not record. */
+  boolean hasMissedBoot;
+
   /** When {@link #state} last changed to another period of completeness. */
   long completeSinceNanos = CopyStatus.NEVER;
 

@@ -12,7 +12,8 @@ public interface RebuildHost {
   /**
    * Makes what the copy shares with its upstream this region's stored commit, extended until it
    * covers the copy's marks. Fails while the upstream lacks the copy's tail. Yields false if the
-   * upstream's commit should be imported instead.
+   * upstream's commit should be imported instead. Without a store, the result stays on this node
+   * for {@link #stageStoredCommit}.
    */
   void storeSharedPrefix(RebuildRequest request, Callback<Boolean> callback);
 

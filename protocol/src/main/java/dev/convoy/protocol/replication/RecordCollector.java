@@ -84,10 +84,9 @@ final class RecordCollector {
           public void onSuccess(RecordBatch records) {
             finishFetch(
                 () -> {
-                  if (records.operationCount() == 0) {
+                  if (records.operationCount() == 0 || !tryAppendRecords(request, records)) {
                     exhaustedHolders.add(holder.getName());
                   } else {
-                    appendRecords(request, records);
                     // A damaged copy may have the records after a gap that these have filled.
                     exhaustedHolders.clear();
                   }
@@ -123,8 +122,12 @@ final class RecordCollector {
 
   /**
    * Uncommitted records stay if they equal {@code records}. Otherwise a later term replaced them.
+   * They may also be acknowledged ones whose commit a crash has hidden, so they are dropped only if
+   * a loss is accepted.
+   *
+   * @return false if {@code records} were ignored for that reason
    */
-  private void appendRecords(RecordRequest request, RecordBatch records) {
+  private boolean tryAppendRecords(RecordRequest request, RecordBatch records) {
     long start = request.fromSeqNo();
     long sharedEnd = Math.min(records.end(), copy.log.getEnd());
     Long ownDigest = copy.log.getWindow().findDigest(sharedEnd);
@@ -132,6 +135,9 @@ final class RecordCollector {
         ownDigest != null
             && records.findOffset(sharedEnd) >= 0
             && ownDigest == records.slice(start, sharedEnd).extendDigest(request.digest());
+    if (!isConsistent && !copy.getPlacement().getAcceptsDataLoss()) {
+      return false;
+    }
     long end = isConsistent ? copy.log.getEnd() : start;
     if (end < records.end()) {
       // The terms of the new records are unknown, and the log must not claim a later one.
@@ -139,6 +145,7 @@ final class RecordCollector {
       copy.append(records.slice(end, records.end()));
     }
     copy.commit(records.end());
+    return true;
   }
 
   private void reportDelay(String holder, String cause) {

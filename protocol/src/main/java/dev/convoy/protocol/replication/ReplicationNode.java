@@ -64,6 +64,10 @@ public final class ReplicationNode {
     CopyFailures.setAside(node, failure, flushedEnd);
   }
 
+  void recordMissedBoot() {
+    node.hasMissedBoot = true;
+  }
+
   void restoreDamage(ShardId shardId, LostLog lostLog) {
     node.damagedShards.restoreDamage(shardId, lostLog);
   }

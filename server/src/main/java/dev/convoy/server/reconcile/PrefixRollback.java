@@ -11,6 +11,7 @@ import dev.convoy.protocol.merge.Rollback;
 import dev.convoy.protocol.replication.RebuildRequest;
 import dev.convoy.server.copy.Corruption;
 import dev.convoy.server.store.CommitStore;
+import dev.convoy.storage.DurableFiles;
 import dev.convoy.transport.Action;
 import dev.convoy.transport.Transport;
 import java.io.IOException;
@@ -18,25 +19,81 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 
 /**
  * Runs a {@link Rollback} on a follower primary, and makes the result the region's stored commit.
- * Every copy then rebuilds from there.
+ * Every copy then rebuilds from there. Without a store the result replaces the primary's copy only,
+ * and the other copies replay its log.
  */
-public record PrefixRollback(
-    EngineResources resources, Transport transport, CommitStore store, Path scratchDirectory) {
+public record PrefixRollback(EngineResources resources, Transport transport) {
 
   /**
    * Completes with false, having changed nothing, if {@code index} is corrupt or is a prefix of the
    * upstream's log. Fails while the upstream lacks its tail.
    */
   public CompletableFuture<Boolean> storeSharedPrefix(
-      ShardId shardId, ShardIndex index, RebuildRequest request) {
+      ShardId shardId,
+      ShardIndex index,
+      RebuildRequest request,
+      CommitStore store,
+      Path scratchDirectory) {
+    return runRollback(
+        shardId,
+        index,
+        request,
+        rollback -> {
+          Path directory = Files.createTempDirectory(scratchDirectory, "rollback");
+          try {
+            buildReplacement(
+                rollback,
+                shardId,
+                index,
+                directory,
+                replacement -> store.upload(shardId, request.term(), replacement).join());
+          } finally {
+            IOUtils.rm(directory);
+          }
+        });
+  }
+
+  /**
+   * Like {@link #storeSharedPrefix}, but leaves the result in {@code directory}, which the caller
+   * deletes.
+   */
+  public CompletableFuture<Boolean> stageSharedPrefix(
+      ShardId shardId, ShardIndex index, RebuildRequest request, Path directory) {
+    return runRollback(
+        shardId,
+        index,
+        request,
+        rollback -> {
+          Files.createDirectories(directory);
+          buildReplacement(
+              rollback, shardId, index, directory, _ -> DurableFiles.syncDirectory(directory));
+        });
+  }
+
+  private CompletableFuture<Boolean> runRollback(
+      ShardId shardId, ShardIndex index, RebuildRequest request, IOConsumer<Rollback> buildStep) {
+    Rollback.Upstream upstream =
+        fork ->
+            ResponseCompression.parseFork(
+                Blocking.sendRequest(
+                    transport,
+                    request.sourceAddress(),
+                    Action.FORK_FETCH,
+                    fork.setKey(shardId.toKey()).setAcceptsCompression(true).build()));
     return Blocking.callAsync(
         () -> {
           try {
-            return uploadSharedPrefix(shardId, index, request);
+            Rollback rollback = Rollback.plan(index, upstream);
+            if (rollback == null) {
+              return false;
+            }
+            buildStep.accept(rollback);
+            return true;
           } catch (IOException | RuntimeException failure) {
             if (Corruption.isCauseOf(failure)) {
               return false;
@@ -46,33 +103,23 @@ public record PrefixRollback(
         });
   }
 
-  private boolean uploadSharedPrefix(ShardId shardId, ShardIndex index, RebuildRequest request)
+  private void buildReplacement(
+      Rollback rollback,
+      ShardId shardId,
+      ShardIndex index,
+      Path directory,
+      IOConsumer<ShardIndex> persistStep)
       throws IOException {
-    Rollback.Upstream upstream =
-        fork ->
-            ResponseCompression.parseFork(
-                Blocking.sendRequest(
-                    transport,
-                    request.sourceAddress(),
-                    Action.FORK_FETCH,
-                    fork.setKey(shardId.toKey()).setAcceptsCompression(true).build()));
-    Rollback rollback = Rollback.plan(index, upstream);
-    if (rollback == null) {
-      return false;
-    }
-    Path directory = Files.createTempDirectory(scratchDirectory, "rollback");
     resources.getScratchEnginePermits().acquireUninterruptibly();
     try (ShardIndex replacement = openSealedPrefix(index, directory, shardId, resources)) {
       rollback.buildReplacement(
           replacement.getAppliedEnd(), records -> applyRecords(replacement, records));
       replacement.flush();
       replacement.merge();
-      store.upload(shardId, request.term(), replacement).join();
+      persistStep.accept(replacement);
     } finally {
       resources.getScratchEnginePermits().release();
-      IOUtils.rm(directory);
     }
-    return true;
   }
 
   static ShardIndex openSealedPrefix(

@@ -9,6 +9,7 @@ import dev.convoy.model.HistorySlice;
 import dev.convoy.model.RecordBatch;
 import dev.convoy.model.RecordCursor;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.ShardReport;
@@ -59,6 +60,7 @@ final class CopyRebuild implements RebuildHost {
 
   // Confined to the protocol loop.
   private Path stagingDirectory;
+  private boolean isSharedPrefixStaged;
   private CompletableFuture<?> storeRequest = CompletableFuture.completedFuture(false);
   private CompletableFuture<?> currentStep = storeRequest;
 
@@ -74,18 +76,29 @@ final class CopyRebuild implements RebuildHost {
 
   @Override
   public void storeSharedPrefix(RebuildRequest request, Callback<Boolean> callback) {
-    deliverResult(
-        context.commitStore == null
-            ? CompletableFuture.completedFuture(false)
-            : callStore(
-                store ->
-                    new PrefixRollback(
-                            context.engineResources,
-                            context.transport,
-                            store,
-                            context.directory.getScratchDirectory())
-                        .storeSharedPrefix(shardId, previous.getIndex(), request)),
-        callback);
+    var rollback = new PrefixRollback(context.engineResources, context.transport);
+    if (context.commitStore != null) {
+      Path scratchDirectory = context.directory.getScratchDirectory();
+      deliverResult(
+          callStore(
+              store ->
+                  rollback.storeSharedPrefix(
+                      shardId, previous.getIndex(), request, store, scratchDirectory)),
+          callback);
+    } else if (hasStoredCommit()
+        || !FeatureLevel.BRANCHES.isActive(context.metadata.getState().cluster())) {
+      // The other copies would rebuild from the stored commit of the refused history. Below
+      // BRANCHES, no replacement has to cover the copy's marks.
+      deliverResult(CompletableFuture.completedFuture(false), callback);
+    } else {
+      deliverResult(
+          rollback.stageSharedPrefix(shardId, previous.getIndex(), request, salvageDirectory),
+          isStaged -> {
+            isSharedPrefixStaged = isStaged;
+            return isStaged;
+          },
+          callback);
+    }
   }
 
   @Override
@@ -124,7 +137,11 @@ final class CopyRebuild implements RebuildHost {
 
   @Override
   public void stageStoredCommit(Callback<StagedCommit> callback) {
-    stageDownload(false, callback);
+    if (isSharedPrefixStaged) {
+      deliverResult(runAsync(context.flushers, () -> openStagedCommit(salvageDirectory)), callback);
+    } else {
+      stageDownload(false, callback);
+    }
   }
 
   @Override
@@ -238,12 +255,16 @@ final class CopyRebuild implements RebuildHost {
             context.flushers);
   }
 
+  private boolean hasStoredCommit() {
+    ShardPlacement placement = context.metadata.getState().shards().get(shardId);
+    return placement != null && placement.getCommit().getEnd() > 0;
+  }
+
   private void stageDownload(boolean allowsPrefix, Callback<StagedCommit> callback) {
     Path directory = context.directory.getRebuildDirectory(shardId);
     stagingDirectory = directory;
-    ShardPlacement placement = context.metadata.getState().shards().get(shardId);
     CompletableFuture<?> files =
-        placement == null || placement.getCommit().getEnd() == 0
+        !hasStoredCommit()
             ? runAsync(context.flushers, () -> stageLinks(directory, List.of()))
             : callStore(store -> store.download(shardId, directory));
     deliverResult(
