@@ -25,6 +25,13 @@ leader gone they never do.
 
 Once the leader is complete, let a restricted follower set its tail aside and rebuild, or let `_repair?accept_data_loss=true` do that.
 
+No fix was tried. The tail may be the only copy of acknowledged writes, and a reading of the code shows what a fix must solve first:
+
+- Three checks protect the tail: `Rollback.plan`, `UploadPlan.checkImport` and `Rebuild.installUnlessTailIsLost`. All must get the same consent.
+- `accepts_data_loss` ends with `repair_finished`, which the primary reports as soon as it is active. A failed rebuild is retried later, so the consent
+  must last longer. It must also be a separate one: on other followers, the repair of a damaged shard must not drop a tail that the leader will still merge.
+- Setting the copy aside as damaged keeps nothing: `CopyFailurePolicy.isRepaired` deletes those files once the replacement has caught up.
+
 ## Same mistake
 
 `CatalogMirror` also keeps the indices and generations that the successor never had. Their staleness is unbounded, and `mirrorStream` lists those

@@ -18,6 +18,11 @@ def write_documents(port, index, serials):
     call_api(port, "POST", f"/{index}/_refresh")
 
 
+def has_equal_checkpoints(port, index):
+    checkpoints = [copy.get("checkpoint") for copy in list_copies(port, index)]
+    return len(checkpoints) == 2 and checkpoints[0] == checkpoints[1]
+
+
 def run_case(cluster):
     port = cluster.get_port("home-0")
     index = create_index_on_node(port, "home-3", "parcels")
@@ -28,6 +33,7 @@ def run_case(cluster):
     cluster.save_data("home-3")
     cluster.run_command("start", "home-3")
     write_documents(port, index, range(100, 200))
+    wait_until(lambda: has_equal_checkpoints(port, index), 30, "the search replica has all documents")
     cluster.run_command("kill", "home-3")
     if not IS_CONTROL:
         cluster.restore_data("home-3")
