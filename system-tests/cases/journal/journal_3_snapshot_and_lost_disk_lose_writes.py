@@ -27,6 +27,8 @@ def check_election(cluster):
     cluster.run_command("start", "home")
     wait_until(lambda: "quarantined_copies" in str(send_request(port, "GET", "/_cluster/health"))
                or (get_health(port) == "green" and count_documents(port, "accounts", "max_staleness=2s")[0] == 200), 50)
+    # A quarantine must not end by itself.
+    wait_until(lambda: get_health(port) == "green", 15)
     status, document_count, freshness = count_documents(port, "accounts", "max_staleness=2s")
     health = get_health(port)
     return status == 200 and document_count < 200 and health == "green", (

@@ -28,6 +28,9 @@ final class DiskFaultInjector {
   /** The number of damaged copies whose files an operator has yet to restore. */
   private final Map<Region, Integer> pendingRestoreCounts = new HashMap<>();
 
+  /** Those that have lost data, until every voter is reliable again. */
+  private final Set<Region> regionsWithLoss = new HashSet<>();
+
   /** The last time at which the operator accepted a loss. */
   private final Map<Region, Long> acceptedAtNanos = new HashMap<>();
 
@@ -127,8 +130,11 @@ final class DiskFaultInjector {
    * the operator then accepts the loss once every file is restored. No checker excuses one.
    */
   private void repairQuarantinedShards(Region region) {
+    if (hasOnlyReliableVoters(region, 1)) {
+      regionsWithLoss.remove(region);
+    }
     boolean acceptsLoss =
-        lastVictims.containsKey(region) && pendingRestoreCounts.getOrDefault(region, 0) == 0;
+        regionsWithLoss.contains(region) && pendingRestoreCounts.getOrDefault(region, 0) == 0;
     region.machines.stream()
         .flatMap(machine -> Stream.ofNullable(machine.getProcess()))
         .flatMap(process -> process.listDamagedCopies().stream())
@@ -169,6 +175,7 @@ final class DiskFaultInjector {
     world.countEvent("data losses");
     lastVictims.put(region, machine);
     watchRegion(region);
+    regionsWithLoss.add(region);
     scheduler.trace(machine, () -> "loses data");
     NodeProcess process = machine.getProcess();
     if (fault == Fault.CORRUPT_COPY && process != null && !process.copies.isEmpty()) {

@@ -28,7 +28,7 @@ final class Operator {
   private final World world;
   private final Scheduler scheduler;
   private boolean faultsEnded;
-  private int writeCountAfterFaults;
+  private int orderedWriteCount;
 
   Operator(World world) {
     this.world = world;
@@ -85,9 +85,13 @@ final class Operator {
    * Offers a write to every copy of a random write shard, so that a deposed primary gets it too.
    */
   void sendWrite() {
-    // The liveness check needs a write to each shard, which a random choice does not guarantee.
+    // Each liveness check needs a write to each shard, which a random choice does not guarantee.
+    boolean isStartOverdue =
+        !world.faultsStarted && scheduler.getNowNanos() > 30 * Scheduler.SECOND;
     int selector =
-        faultsEnded ? ++writeCountAfterFaults : scheduler.random.nextInt(Integer.MAX_VALUE);
+        faultsEnded || isStartOverdue
+            ? ++orderedWriteCount
+            : scheduler.random.nextInt(Integer.MAX_VALUE);
     int targetCount = world.scenario.streamCount() + 1;
     int streamIndex = selector % targetCount;
     for (Region region : world.regions) {

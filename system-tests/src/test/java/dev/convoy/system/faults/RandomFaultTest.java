@@ -33,6 +33,7 @@ class RandomFaultTest extends FaultScenario {
 
   private final List<Thread> promotions = new ArrayList<>();
   private final Set<String> regionsWithLostDisk = new HashSet<>();
+  private final Set<String> regionsWithCrash = new HashSet<>();
   private Random random;
   private int faultyDiskIndex;
 
@@ -85,6 +86,7 @@ class RandomFaultTest extends FaultScenario {
     String leader = waitForLeader();
     // A follower's shards may wait for the leader's.
     regionsWithLostDisk.stream()
+        .filter(regionsWithCrash::contains)
         .sorted(Comparator.comparing(region -> !region.equals(leader)))
         .forEach(this::releaseQuarantinedShards);
     load.stopAndCheckPromises(waitForLeader());
@@ -112,8 +114,12 @@ class RandomFaultTest extends FaultScenario {
   private Executable injectProcessFault(String target) throws IOException {
     // Only one node per region loses data, because no design survives losing a majority's.
     boolean mayLoseData = target.endsWith("-" + faultyDiskIndex);
+    String region = target.substring(0, target.lastIndexOf('-'));
     return switch (random.nextInt(mayLoseData ? 6 : 3)) {
       case 0, 1 -> {
+        if (!mayLoseData) {
+          regionsWithCrash.add(region);
+        }
         control.kill(target);
         yield () -> control.start(target);
       }
@@ -123,7 +129,7 @@ class RandomFaultTest extends FaultScenario {
       }
       case 3 ->
           () -> {
-            regionsWithLostDisk.add(target.substring(0, target.lastIndexOf('-')));
+            regionsWithLostDisk.add(region);
             replaceDisk(target);
           };
       default -> {
