@@ -63,3 +63,13 @@ None of these excuses a lost write: no checker reads `accept_data_loss`.
 | `WriteBalanceTest` | No promise depends on it |
 | `BinaryFuzzTest` | Yes. A parse exception is a clean failure |
 | The narrowed rules in [the audit](audit.md) | Cannot be judged, because that checker is not in the repository |
+
+## Changes after the review
+
+These were not reviewed again.
+
+- The script of journal-3 waits 15 s more for green, and `RandomFaultTest` releases shards only in a region that also had a crash. It still waits for fresh reads first.
+- `DiskFaultInjector` accepts a loss only until every voter is reliable again. Requiring another machine's crash too failed 2 of 1,000 seeds, in which a voter
+  abstained without one. Requiring a crash after the loss failed 12 of 2,500, because a node that is down can become a voter.
+- The simulator's first liveness check needs a write to each shard, and a slow random workload missed one in seed 167. After 30 s it now writes to the shards
+  in turn, as it does after the faults. The check and its timeout are unchanged.

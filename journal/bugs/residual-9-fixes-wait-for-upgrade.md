@@ -10,4 +10,5 @@ Status: suspected
   ([catalogcheck-6](catalogcheck-6-expired-index-returns-without-policy.md)), a point in time's pinned mappings
   ([search-5](search-5-mapping-change-between-pages.md)), page numbers in scroll ids ([search-7](search-7-scroll-retry-skips-page.md)) and
   aliases in queries on `_index` ([clients-9](clients-9-index-field-ignores-alias.md)). An old Raft leader grants no catalog leases
-  ([writes-1](writes-1-write-into-deleted-index.md)).
+  ([writes-1](writes-1-write-into-deleted-index.md)). It also ignores the new catalog fields, so recheck-1 and the other bugs that they fix stay possible
+  until every controller of every cluster is upgraded.

@@ -105,9 +105,12 @@ public final class VoteGuard {
     highestTerm = Math.max(highestTerm, status.getRaftTerm());
   }
 
-  /** Call when joining a revival, which overrides the logs and terms that the poll has shown. */
-  public synchronized void discardPeerLogs() {
-    minLastEntry = LogEntryId.NONE;
+  /**
+   * Call when joining a revival, which overrides the logs and terms that the poll has shown. A
+   * candidate still needs {@code baseEntry}, the last entry of the log that was revived.
+   */
+  public synchronized void discardPeerLogs(LogEntryId baseEntry) {
+    minLastEntry = baseEntry;
     highestTerm = 0;
   }
 

@@ -48,6 +48,19 @@ class VoteGuardTest {
   }
 
   @Test
+  void emptyControllerThatJoinsARevivalSupportsNoEmptyCandidate() {
+    var guard = new VoteGuard("a");
+    guard.requireExistingLog();
+    guard.trustDisk();
+
+    guard.discardPeerLogs(new LogEntryId(2, 40));
+
+    assertThat(guard.maySupport(LogEntryId.NONE, 4, false)).isFalse();
+    assertThat(guard.maySupport(new LogEntryId(2, 39), 4, false)).isFalse();
+    assertThat(guard.maySupport(new LogEntryId(2, 40), 4, false)).isTrue();
+  }
+
+  @Test
   void oldDiskPollsTheMembersOfTheBestLog() {
     var guard = new VoteGuard("a");
     guard.recordLocalLog(List.of("a", "b", "c"), 1, new LogEntryId(1, 5), null);

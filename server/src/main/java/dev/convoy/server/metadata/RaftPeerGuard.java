@@ -62,7 +62,8 @@ final class RaftPeerGuard {
       Relation relation = findRelation(peer, lastEntry);
       if (relation == Relation.LOCAL_OUTDATED) {
         directory.writeRevival(peer.getRevival());
-        voteGuard.discardPeerLogs();
+        voteGuard.discardPeerLogs(
+            new LogEntryId(peer.getRevival().getBaseTerm(), peer.getRevival().getBaseIndex()));
         return Relation.SAME;
       }
       isAbandoned |= isLeader && relation == Relation.LOCAL_ABANDONED;
