@@ -1,6 +1,6 @@
 # regioncheck-1: after a failover, a shard can refuse every document that has a new field
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of the fix of [residual-34](residual-34-rejected-document-adds-fields.md). It is a regression: 034bf420 passes the script.
 - **Kind.** Plain use is refused. Trigger: one failover while fields are added, and then a value of another type.
@@ -10,5 +10,5 @@ Status: open
 - **Cause.** `RecordPlan.getRequiredMapping` returns the shard's whole mapping, with the logged type. `Indices.checkTypesAgree` refuses it as a whole, the
   second validation asks for the same mapping, and `PrimaryWrites.refuseNewFields` fails the items.
 - **Same mistake.** Read, not run: a join that needs a new field in such a shard throws the same refusal, which would block the merge.
-- **Suggested fix.** Let the controller compare the types only of the fields that the request adds to the shard's mapping, for example by sending only those.
+- **Fix.** The check was undone, which reopens residual-34. No release had it.
 - **Script.** `system-tests/cases/catalog/regioncheck_1_new_fields_refused_after_failover.py`

@@ -165,11 +165,6 @@ final class Indices {
   static void putMapping(Transaction transaction, PutMapping request) {
     for (long uuid : skipDeletedIndices(transaction, request.getIndexUuidsList())) {
       IndexInfo index = getWritableIndex(transaction, uuid);
-      if (request.getDynamic() && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
-        checkTypesAgree(
-            Json.MAPPER.readTree(index.getMappingJson()),
-            Json.MAPPER.readTree(request.getMappingJson()));
-      }
       String merged =
           transaction
               .getMappingMerger()
@@ -253,30 +248,8 @@ final class Indices {
     target.removeAll().addAll(templatesByName.values());
   }
 
-  /**
-   * Refuses a dynamic update as a whole if another shard has given one of its fields another type.
-   * The primary then validates its documents again, so a rejected one adds no other field.
-   */
-  private static void checkTypesAgree(JsonNode current, JsonNode update) {
-    for (Map.Entry<String, JsonNode> field : update.path("properties").properties()) {
-      JsonNode existing = current.path("properties").get(field.getKey());
-      if (existing == null) {
-        continue;
-      }
-      if (!getFieldType(existing).equals(getFieldType(field.getValue()))) {
-        throw ConvoyException.illegalArgument(
-            "field [%s] already has type [%s]".formatted(field.getKey(), getFieldType(existing)));
-      }
-      checkTypesAgree(existing, field.getValue());
-    }
-  }
-
-  private static String getFieldType(JsonNode definition) {
-    return definition.path("type").asString("object");
-  }
-
   private static boolean isObjectField(JsonNode definition) {
-    return getFieldType(definition).equals("object");
+    return definition.path("type").asString("object").equals("object");
   }
 
   /** Merges object fields recursively and replaces every other field and parameter. */
