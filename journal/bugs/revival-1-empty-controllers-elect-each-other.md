@@ -2,10 +2,10 @@
 
 Status: fixed
 
-- **Found by** `MetadataNodeTest.majorityWithCorruptLogsWaitsForTheOperator` on a busy machine. The fix of [operator-4](operator-4-trust-local-log-splits-state.md)
+- **Found by** a model's reading, in search of the cause of [revival-2](revival-2-delta-taken-for-snapshot.md). The fix of [operator-4](operator-4-trust-local-log-splits-state.md)
   caused it, and no release had it.
 - **Kind.** Lost data. Trigger: the revived leader stalls after its first message, and before the others have copied its log.
-- **How it showed.** The revived cluster had no index. That recurred in 1 of 24 runs. They kept no logs, so the cause is inferred from the code.
+- **How it showed.** It was not seen on real processes. The guard's code admitted an empty candidate.
 - **Cause.** A controller that joined a revival forgot every requirement on a candidate's log, including that it is not empty.
 - **Fix.** It now requires the last entry of the revived log.
 - **Same mistake.** `VoteGuard.discardPeerLogs` is the only method that lowers the requirement.

@@ -111,6 +111,11 @@ final class StateReplica implements Closeable {
   private void applyDelta(MetadataDelta received) {
     ClusterState previous = state;
     boolean replacesState = received.getBaseVersion() != previous.version();
+    // Each registration starts a poll, so another one may have advanced the state meanwhile.
+    if (replacesState
+        && (received.getBaseVersion() != 0 || received.getVersion() <= previous.version())) {
+      return;
+    }
     ClusterState next = (replacesState ? ClusterState.EMPTY : previous).apply(received);
     MetadataDelta delta =
         replacesState
