@@ -22,10 +22,11 @@ class LeadershipMutationTest extends MutationTestCase {
                 "if (!hasCatalogLease(nowNanos)) { return false; }",
                 "")),
         new Mutation(
-            "a node dates its lease from the response's arrival",
-            "failover.NodeLeaseTracker",
-            "sentAtNanos + WriteLease.discountClockDrift(status.getLeaseRemainingNanos())",
-            "nowNanos + status.getLeaseRemainingNanos()"),
+                "a node dates its lease from the response's arrival",
+                "failover.NodeLeaseTracker",
+                "sentAtNanos + WriteLease.discountClockDrift(status.getLeaseRemainingNanos())",
+                "nowNanos + status.getLeaseRemainingNanos()")
+            .withScript(FaultScript.DELAYED_HEARTBEAT_RESPONSE),
         new Mutation(
             "a region votes and grants before its grant has expired",
             "failover.FailoverAgent",

@@ -66,10 +66,11 @@ class MergeMutationTest extends MutationTestCase {
             "< duplicate.laterEnd",
             "< 0"),
         new Mutation(
-            "a condition does not wait for the tail",
-            "write.OutstandingTails",
-            "&& !EpochProofs.listUnproven(cluster).isEmpty()",
-            "&& false"),
+                "a condition does not wait for the tail",
+                "write.OutstandingTails",
+                "&& !EpochProofs.listUnproven(cluster).isEmpty()",
+                "&& false")
+            .withScript(FaultScript.CONDITIONAL_WRITES_IN_TWO_EPOCHS),
         new Mutation(
             "a tombstone removes no duplicate",
             "merge.EventCopy",

@@ -14,23 +14,39 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bug, as a replacement in one source file of the protocol module.
  *
  * @param original must occur exactly once in the file, ignoring whitespace
  * @param prerequisite removes a rule in another file that would hide this bug, or is null
+ * @param script detects this bug in place of the random scenarios, or is null
  */
 record Mutation(
     String description,
     String className,
     String original,
     String replacement,
-    Mutation prerequisite) {
+    Mutation prerequisite,
+    @Nullable FaultScript script) {
   private static final Path SOURCE_ROOT = Path.of("../protocol/src/main/java/dev/convoy/protocol");
 
   Mutation(String description, String className, String original, String replacement) {
     this(description, className, original, replacement, null);
+  }
+
+  Mutation(
+      String description,
+      String className,
+      String original,
+      String replacement,
+      @Nullable Mutation prerequisite) {
+    this(description, className, original, replacement, prerequisite, null);
+  }
+
+  Mutation withScript(FaultScript newScript) {
+    return new Mutation(description, className, original, replacement, prerequisite, newScript);
   }
 
   /** Returns a loader of the whole class path, with the mutated class in place of the original. */

@@ -6,6 +6,7 @@ import java.io.PrintStream;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 abstract class MutationTestCase {
   private static final int MAX_SEED = 5000;
+  private static final int SCRIPT_SEED_COUNT = 5;
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 12);
 
@@ -41,6 +43,10 @@ abstract class MutationTestCase {
   @MethodSource("listMutations")
   void simulatorDetectsMutation(Mutation mutation, @TempDir Path outputDirectory) throws Exception {
     try (URLClassLoader mutant = mutation.compileMutant(outputDirectory)) {
+      if (mutation.script() != null) {
+        System.out.println(mutation + ": " + checkScript(mutation.script(), mutant));
+        return;
+      }
       Detection detection =
           searchSeeds(getRunMethod(mutant.loadClass(getSimulationClass().getName())));
       assertThat(findFailure(getRunMethod(getSimulationClass()), detection.seed))
@@ -48,6 +54,32 @@ abstract class MutationTestCase {
           .isNull();
       System.out.println(mutation + ": " + detection);
     }
+  }
+
+  /** Requires the original to pass every seed, and the mutant to violate the invariant in one. */
+  private Detection checkScript(FaultScript script, ClassLoader mutant)
+      throws ReflectiveOperationException {
+    for (long seed = 1; seed <= SCRIPT_SEED_COUNT; seed++) {
+      assertThat(FaultScript.findFailure(script.name(), seed))
+          .as("%s with seed %d, without the mutation", script, seed)
+          .isNull();
+    }
+    Method findFailure =
+        mutant
+            .loadClass(FaultScript.class.getName())
+            .getDeclaredMethod("findFailure", String.class, long.class);
+    findFailure.setAccessible(true);
+    List<String> outcomes = new ArrayList<>();
+    for (long seed = 1; seed <= SCRIPT_SEED_COUNT; seed++) {
+      String failure = (String) findFailure.invoke(null, script.name(), seed);
+      if (isSafetyViolation(failure) && failure.startsWith(script.invariant.name())) {
+        return new Detection(seed, failure);
+      }
+      outcomes.add(failure);
+    }
+    throw new AssertionError(
+        "no seed of %s violates %s; failures by seed: %s"
+            .formatted(script, script.invariant, outcomes));
   }
 
   /** Takes the first violation to be found, because a mutant can make one seed run for minutes. */

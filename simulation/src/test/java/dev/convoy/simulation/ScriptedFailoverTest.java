@@ -179,10 +179,6 @@ class ScriptedFailoverTest extends ScriptedTestCase {
         });
   }
 
-  private static SimulatedCopy getPrimary(Region region, ShardId shardId) {
-    return region.findCopy(region.getState().shards().get(shardId).getPrimary(), shardId);
-  }
-
   private void promoteRegion(Region region) {
     region.getController().failover.requestPromotion(false);
     waitUntil(() -> world.findLeader().equals(region));

@@ -75,6 +75,19 @@ abstract class ScriptedTestCase {
             probability));
   }
 
+  /** Returns the action that ends the partition, once a successor has written to every shard. */
+  Runnable isolateHomeUntilFailover() {
+    Runnable heal = disruptHomeLinks(Effect.DROP, 1);
+    waitUntil(() -> !world.findLeader().equals(home));
+    long electedAtNanos = scheduler.getNowNanos();
+    waitUntil(() -> new ConvergenceChecker(world).findUnwritableShard(electedAtNanos).isEmpty());
+    return heal;
+  }
+
+  static SimulatedCopy getPrimary(Region region, ShardId shardId) {
+    return region.findCopy(region.getState().shards().get(shardId).getPrimary(), shardId);
+  }
+
   ShardPlacement getPlainShard() {
     long uuid = home.getState().indicesByName().get("plain").getUuid();
     return home.getState().shards().get(new ShardId(uuid, 0));

@@ -6,10 +6,11 @@ class WriteMutationTest extends MutationTestCase {
   static List<Mutation> listMutations() {
     return List.of(
         new Mutation(
-            "acknowledge without checking the write lease",
-            "write.AcknowledgementQueue",
-            "isCommitted && host.hasWriteLease()",
-            "isCommitted"),
+                "acknowledge without checking the write lease",
+                "write.AcknowledgementQueue",
+                "isCommitted && host.hasWriteLease()",
+                "isCommitted")
+            .withScript(FaultScript.COMMIT_AFTER_FAILOVER),
         new Mutation(
             "a conflict is reported before its cause has committed",
             "write.AcknowledgementQueue",
