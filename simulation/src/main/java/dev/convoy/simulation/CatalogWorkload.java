@@ -95,9 +95,17 @@ final class CatalogWorkload {
         world.scheduler.sampleBoolean(0.3)
             ? sampleChange(index)
             : useDeletableTarget(process.region, state);
-    if (change == null) {
-      return;
+    if (change != null) {
+      applyChange(process, change);
     }
+  }
+
+  /**
+   * Executes {@code change} and records it for the checker. Call it in a task of {@code process}.
+   */
+  static void applyChange(ControllerProcess process, Change change) {
+    World world = process.region.world;
+    ClusterState state = process.controller.getState();
     CommandResult result;
     try {
       result =
@@ -213,7 +221,7 @@ final class CatalogWorkload {
         command);
   }
 
-  private static Change createTargetChange(ClusterState current, String name, boolean exists) {
+  static Change createTargetChange(ClusterState current, String name, boolean exists) {
     Command.Builder command = Command.newBuilder();
     IndexInfo plainIndex = current.indicesByName().get(name);
     if (exists) {

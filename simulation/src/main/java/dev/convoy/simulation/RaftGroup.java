@@ -78,6 +78,12 @@ final class RaftGroup {
     }
   }
 
+  /** Gives a stopped member the disk from which it last booted. */
+  void restorePreviousDisk(String name) {
+    List<RaftPeer.Files> disks = getDiskHistory(name);
+    disks.add(disks.get(disks.size() - 2));
+  }
+
   /** Holds one election, and returns the winner's controller, or null if the candidate lost. */
   @Nullable ControllerProcess tryElectLeader() {
     pollPeers();

@@ -202,7 +202,7 @@ final class RegionFaultInjector {
     }
   }
 
-  private void restore(Region region, boolean isDeclared, long durationNanos) {
+  void restore(Region region, boolean isDeclared, long durationNanos) {
     if (region.intactDisks == null) {
       replaceDisks(region, Objects.requireNonNull(backups.get(region)), isDeclared);
       scheduleBoot(region, durationNanos / 4, () -> {});

@@ -22,10 +22,11 @@ class CatalogLeaseMutationTest extends MutationTestCase {
             "stateVersion == 0 ? nowNanos : nowNanos + DURATION_NANOS",
             "nowNanos"),
         new Mutation(
-            "a deposed Raft leader grants full leases",
-            "failover.CatalogLeases",
-            "Math.max(0, nowNanos - confirmedAtNanos)",
-            "0"),
+                "a deposed Raft leader grants full leases",
+                "failover.CatalogLeases",
+                "Math.max(0, nowNanos - confirmedAtNanos)",
+                "0")
+            .withScript(FaultScript.NODE_WITH_DEPOSED_CONTROLLER),
         new Mutation(
             "a node needs no lease",
             "failover.NodeLeaseTracker",

@@ -41,10 +41,11 @@ class CatalogMutationTest extends MutationTestCase {
             "update.getChangesList().forEach(transaction::putChange);",
             ""),
         new Mutation(
-            "a member's deletion of a stream has no effect",
-            "controller.ChangeMerger",
-            "PendingDeletions.markTarget(transaction, key.owner(), change);",
-            ""),
+                "a member's deletion of a stream has no effect",
+                "controller.ChangeMerger",
+                "PendingDeletions.markTarget(transaction, key.owner(), change);",
+                "")
+            .withScript(FaultScript.DELETION_UNKNOWN_TO_SUCCESSOR),
         new Mutation(
             "an unknown generation of a deleted stream is adopted",
             "controller.IndexAdoption",

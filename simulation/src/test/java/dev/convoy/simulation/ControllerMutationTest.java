@@ -16,10 +16,11 @@ class ControllerMutationTest extends MutationTestCase {
             "&& lastEntry.compareTo(minLastEntry) >= 0 && (isPreVote",
             "&& (isPreVote"),
         new Mutation(
-            "a witness confirms every stop",
-            "controller.StopWitness",
-            "return isFirstBoot;",
-            "return true;"),
+                "a witness confirms every stop",
+                "controller.StopWitness",
+                "return isFirstBoot;",
+                "return true;")
+            .withScript(FaultScript.REUSED_STOP_RECORD),
         new Mutation(
             "one witness rules out a boot",
             "controller.BootDetector",

@@ -6,7 +6,13 @@ import org.jspecify.annotations.Nullable;
 enum FaultScript {
   DELAYED_HEARTBEAT_RESPONSE(Invariant.SINGLE_WRITABLE_REGION),
   COMMIT_AFTER_FAILOVER(Invariant.SINGLE_WRITABLE_REGION),
-  CONDITIONAL_WRITES_IN_TWO_EPOCHS(Invariant.CONDITIONS_HOLD);
+  CONDITIONAL_WRITES_IN_TWO_EPOCHS(Invariant.CONDITIONS_HOLD),
+  NODE_WITH_DEPOSED_CONTROLLER(Invariant.LEASED_CATALOG_IS_CURRENT),
+  TWO_VOTERS(Invariant.MAJORITY_DURABLE),
+  RESTORED_FORMER_LEADER(Invariant.NO_SILENT_GAP),
+  REUSED_STOP_RECORD(Invariant.COMMITTED_METADATA_SURVIVES),
+  ALTERNATING_COMMITS(Invariant.REACHABLE_OBJECTS_STAY),
+  DELETION_UNKNOWN_TO_SUCCESSOR(Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY);
 
   final Invariant invariant;
 
@@ -28,6 +34,13 @@ enum FaultScript {
       case COMMIT_AFTER_FAILOVER -> new LeaseScripts(seed)::commitAfterFailover;
       case CONDITIONAL_WRITES_IN_TWO_EPOCHS ->
           new MergeScripts(seed)::writeConditionallyInTwoEpochs;
+      case NODE_WITH_DEPOSED_CONTROLLER ->
+          new LeaseScripts(seed)::partitionNodeWithDeposedController;
+      case TWO_VOTERS -> new ReplicationScripts(seed)::writeWithTwoVoters;
+      case RESTORED_FORMER_LEADER -> new MergeScripts(seed)::restoreFormerLeader;
+      case REUSED_STOP_RECORD -> new ControllerScripts(seed)::reuseStopRecord;
+      case ALTERNATING_COMMITS -> new StoreScripts(seed)::uploadAlternatingCommits;
+      case DELETION_UNKNOWN_TO_SUCCESSOR -> new MergeScripts(seed)::deleteStreamWithoutSuccessor;
     };
   }
 }

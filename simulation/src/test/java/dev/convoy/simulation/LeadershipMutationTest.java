@@ -73,10 +73,11 @@ class LeadershipMutationTest extends MutationTestCase {
             "&& response.getReceiverIsFirst()",
             ""),
         new Mutation(
-            "an epoch needs no proof",
-            "controller.Completeness",
-            "|| !EpochProofs.listUnproven(cluster).isEmpty()",
-            ""),
+                "an epoch needs no proof",
+                "controller.Completeness",
+                "|| !EpochProofs.listUnproven(cluster).isEmpty()",
+                "")
+            .withScript(FaultScript.RESTORED_FORMER_LEADER),
         new Mutation(
             "a rebuilt or restored region proves its predecessor's epoch",
             "controller.EpochProofs",

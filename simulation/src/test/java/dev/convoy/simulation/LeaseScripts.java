@@ -5,6 +5,9 @@ import static dev.convoy.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ShardId;
+import dev.convoy.simulation.Network.Disruption;
+import dev.convoy.simulation.Network.Effect;
+import java.util.function.Predicate;
 
 /** The {@link FaultScript}s in which a lease expires. */
 final class LeaseScripts extends ScriptedTestCase {
@@ -46,6 +49,31 @@ final class LeaseScripts extends ScriptedTestCase {
           assertThat(primary.getWriter().getLoggedEnd()).isGreaterThan(primary.getAppliedEnd());
           primary.node.loop.pause();
           resumeAfterFailover(primary.node.loop);
+        });
+  }
+
+  /** A node reaches only a deposed Raft leader while its successor acknowledges a change. */
+  void partitionNodeWithDeposedController() {
+    runScript(
+        3,
+        () -> {
+          scheduler.runFor(3 * SECOND);
+          Host deposed = home.getController().loop.host;
+          NodeProcess node = home.machines.getFirst().getProcess();
+          Predicate<Host> isIsolated = host -> host.equals(deposed) || host.equals(node.loop.host);
+          Runnable heal =
+              world.network.addDisruption(
+                  new Disruption(
+                      (source, destination) ->
+                          isIsolated.test(source) != isIsolated.test(destination),
+                      Effect.DROP,
+                      1));
+          home.replaceController(10 * MILLISECOND, 12 * SECOND);
+          scheduler.runFor(5 * SECOND);
+          operator.rollOverStreams();
+          scheduler.runFor(5 * SECOND);
+          assertThat(home.metadata.acknowledgedVersion).isGreaterThan(node.getState().version());
+          heal.run();
         });
   }
 

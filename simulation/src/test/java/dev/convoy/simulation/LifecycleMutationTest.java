@@ -36,10 +36,11 @@ class LifecycleMutationTest extends MutationTestCase {
             "key.generation() <= current.generation() &&",
             ""),
         new Mutation(
-            "an upload reuses objects that may be garbage",
-            "store.UploadPlan",
-            "key.generation() >= minUnreferencedGeneration",
-            "true"),
+                "an upload reuses objects that may be garbage",
+                "store.UploadPlan",
+                "key.generation() >= minUnreferencedGeneration",
+                "true")
+            .withScript(FaultScript.ALTERNATING_COMMITS),
         new Mutation(
             "the key of a deleted object is used again",
             "store.UploadPlan",

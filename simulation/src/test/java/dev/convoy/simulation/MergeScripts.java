@@ -8,10 +8,13 @@ import dev.convoy.model.DocumentRouting;
 import dev.convoy.model.RequestId;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
+import dev.convoy.simulation.Network.Disruption;
+import dev.convoy.simulation.Network.Effect;
 
-/** The {@link FaultScript}s in which a former leader has a tail. */
+/** The {@link FaultScript}s in which a former leader has a tail of writes or catalog changes. */
 final class MergeScripts extends ScriptedTestCase {
   private static final String DOCUMENT_ID = "document-scripted";
+  private static final String STREAM_NAME = "stream-deletable";
 
   MergeScripts(long seed) {
     super(seed);
@@ -41,6 +44,61 @@ final class MergeScripts extends ScriptedTestCase {
           scheduler.runFor(SECOND);
           heal.run();
         });
+  }
+
+  /** A declared restore destroys a former leader's tail, and that region then reports. */
+  void restoreFormerLeader() {
+    runScript(
+        1,
+        () -> {
+          scheduler.runFor(3 * SECOND);
+          var faults = new RegionFaultInjector(world, operator, scheduler::schedule);
+          faults.backUp(home);
+          Runnable heal = isolateHomeUntilFailover();
+          faults.restore(home, /* isDeclared= */ true, SECOND);
+          heal.run();
+          scheduler.runFor(30 * SECOND);
+          Runbook.acceptLoss(world);
+        });
+  }
+
+  /** Home and west acknowledge the deletion of a stream. East, which lacks it, is then elected. */
+  void deleteStreamWithoutSuccessor() {
+    runScript(
+        1,
+        () -> {
+          scheduler.runFor(3 * SECOND);
+          setStreamExists(true);
+          waitUntil(() -> east.getState().streams().containsKey(STREAM_NAME));
+          scheduler.runFor(3 * SECOND);
+          Runnable healEast =
+              world.network.addDisruption(
+                  new Disruption(
+                      (source, destination) ->
+                          source.region.equals(east.name) != destination.region.equals(east.name),
+                      Effect.DROP,
+                      1));
+          setStreamExists(false);
+          scheduler.runFor(2 * SECOND);
+          assertThat(world.counters).containsEntry("acknowledged catalog changes", 1L);
+          assertThat(east.getState().streams()).containsKey(STREAM_NAME);
+
+          healEast.run();
+          Runnable healHome = isolateHomeUntilFailover();
+          assertThat(world.findLeader()).isEqualTo(east);
+          scheduler.runFor(3 * SECOND);
+          healHome.run();
+        });
+  }
+
+  private void setStreamExists(boolean exists) {
+    ControllerProcess process = home.getController();
+    process.submitTask(
+        () ->
+            CatalogWorkload.applyChange(
+                process,
+                CatalogWorkload.createTargetChange(
+                    process.controller.getState(), STREAM_NAME, exists)));
   }
 
   private static long getDocumentVersion(Region region, ShardId shardId) {

@@ -11,10 +11,11 @@ class ReplicationMutationTest extends MutationTestCase {
             "node.logWriter.runWhenDurable(() -> acknowledge(header.frameNumber()));",
             "acknowledge(header.frameNumber());"),
         new Mutation(
-            "half of the voters count as a majority",
-            "replication.Quorum",
-            "values[(values.length - 1) / 2]",
-            "values[values.length / 2]"),
+                "half of the voters count as a majority",
+                "replication.Quorum",
+                "values[(values.length - 1) / 2]",
+                "values[values.length / 2]")
+            .withScript(FaultScript.TWO_VOTERS),
         new Mutation(
             "an election does not compare logs",
             "replication.Election",
