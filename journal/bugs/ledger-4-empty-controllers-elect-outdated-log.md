@@ -3,7 +3,7 @@
 Status: open
 
 Found by a model tester of recorded histories. Kind: lost data, unreported. Trigger: a controller without a Raft snapshot crashes, and the other two then lose their disks.
-A controller has no snapshot before its first clean stop or its 4,096th entry.
+A controller has no snapshot before its first clean stop or its 4,096th entry. 034bf420 has the bug too.
 
 ## Promise
 
