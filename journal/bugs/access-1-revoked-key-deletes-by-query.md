@@ -1,6 +1,6 @@
 # access-1: an elected leader runs `_delete_by_query` with a revoked key
 
-Status: open
+Status: fixed
 
 Found by a model tester of the fix of [audit-2](audit-2-elected-leader-accepts-revoked-key.md). 034bf420 has it too.
 
@@ -12,9 +12,10 @@ Found by a model tester of the fix of [audit-2](audit-2-elected-leader-accepts-r
 - Cause: `CatalogGate.admitRequest` waits for the write lease only for `Privilege.WRITE`, and this route has `Privilege.READ_AND_WRITE`. The request is
   authorized with the older catalog, and its deletes then wait for the lease behind the gate.
 
-## Proposed fix, untested
+## Fix
 
-Hold `READ_AND_WRITE` in the gate as `WRITE` is held. `HttpExchange.passGate` then authorizes the request again.
+The gate holds `READ_AND_WRITE` as it holds `WRITE`, and the request is authorized again behind it. Cost: on a leader without the write lease, the wait
+precedes the search.
 
 ## Test
 

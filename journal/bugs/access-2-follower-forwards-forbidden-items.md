@@ -1,6 +1,6 @@
 # access-2: a `create_doc` key replaces documents through a follower that lacks their index
 
-Status: open
+Status: fixed
 
 Found by a model tester of access control. 034bf420 has it too.
 
@@ -15,10 +15,12 @@ Found by a model tester of access control. 034bf420 has it too.
   then permits every kind of write to that name.
 - By reading: a `delete` first waits for a current catalog, so it passes only if the index is created after that wait.
 
-## Proposed fix, untested
+## Fix
 
-Let `checkPrecondition` skip an item that `WriteOptions.permitsWrite` refuses, so that `WriteTarget` gives it its 403.
+`checkPrecondition` skips an item that `WriteOptions.permitsWrite` refuses, so that `WriteTarget` gives it its 403. The other sources of
+`FOLLOWER_READ_ONLY` on a follower, `WriteTarget` and `WriteOperation`, follow the access check. No cost.
 
 ## Test
 
+`WriteCoordinatorTest.forbiddenItemDoesNotShareAFollowersRefusalToCreateItsIndex` and
 `system-tests/cases/security/access_2_follower_forwards_forbidden_items.py`

@@ -1,6 +1,6 @@
 # access-3: a revoked key runs a body that it sends after the revocation
 
-Status: open
+Status: fixed
 
 Found by a model tester of access control. 034bf420 has it too.
 
@@ -10,11 +10,12 @@ Found by a model tester of access control. 034bf420 has it too.
   and removes the document. By reading, no timeout bounds that delay, and the same holds for searches, for an expired key, and for a request that creates another key.
 - Cause: `HttpExchange.admit` stores the grants when the headers arrive. `invokeHandler` authorizes again only if the gate was closed or has held the request.
 
-## Proposed fix, untested
+## Fix
 
-Authorize again in `invokeHandler` unless the body arrived with the headers. The authorizer that `Node` builds also refuses writes during a backlog,
-which need not be repeated.
+`invokeHandler` always authorizes again. The refusal during a backlog moved to `Authorizer.checkCapacity`, which runs only on the headers.
+Cost: one more hash of the key per request.
 
 ## Test
 
+`CatalogGateTest.keyThatWasRevokedBeforeTheBodyArrivedIsRefused` and
 `system-tests/cases/security/access_3_body_sent_after_revocation.py`

@@ -1,6 +1,6 @@
 # ledger-1: an elected leader deletes and stores documents with a revoked key
 
-Status: open
+Status: fixed
 
 Found by a model tester of recorded histories, while testing the fix of [audit-2](audit-2-elected-leader-accepts-revoked-key.md). Kind: access.
 Trigger: a key is revoked while the successor is cut off from the leader, and the leader then fails. 034bf420 has it too.
@@ -25,11 +25,15 @@ A request is authorized again only if `CatalogGate` has held it. These two pass 
 
 By reading, `ForwardedWrite.writeRefusedItemsLocally` also runs items on a new leader that were authorized on the follower.
 
-## Proposed fix, untested
+## Fix
 
-Check the key again before each local write if the epoch has changed since the admission, or the write lease was missing then. Wait for that lease first.
-Refusing such a write with 503 would do too, except in a switchover.
+`LeaderForwarder.writeIfAuthorized` precedes each local run of a client's items, also each batch of `_delete_by_query`. It waits for the leases,
+checks the credential again, and gives a refusal to each item. Cost: one more hash of the key per run.
+
+Left, by reading: a run that has begun on a follower is not checked again. It could reach the promoted cluster's indices if a local index or the
+controller stalls it throughout the election. Until then that follower accepts the key anyway, as security.md states.
 
 ## Test
 
+`WriteCoordinatorTest.credentialIsCheckedAgainOnceTheLeaseIsHeld` and
 `system-tests/cases/security/ledger_1_revoked_key_passes_gate.py`

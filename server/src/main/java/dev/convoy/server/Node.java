@@ -62,6 +62,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -266,13 +267,19 @@ public final class Node implements Closeable {
 
   /** Refuses on the headers, so that the excess of an overload is neither buffered nor parsed. */
   private Authorizer refuseWritesDuringBacklog(DataNode shards, Authorizer authorizer) {
-    return (authorizationHeader, route) -> {
-      Predicate<String> permittedNames = authorizer.authorize(authorizationHeader, route);
-      if (route.privilege() == Privilege.WRITE && shards.hasWriteBacklog()) {
-        throw ConvoyException.overloaded(
-            "node [" + config.nodeName() + "] receives writes faster than it stores them");
+    return new Authorizer() {
+      @Override
+      public Predicate<String> authorize(@Nullable String authorizationHeader, Route route) {
+        return authorizer.authorize(authorizationHeader, route);
       }
-      return permittedNames;
+
+      @Override
+      public void checkCapacity(Route route) {
+        if (route.privilege() == Privilege.WRITE && shards.hasWriteBacklog()) {
+          throw ConvoyException.overloaded(
+              "node [" + config.nodeName() + "] receives writes faster than it stores them");
+        }
+      }
     };
   }
 

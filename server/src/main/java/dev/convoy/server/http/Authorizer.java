@@ -3,7 +3,7 @@ package dev.convoy.server.http;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a request's credential before its body is read. Runs on an I/O thread. */
+/** Checks a request's credential before its body is read, and again afterwards. Must not block. */
 @FunctionalInterface
 public interface Authorizer {
   Authorizer ALLOW_ALL = (authorizationHeader, route) -> name -> true;
@@ -13,4 +13,7 @@ public interface Authorizer {
    * {@code ConvoyException} with status 401 or 403 if the caller may not use the route.
    */
   Predicate<String> authorize(@Nullable String authorizationHeader, Route route);
+
+  /** Throws a 429 if this node cannot take another authorized request for {@code route}. */
+  default void checkCapacity(Route route) {}
 }

@@ -116,6 +116,11 @@ final class HttpExchange implements RequestContext {
   }
 
   @Override
+  public void checkCredential() {
+    var _ = authorize(Objects.requireNonNull(match).route());
+  }
+
+  @Override
   public boolean retriesOnlyWholeRequests() {
     return RsyslogRetries.isSentByRsyslog(head);
   }
@@ -231,9 +236,7 @@ final class HttpExchange implements RequestContext {
         options.gate().admitRequest(admitted.match, getAuthorizationHeader(), ioThread);
     boolean isHeld = !passage.isDone();
     Executor executor = selectExecutor(admitted, isHeld ? ioThread : Runnable::run);
-    // The credential may be revoked while the gate holds the request.
-    Admission passed = isHeld ? new Admission(admitted.match, null, admitted.body) : admitted;
-    return passage.thenComposeAsync(_ -> invokeHandler(passed, ioThread), executor);
+    return passage.thenComposeAsync(_ -> invokeHandler(admitted, ioThread), executor);
   }
 
   private Predicate<String> authorize(Route route) {
@@ -286,11 +289,9 @@ final class HttpExchange implements RequestContext {
     options.hostPolicy().checkHost(head.headers().get(HttpHeaderNames.HOST));
     match = options.router().findRoute(head.method().name(), head.uri());
     Route route = match.route();
-    boolean isProvisional = !options.gate().isOpen();
-    Predicate<String> permittedNames;
     boolean knowsCredential = options.gate().knowsCredential(getAuthorizationHeader());
     try {
-      permittedNames = authorize(route);
+      var _ = authorize(route);
     } catch (ConvoyException refusal) {
       if (knowsCredential || !refusal.hasCode(ErrorCode.UNAUTHENTICATED)) {
         throw refusal;
@@ -298,6 +299,7 @@ final class HttpExchange implements RequestContext {
       isRefusalUnconfirmed = true;
       return null;
     }
+    options.authorizer().checkCapacity(route);
     checkOrigin(head.headers());
     checkContentHeaders();
     PathFilter.validate(match.parameters().getOrDefault("filter_path", ""));
@@ -315,13 +317,13 @@ final class HttpExchange implements RequestContext {
     }
     long contentLength = hasPrivilege(Privilege.PUBLIC) ? 0 : HttpUtil.getContentLength(head, 0L);
     var body = new BodyBuffer(budget, bodyMemory, options.maxBodyBytes(), contentLength);
-    return new Admission(match, isProvisional ? null : permittedNames, body);
+    return new Admission(match, body);
   }
 
   private CompletableFuture<RestResponse> invokeHandler(Admission admitted, Executor ioThread) {
     Route route = admitted.match.route();
-    Predicate<String> permittedNames =
-        admitted.permittedNames != null ? admitted.permittedNames : authorize(route);
+    // The credential may be revoked while the body arrives or the gate holds the request.
+    Predicate<String> permittedNames = authorize(route);
     String encoding = getContentEncoding();
     if (!encoding.equals("identity") && admitted.body.getLength() > 0) {
       admitted.body.decompress(encoding);
@@ -370,7 +372,5 @@ final class HttpExchange implements RequestContext {
         .toLowerCase(Locale.ROOT);
   }
 
-  /** {@code permittedNames} is null if the request must be authorized again behind the gate. */
-  private record Admission(
-      Router.Match match, @Nullable Predicate<String> permittedNames, BodyBuffer body) {}
+  private record Admission(Router.Match match, BodyBuffer body) {}
 }

@@ -26,6 +26,9 @@ public interface RequestContext {
   /** Returns whether the client of a read has disconnected. Other requests are never cancelled. */
   boolean isCancelled();
 
+  /** Throws if the request's credential is no longer valid. */
+  default void checkCredential() {}
+
   /** Returns whether the client retries whole requests, and would discard a failed bulk item. */
   default boolean retriesOnlyWholeRequests() {
     return false;

@@ -11,11 +11,6 @@ import org.jspecify.annotations.Nullable;
 public interface RequestGate {
   RequestGate OPEN = new RequestGate() {};
 
-  /** Returns whether an authorization that follows this call needs no repetition. */
-  default boolean isOpen() {
-    return true;
-  }
-
   /** Returns whether a 401 that follows this call needs no {@link #confirmCredentials}. */
   default boolean knowsCredential(@Nullable String authorizationHeader) {
     return true;

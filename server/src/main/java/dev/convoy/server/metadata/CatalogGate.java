@@ -43,11 +43,6 @@ public record CatalogGate(
   private static final Pattern LOCAL_CHANGE_PATTERN =
       Pattern.compile("/_(cluster|nodes|ccr)/|/_(flush|forcemerge|repair|refresh)$");
 
-  @Override
-  public boolean isOpen() {
-    return metadata.hasCatalogLease() && !CatalogBarrier.mayLackGroupChanges(metadata);
-  }
-
   /** The leader cluster acknowledges a new key without waiting for a follower's nodes. */
   @Override
   public boolean knowsCredential(@Nullable String authorizationHeader) {
@@ -76,7 +71,8 @@ public record CatalogGate(
           .thenCompose(_ -> waitForGroupChanges(route, ioThread))
           .thenCompose(_ -> metadata.synchronizeState());
     }
-    if (route.privilege() == Privilege.WRITE && !isOpen()) {
+    if ((route.privilege() == Privilege.WRITE || route.privilege() == Privilege.READ_AND_WRITE)
+        && !isOpen()) {
       String timeout = match.parameters().get("timeout");
       return CatalogBarrier.waitForLeaseBeforeWrite(
           metadata,
@@ -129,6 +125,10 @@ public record CatalogGate(
     return LOCAL_CHANGE_PATTERN.matcher(route.pattern()).find()
         ? CompletableFuture.completedFuture(true)
         : CatalogBarrier.waitForGroupChanges(metadata, ioThread);
+  }
+
+  private boolean isOpen() {
+    return metadata.hasCatalogLease() && !CatalogBarrier.mayLackGroupChanges(metadata);
   }
 
   private boolean isCurrentLeader() {

@@ -234,7 +234,8 @@ record DeleteByQueryEndpoint(
           .writer
           .write(
               items,
-              new WriteOptions(timeout, false, request.permittedNames()),
+              new WriteOptions(
+                  timeout, false, request.permittedNames(), request.context()::checkCredential),
               services.searches.coordinator().executor())
           .thenAccept(
               batchToken -> {

@@ -80,7 +80,7 @@ public final class LeaderForwarder {
   public CompletableFuture<CheckpointToken> write(
       List<BulkItem> items, WriteOptions options, Executor executor) {
     return waitForUnknownTargets(items)
-        .thenCompose(_ -> coordinator.write(items, options, executor))
+        .thenCompose(_ -> writeIfAuthorized(items, options, executor))
         .thenCompose(token -> forwardItems(items, options, token))
         .thenCompose(token -> refreshIfRequested(items, token, options, executor));
   }
@@ -95,6 +95,25 @@ public final class LeaderForwarder {
               }
               return token;
             });
+  }
+
+  /**
+   * This cluster may have been elected since the request was authorized. It has its predecessor's
+   * revocations only once it holds the write lease.
+   */
+  private CompletableFuture<CheckpointToken> writeIfAuthorized(
+      List<BulkItem> items, WriteOptions options, Executor executor) {
+    return CatalogBarrier.waitForLeaseBeforeWrite(metadata, options.timeout(), executor)
+        .thenRun(options.credentialCheck())
+        .exceptionally(
+            refusal -> {
+              ConvoyException error = RestErrors.translate(refusal);
+              items.stream()
+                  .filter(item -> item.getResult() == null)
+                  .forEach(item -> item.fail(error));
+              return null;
+            })
+        .thenCompose(_ -> coordinator.write(items, options, executor));
   }
 
   private static ConvoyException createRefreshError() {
@@ -281,8 +300,7 @@ public final class LeaderForwarder {
     @Override
     public void writeLocally(List<BulkItem> items, Consumer<Response> callback) {
       deliverResponse(
-          CompletableFuture.completedFuture(items)
-              .thenCompose(_ -> coordinator.write(items, options))
+          writeIfAuthorized(items, options, executors.requestWorkers)
               .thenApply(token -> new ForwardedWrite.Answered(items, token)),
           callback);
     }

@@ -176,6 +176,7 @@ public final class WriteCoordinator implements Closeable {
 
     final RequestTasks tasks;
     private final List<BulkItem> items;
+    private final WriteOptions options;
     private final BulkWrite bulk;
     private final long startDeadlineNanos;
     private final AtomicBoolean isCheckQueued = new AtomicBoolean();
@@ -187,6 +188,7 @@ public final class WriteCoordinator implements Closeable {
         Executor executor,
         Map<String, CompletableFuture<?>> preconditions) {
       this.items = items;
+      this.options = options;
       this.tasks = new RequestTasks(executor, completion);
       this.preconditions = preconditions;
       var request = new BulkWrite.Request(items, options, options.timeout(), maxStepBytes);
@@ -254,7 +256,11 @@ public final class WriteCoordinator implements Closeable {
           || System.nanoTime() - startDeadlineNanos >= 0) {
         started = true;
         if (!preconditions.isEmpty()) {
-          items.stream().filter(item -> item.getResult() == null).forEach(this::checkPrecondition);
+          // A forbidden item must get its 403: with a follower's refusal it would be forwarded.
+          items.stream()
+              .filter(item -> item.getResult() == null)
+              .filter(item -> options.permitsWrite(item.getTarget(), item.getWrite().onlyAdds()))
+              .forEach(this::checkPrecondition);
         }
         bulk.start();
       }

@@ -15,12 +15,19 @@ import java.util.function.Predicate;
  * @param timeout how long to retry on a shard that has no primary or no majority
  * @param refresh whether the response waits until every copy in this cluster shows the writes
  * @param permittedNames the indices and streams that the caller may write to
+ * @param credentialCheck throws if the caller's credential is no longer valid
  */
-public record WriteOptions(Duration timeout, boolean refresh, Predicate<String> permittedNames)
+public record WriteOptions(
+    Duration timeout, boolean refresh, Predicate<String> permittedNames, Runnable credentialCheck)
     implements WriteAccess {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
   private static final Set<String> NEUTRAL_QUERY_PARAMETERS =
       Set.of("pipeline", "require_alias", "wait_for_active_shards");
+
+  /** Creates the options of a write whose credential, if any, another cluster checks. */
+  public WriteOptions(Duration timeout, boolean refresh, Predicate<String> permittedNames) {
+    this(timeout, refresh, permittedNames, () -> {});
+  }
 
   static WriteOptions fromRequest(RestRequest request) {
     for (String name : NEUTRAL_QUERY_PARAMETERS) {
@@ -32,7 +39,8 @@ public record WriteOptions(Duration timeout, boolean refresh, Predicate<String> 
     return new WriteOptions(
         request.getDuration("timeout", DEFAULT_TIMEOUT),
         "wait_for".equals(request.findParameter("refresh")) || request.getBoolean("refresh", false),
-        request.permittedNames());
+        request.permittedNames(),
+        request.context()::checkCredential);
   }
 
   /** Returns whether the response reports {@code forced_refresh}. */

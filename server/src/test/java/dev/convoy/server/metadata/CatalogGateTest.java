@@ -1,5 +1,6 @@
 package dev.convoy.server.metadata;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -21,6 +22,7 @@ import dev.convoy.server.runtime.TestRuntime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -108,6 +110,20 @@ class CatalogGateTest {
     metadata.setCatalogLease(true);
 
     assertThat(status.join()).isEqualTo(401);
+  }
+
+  @Test
+  void keyThatWasRevokedBeforeTheBodyArrivedIsRefused() throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      String head = "POST /_bulk HTTP/1.1\r\nHost: localhost\r\nAuthorization: shipper\r\n";
+      socket.getOutputStream().write((head + "Content-Length: 1\r\n\r\n").getBytes(UTF_8));
+      await().atMost(Duration.ofMinutes(1)).until(() -> authorizationCount.get() > 0);
+
+      validKeys.remove("shipper");
+      socket.getOutputStream().write('\n');
+
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 401");
+    }
   }
 
   @ParameterizedTest

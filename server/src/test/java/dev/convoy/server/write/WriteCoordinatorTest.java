@@ -16,6 +16,8 @@ import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.ShardWrite;
 import dev.convoy.protocol.write.ShardWriteResponse;
 import dev.convoy.server.ScriptedMetadata;
+import dev.convoy.server.http.Grants;
+import dev.convoy.server.http.Privilege;
 import dev.convoy.server.runtime.TestRuntime;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportException;
@@ -27,6 +29,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -267,18 +270,7 @@ class WriteCoordinatorTest {
 
   @Test
   void storedWriteGetsA503IfItsRefreshFails() throws InterruptedException {
-    var unusedTransport =
-        (Transport)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Transport.class}, (_, _, _) -> null);
-    var forwarder =
-        new LeaderForwarder(
-            coordinator,
-            metadata,
-            unusedTransport,
-            _ -> CompletableFuture.failedFuture(new TimeoutException()),
-            TestRuntime.createBudgets().writeItems,
-            TestRuntime.createExecutors());
+    LeaderForwarder forwarder = createForwarder();
     items = BulkParser.parse("{\"index\":{}}\n{}\nmalformed\n".getBytes(UTF_8), "plain", 2);
 
     completion = forwarder.write(items, new WriteOptions(timeout, true, _ -> true), Runnable::run);
@@ -287,6 +279,67 @@ class WriteCoordinatorTest {
     assertThat(awaitStatuses()).containsExactly(503, 400);
     assertThat(getFirstError()).hasMessageContaining("is stored");
     assertThat(forwarder.refreshCopies(completion.join())).failsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void credentialIsCheckedAgainOnceTheLeaseIsHeld() {
+    var isRevoked = new AtomicBoolean();
+    Runnable credentialCheck =
+        () -> {
+          if (isRevoked.get()) {
+            throw new ConvoyException(ErrorCode.UNAUTHENTICATED, "revoked");
+          }
+        };
+    var options = new WriteOptions(Duration.ofSeconds(20), false, _ -> true, credentialCheck);
+    items = BulkParser.parse("{\"index\":{}}\n{}\n".getBytes(UTF_8), "plain", 1);
+    metadata.setCatalogLease(false);
+    completion = createForwarder().write(items, options, Runnable::run);
+
+    isRevoked.set(true);
+    metadata.setCatalogLease(true);
+
+    assertThat(awaitStatuses()).containsExactly(401);
+    assertThat(attempts).isEmpty();
+  }
+
+  @Test
+  void forbiddenItemDoesNotShareAFollowersRefusalToCreateItsIndex() {
+    metadata.setCommandHandler(
+        _ -> CompletableFuture.failedFuture(new ConvoyException(ErrorCode.FOLLOWER_READ_ONLY, "")));
+    var createOnlyGrants =
+        new Grants() {
+          @Override
+          public boolean hasPrivilege(Privilege privilege, String name) {
+            return privilege == Privilege.CREATE_DOC;
+          }
+
+          @Override
+          public boolean test(String name) {
+            return false;
+          }
+        };
+    String body = "{\"create\":{}}\n{}\n{\"index\":{\"_id\":\"1\"}}\n{}\n";
+    items = BulkParser.parse(body.getBytes(UTF_8), "missing", 2);
+
+    coordinator.write(items, new WriteOptions(timeout, false, createOnlyGrants)).join();
+
+    assertThat(items.getFirst().hasFailedWith(ErrorCode.FOLLOWER_READ_ONLY)).isTrue();
+    assertThat(items.getLast().hasFailedWith(ErrorCode.ACCESS_DENIED)).isTrue();
+  }
+
+  /** Its refreshes fail. */
+  private LeaderForwarder createForwarder() {
+    var unusedTransport =
+        (Transport)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Transport.class}, (_, _, _) -> null);
+    return new LeaderForwarder(
+        coordinator,
+        metadata,
+        unusedTransport,
+        _ -> CompletableFuture.failedFuture(new TimeoutException()),
+        TestRuntime.createBudgets().writeItems,
+        TestRuntime.createExecutors());
   }
 
   private void startWrite(String... targets) {
