@@ -84,10 +84,11 @@ class LeadershipMutationTest extends MutationTestCase {
             "record.getLeaderUuid().equals(uuid)",
             "true"),
         new Mutation(
-            "a restored region keeps its UUID",
-            "controller.Boots",
-            "cluster.setUuid(uuid)",
-            "cluster"),
+                "a restored region keeps its UUID",
+                "controller.Boots",
+                "cluster.setUuid(uuid)",
+                "cluster")
+            .withScript(FaultScript.RESTORED_FORMER_LEADER),
         new Mutation(
             "two promotions can begin the same epoch",
             "failover.Election",
