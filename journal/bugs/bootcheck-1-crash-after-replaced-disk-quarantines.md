@@ -1,6 +1,6 @@
 # bootcheck-1: a crash just after a replaced disk has become green quarantines its shards
 
-Status: open
+Status: fixed
 
 Found by a model tester of the fix of [journal-3](journal-3-snapshot-and-lost-disk-lose-writes.md). It is a regression: 034bf420 recovers unaided.
 
@@ -14,10 +14,10 @@ Found by a model tester of the fix of [journal-3](journal-3-snapshot-and-lost-di
   Each `DamageDirectory.deleteShard` lists all of `damaged/` in `deleteUnneededLogs`, so the queue takes quadratic time. The rename is not
   fsynced either, so a power loss can undo it later.
 
-## Proposed fix, untested
+## Fix
 
-Report a copy as `replaceable_copies` until its deletion is durable: count the queued deletions in `SetAsideQueue`, and add that count to the health check.
-Delete them in batches, each with one fsync of `damaged/` and one call of `deleteUnneededLogs`.
+A copy is reported under `replaceable_copies` from the end of the boot until its deletion is durable. `SetAsideQueue` deletes in batches, each with one
+fsync of `damaged/` and one call of `deleteUnneededLogs`. Health becomes green that much later. A deletion that fails is still only logged.
 
 ## Test
 

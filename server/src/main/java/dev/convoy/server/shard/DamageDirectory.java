@@ -164,7 +164,11 @@ final class DamageDirectory {
     Path target = scratchDirectory.resolve("damaged-" + shardId + "-" + UUID.randomUUID());
     obsoleteFiles.deleteRecursively(
         Files.move(resolveShard(shardId), target, StandardCopyOption.ATOMIC_MOVE));
-    deleteUnneededLogs();
+  }
+
+  /** Makes the earlier calls of {@link #deleteShard} durable. */
+  void syncDeletions() throws IOException {
+    DurableFiles.syncDirectory(root);
   }
 
   /**

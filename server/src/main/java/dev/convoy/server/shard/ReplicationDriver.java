@@ -2,17 +2,22 @@ package dev.convoy.server.shard;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.CorruptDataException;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.protocol.replication.BootRecord;
+import dev.convoy.protocol.replication.CopyHealth;
 import dev.convoy.protocol.replication.CopyStatus;
+import dev.convoy.protocol.replication.DamagedCopy;
 import dev.convoy.protocol.replication.ReplicationNode;
 import dev.convoy.protocol.replication.ReplicationSettings;
 import dev.convoy.protocol.replication.Sender;
 import dev.convoy.storage.wal.WriteAheadLog;
 import dev.convoy.transport.Action;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -64,6 +69,7 @@ final class ReplicationDriver {
   void onCopiesRestored() {
     log.startRetention();
     onStateChanged(context.metadata.getState(), MetadataDelta.getDefaultInstance());
+    publishDamagedCopies();
     LOGGER.info("boot {} holds {} copies", bootRecord.sessionId(), context.copies.listAll().size());
   }
 
@@ -112,7 +118,7 @@ final class ReplicationDriver {
     flushScheduler.tick();
     log.tick();
     setAsideQueue.tick();
-    monitor.setDamagedCopies(context.protocol.getReplication().listDamagedCopies());
+    publishDamagedCopies();
   }
 
   /** Call it after the loop has ended and the log is durable. */
@@ -120,6 +126,16 @@ final class ReplicationDriver {
     context.directory.writeBootRecord(
         bootRecord.recordShutdown(context.protocol.getReplication()),
         context.protocol.getState().cluster());
+  }
+
+  private void publishDamagedCopies() {
+    List<DamagedCopy> copies =
+        new ArrayList<>(context.protocol.getReplication().listDamagedCopies());
+    for (ShardId shardId : setAsideQueue.listPendingDeletions()) {
+      copies.add(
+          new DamagedCopy(shardId, CopyHealth.REPLACEABLE, "the damaged files are being deleted"));
+    }
+    monitor.setDamagedCopies(copies);
   }
 
   private void recordFeatureLevel() {

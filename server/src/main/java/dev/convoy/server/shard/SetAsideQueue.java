@@ -15,8 +15,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,8 @@ final class SetAsideQueue {
   private final DamageDirectory damage;
   private final Executor diskThread;
   private final List<Request> requests = new ArrayList<>();
+  private final Map<ShardId, Integer> pendingDeletionCounts = new LinkedHashMap<>();
+  private final BlockingQueue<ShardId> queuedDeletions = new LinkedBlockingQueue<>();
   private boolean isRunning;
 
   /** {@code copy} is null if the files could not be opened at boot. */
@@ -63,14 +68,14 @@ final class SetAsideQueue {
   }
 
   void deleteSetAside(ShardId shardId) {
-    diskThread.execute(
-        () -> {
-          try {
-            damage.deleteShard(shardId);
-          } catch (IOException failure) {
-            LOGGER.warn("could not delete the damaged files of shard {}", shardId, failure);
-          }
-        });
+    pendingDeletionCounts.merge(shardId, 1, Integer::sum);
+    queuedDeletions.add(shardId);
+    diskThread.execute(this::deleteQueuedShards);
+  }
+
+  /** Lists the shards whose loss a boot could still read, because its deletion is not durable. */
+  Set<ShardId> listPendingDeletions() {
+    return pendingDeletionCounts.keySet();
   }
 
   void tick() {
@@ -109,6 +114,33 @@ final class SetAsideQueue {
                   context.loop.execute(() -> isRunning = false);
                 },
                 diskThread);
+  }
+
+  /** Runs on {@link #diskThread}. One fsync serves all queued deletions. */
+  private void deleteQueuedShards() {
+    List<ShardId> batch = new ArrayList<>();
+    if (queuedDeletions.drainTo(batch) == 0) {
+      return;
+    }
+    for (ShardId shardId : batch) {
+      try {
+        damage.deleteShard(shardId);
+      } catch (IOException failure) {
+        LOGGER.warn("could not delete the damaged files of shard {}", shardId, failure);
+      }
+    }
+    try {
+      damage.syncDeletions();
+      damage.deleteUnneededLogs();
+    } catch (IOException failure) {
+      LOGGER.warn("could not complete the deletion of {} damaged shards", batch.size(), failure);
+    }
+    context.loop.execute(() -> batch.forEach(this::finishDeletion));
+  }
+
+  private void finishDeletion(ShardId shardId) {
+    pendingDeletionCounts.merge(shardId, -1, Integer::sum);
+    pendingDeletionCounts.remove(shardId, 0);
   }
 
   private void moveCopy(
