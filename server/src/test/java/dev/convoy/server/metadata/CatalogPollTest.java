@@ -3,6 +3,7 @@ package dev.convoy.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.transport.Action;
@@ -10,9 +11,11 @@ import dev.convoy.transport.Transport;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -24,6 +27,7 @@ class CatalogPollTest {
 
   private final Random random = new Random(3);
   private final AtomicInteger inFlightCount = new AtomicInteger();
+  private final List<CompletableFuture<?>> polls = new CopyOnWriteArrayList<>();
   private volatile CompletableFuture<Boolean> responsesReleased =
       CompletableFuture.completedFuture(true);
 
@@ -33,13 +37,8 @@ class CatalogPollTest {
     try (var home = new InProcessCluster("home", directory, 1);
         var east = new InProcessCluster("east", directory, 1, this::delayResponses)) {
       east.follow(home);
-      // The first response is a snapshot, which counts as a change.
-      for (int round = 0; round < 3; round++) {
-        long nowNanos = System.nanoTime();
-        waitUntil(() -> east.getNode(0).getCatalogFreshAtNanos() > nowNanos);
-      }
 
-      responsesReleased = new CompletableFuture<>();
+      waitUntil(() -> tryHoldResponses(home.getNode(0), east.getNode(0)));
 
       await()
           .during(Duration.ofMillis(500))
@@ -68,6 +67,27 @@ class CatalogPollTest {
     }
   }
 
+  /**
+   * Withholds all further responses, and returns whether the catalog was unchanged before that. The
+   * leader's running time changes it every 5 s, after which the follower starts with one poll.
+   */
+  private boolean tryHoldResponses(MetadataNode leader, MetadataNode follower) {
+    responsesReleased.complete(true);
+    ClusterInfo initialCluster = leader.getState().cluster();
+    // The first response is a snapshot, which counts as a change.
+    for (int round = 0; round < 3; round++) {
+      long nowNanos = System.nanoTime();
+      List<CompletableFuture<?>> earlierPolls = List.copyOf(polls);
+      waitUntil(
+          () ->
+              follower.getCatalogFreshAtNanos() > nowNanos
+                  && earlierPolls.stream().allMatch(CompletableFuture::isDone));
+    }
+    responsesReleased = new CompletableFuture<>();
+    leader.synchronizeState().join();
+    return leader.getState().cluster().equals(initialCluster);
+  }
+
   private Transport delayResponses(Transport transport) {
     return (Transport)
         Proxy.newProxyInstance(
@@ -86,9 +106,12 @@ class CatalogPollTest {
     var delay =
         CompletableFuture.delayedExecutor(
             random.nextInt(MAX_RESPONSE_DELAY_MILLIS), TimeUnit.MILLISECONDS);
-    return response
-        .thenComposeAsync(bytes -> responsesReleased.thenApply(_ -> bytes), delay)
-        .whenComplete((_, _) -> inFlightCount.decrementAndGet());
+    CompletableFuture<?> poll =
+        response
+            .thenComposeAsync(bytes -> responsesReleased.thenApply(_ -> bytes), delay)
+            .whenComplete((_, _) -> inFlightCount.decrementAndGet());
+    polls.add(poll);
+    return poll;
   }
 
   private static void waitUntil(Callable<Boolean> condition) {

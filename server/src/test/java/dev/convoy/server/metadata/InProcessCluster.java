@@ -1,5 +1,8 @@
 package dev.convoy.server.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.ControllerHeartbeat;
@@ -17,8 +20,6 @@ import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportSettings;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class InProcessCluster implements Closeable {
   private final String name;
   private final Path directory;
   private final UnaryOperator<Transport> transportDecorator;
+  private final PortBlock portBlock = PortBlock.reserveBlock();
   private final List<Integer> ports = new ArrayList<>();
   private final Map<Integer, MetadataNode> nodes = new TreeMap<>();
   private final Map<Integer, NettyTransport> transports = new TreeMap<>();
@@ -59,6 +61,7 @@ final class InProcessCluster implements Closeable {
     for (MetadataNode node : nodes.values()) {
       register(node, 0);
     }
+    waitForControllers();
   }
 
   static MetadataService.Registration register(MetadataNode node, long previousSessionId)
@@ -67,14 +70,23 @@ final class InProcessCluster implements Closeable {
         .get(1, TimeUnit.MINUTES);
   }
 
+  /**
+   * Waits until no running controller reports a problem. A majority can register nodes while
+   * another controller still polls its peers, and that one never votes if a peer stops first.
+   */
+  void waitForControllers() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(nodes.values())
+                    .map(node -> node.getControllerAdministration().findLocalProblem())
+                    .containsOnlyNulls());
+  }
+
   /** Moves a controller, or adds one, in the configuration of the nodes that start afterwards. */
-  void assignNewPort(int index) throws IOException {
-    int port;
-    do {
-      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        port = socket.getLocalPort();
-      }
-    } while (ports.contains(port));
+  void assignNewPort(int index) {
+    int port = portBlock.allocatePort();
     if (index == ports.size()) {
       ports.add(port);
     } else {
@@ -160,7 +172,7 @@ final class InProcessCluster implements Closeable {
     return IntStream.range(0, ports.size())
         .filter(index -> getAddress(index).equals(address))
         .findFirst()
-        .orElseThrow();
+        .orElseThrow(() -> new AssertionError("no node has the address " + address));
   }
 
   CommandResult execute(Command.Builder command) {
@@ -249,5 +261,6 @@ final class InProcessCluster implements Closeable {
   public void close() throws IOException {
     stopAll();
     transports.values().forEach(NettyTransport::close);
+    portBlock.close();
   }
 }
