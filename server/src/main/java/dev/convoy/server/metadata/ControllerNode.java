@@ -161,8 +161,10 @@ final class ControllerNode implements Closeable {
   }
 
   private ControllerStatus handleProbe(Peer sender, ControllerHeartbeat probe) {
-    if (probe.hasBoot() && supervisor.isOnlyMember()) {
-      // The supervisor polls the sender, which this node's configuration may not list.
+    if (probe.hasBoot()
+        && (supervisor.isOnlyMember() || controllers.getConfiguredNames().size() == 1)) {
+      // The supervisor polls the sender, which this node's configuration may not list. It needs the
+      // address even after it has abandoned the files in which it was the only member.
       controllers.recordControllerMessage(sender.node(), sender.address());
     }
     ControllerStatus.Builder status = closed ? null : supervisor.describeLog();

@@ -29,6 +29,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ final class RaftSupervisor implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
   private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Duration STOP_ANNOUNCEMENT_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration STOP_WITNESS_TIMEOUT = Duration.ofMillis(2500);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String nodeName;
@@ -380,23 +382,35 @@ final class RaftSupervisor implements Closeable {
 
     Map<String, CompletableFuture<ControllerStatus>> responses =
         sendToPeers(RaftBootMessage.newBuilder().setStopId(stopId).build());
-    CompletableFuture.allOf(responses.values().toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> true)
+    CompletableFuture<Boolean> completion =
+        CompletableFuture.allOf(responses.values().toArray(CompletableFuture<?>[]::new))
+            .handle((_, _) -> true);
+    completion
+        .copy()
         .completeOnTimeout(false, STOP_ANNOUNCEMENT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
-    responses
-        .values()
-        .removeIf(response -> !response.isDone() || response.isCompletedExceptionally());
-    RaftStopRecord stop =
-        VoteGuard.createStopRecord(
-            stopId,
-            stopped.getMembers(),
-            stopped.getTerm(),
-            stopped.getLastEntry(),
-            responses.keySet());
+    RaftStopRecord stop = createStopRecord(stopId, stopped, responses);
+    if (stop == null) {
+      // Without a record, the next boot must wait for a controller that is down.
+      completion
+          .completeOnTimeout(false, STOP_WITNESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+      stop = createStopRecord(stopId, stopped, responses);
+    }
     if (stop != null) {
       directory.writeStopRecord(stop);
     }
+  }
+
+  private static @Nullable RaftStopRecord createStopRecord(
+      long stopId, RaftMember stopped, Map<String, CompletableFuture<ControllerStatus>> responses) {
+    List<String> informedPeers =
+        responses.entrySet().stream()
+            .filter(entry -> entry.getValue().state() == Future.State.SUCCESS)
+            .map(Map.Entry::getKey)
+            .toList();
+    return VoteGuard.createStopRecord(
+        stopId, stopped.getMembers(), stopped.getTerm(), stopped.getLastEntry(), informedPeers);
   }
 
   private Map<String, CompletableFuture<ControllerStatus>> sendToPeers(RaftBootMessage message) {

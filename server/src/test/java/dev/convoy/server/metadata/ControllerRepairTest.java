@@ -9,12 +9,16 @@ import dev.convoy.model.format.UnsupportedFormatException;
 import dev.convoy.model.format.VersionRange;
 import dev.convoy.model.proto.ChangeControllers;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.ControllerHeartbeat;
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.CreateIndex;
 import dev.convoy.model.proto.RegisterNode;
 import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
 import dev.convoy.storage.RecordFile;
+import dev.convoy.transport.Action;
+import dev.convoy.transport.Transport;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -67,6 +71,7 @@ class ControllerRepairTest {
       waitForLeaderProblem(cluster, null);
       assertThatThrownBy(() -> changeControllers(cluster, 0, true))
           .hasMessageContaining("is running");
+      cluster.waitForControllers();
       cluster.stop(0);
       cluster.stop(1);
       assertCommits(cluster, 4);
@@ -87,6 +92,7 @@ class ControllerRepairTest {
         cluster.start(index);
       }
       InProcessCluster.register(cluster.getNode(2), 0);
+      cluster.waitForControllers();
       cluster.stop(4);
       assertCommits(cluster, 2);
     }
@@ -102,6 +108,20 @@ class ControllerRepairTest {
         InProcessCluster.register(cluster.start(index), 0);
         assertCommits(cluster, index);
       }
+    }
+  }
+
+  @Test
+  void cleanStopWaitsForItsOnlyWitness() throws Exception {
+    try (var cluster =
+        new InProcessCluster("home", directory, 3, ControllerRepairTest::delayStopResponses)) {
+      cluster.stop(2);
+      assertCommits(cluster, 0);
+
+      cluster.stopCleanly(0);
+
+      InProcessCluster.register(cluster.start(0), 0);
+      assertCommits(cluster, 0);
     }
   }
 
@@ -197,19 +217,7 @@ class ControllerRepairTest {
   @ValueSource(ints = {1, 3})
   void controllerOnADiskFromBeforeTheGrowthCopiesTheMetadata(int configuredCount) throws Exception {
     try (var cluster = new InProcessCluster("home", directory, 1)) {
-      cluster.stop(0);
-      cluster.copyDisk(0, directory.resolve("backup"));
-      InProcessCluster.register(cluster.start(0), 0);
-      for (int index = 1; index < 3; index++) {
-        cluster.assignNewPort(index);
-        InProcessCluster.register(cluster.start(index), 0);
-        changeControllers(cluster, index, false);
-      }
-      waitForLeaderProblem(cluster, null);
-      assertCommits(cluster, 0);
-      waitForEqualLogs(cluster, 1);
-      cluster.stopAll();
-      cluster.replaceDisk(0, directory.resolve("backup"));
+      growAndRestoreFirstDisk(cluster);
       if (configuredCount == 1) {
         // Each start raises the term of a controller that elects itself.
         for (int count = 0; count < 3; count++) {
@@ -229,6 +237,24 @@ class ControllerRepairTest {
       assertThat(cluster.getDataDirectory(0)).isDirectoryContaining("glob:**/raft-abandoned-*");
       InProcessCluster.register(cluster.getNode(1), 0);
       assertCommits(cluster, 1);
+    }
+  }
+
+  @Test
+  void controllerThatListsOnlyItselfPollsAPeerThatStartsLate() throws Exception {
+    try (var cluster = new InProcessCluster("home", directory, 1)) {
+      growAndRestoreFirstDisk(cluster);
+      cluster.start(0, 1);
+      cluster.start(1);
+      waitForProblem(cluster, 0, "1 of the controllers [home-2] have answered");
+      // Without this peer, home-2 abstains, so no Raft message reveals its address.
+      cluster.stop(1);
+
+      cluster.start(2);
+
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> cluster.getNode(0).getControllerAdministration().findLocalProblem() == null);
     }
   }
 
@@ -354,6 +380,43 @@ class ControllerRepairTest {
       waitForEqualLogs(cluster, 0);
       assertThat(listFiles(cluster.getDataDirectory(2), ".*corrupt.*")).isEmpty();
     }
+  }
+
+  /** Delays the response to each probe that has a stop id by a second. */
+  private static Transport delayStopResponses(Transport transport) {
+    var delay = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    return (Transport)
+        Proxy.newProxyInstance(
+            Transport.class.getClassLoader(),
+            new Class<?>[] {Transport.class},
+            (_, method, arguments) -> {
+              Object result = method.invoke(transport, arguments);
+              boolean hasStopId =
+                  method.getName().equals("request")
+                      && arguments[1] == Action.CONTROLLER_HEARTBEAT
+                      && ControllerHeartbeat.parseFrom((byte[]) arguments[2]).getBoot().getStopId()
+                          != 0;
+              return hasStopId
+                  ? ((CompletableFuture<?>) result).thenApplyAsync(bytes -> bytes, delay)
+                  : result;
+            });
+  }
+
+  /** Grows to three controllers, stops them, and gives the first its disk from before that. */
+  private void growAndRestoreFirstDisk(InProcessCluster cluster) throws Exception {
+    cluster.stop(0);
+    cluster.copyDisk(0, directory.resolve("backup"));
+    InProcessCluster.register(cluster.start(0), 0);
+    for (int index = 1; index < 3; index++) {
+      cluster.assignNewPort(index);
+      InProcessCluster.register(cluster.start(index), 0);
+      changeControllers(cluster, index, false);
+    }
+    waitForLeaderProblem(cluster, null);
+    assertCommits(cluster, 0);
+    waitForEqualLogs(cluster, 1);
+    cluster.stopAll();
+    cluster.replaceDisk(0, directory.resolve("backup"));
   }
 
   private static void waitForEqualLogs(InProcessCluster cluster, int index) {
