@@ -150,6 +150,20 @@ class CompactionTest {
   }
 
   @Test
+  void statusCountsNoopUpdatesAndDeletesOfMissingDocuments() throws IOException {
+    try (var engine = openCopy("copy")) {
+      ShardWriter writer = engine.openWriter(1, 1L << 50);
+      engine.apply(prepareWrite(writer, WriteItem.Type.INDEX, "a", "{\"tag\":\"x\"}").record());
+      engine.apply(
+          prepareWrite(writer, WriteItem.Type.UPDATE, "a", "{\"doc\":{\"tag\":\"x\"}}").record());
+      engine.flush();
+      engine.apply(prepareWrite(writer, WriteItem.Type.DELETE, "b", "").record());
+
+      assertThat(engine.getCompactionStatus().emptyOperationCount()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void crashAfterAnyFileOfACompactionLeavesTheOldOrTheNewCommit() throws IOException {
     try (var log = new RandomLog(openCopy("copy"), 2)) {
       log.appendOperations(300);

@@ -63,6 +63,7 @@ final class TestNetwork {
     boolean isDiskStalled;
     boolean isDiskFull;
     boolean isStoreDown;
+    boolean dropsSentFrames;
     int deletedCopyCount;
     int sentFrameCount;
 
@@ -217,7 +218,8 @@ final class TestNetwork {
           sentFrameCount++;
           var sender = new Sender(name, name, (boolean) arguments[1], FollowScope.UNLIMITED);
           ReplicationNode receiver = nodes.get((String) arguments[0]).replication;
-          yield deliveries.add(() -> receiver.onFrame(sender, (byte[]) arguments[2]));
+          yield dropsSentFrames
+              || deliveries.add(() -> receiver.onFrame(sender, (byte[]) arguments[2]));
         }
         case "report",
             "close",

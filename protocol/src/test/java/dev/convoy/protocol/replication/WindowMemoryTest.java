@@ -13,6 +13,8 @@ import dev.convoy.model.proto.ShardPlacement;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each shard stays far below the limits per shard, and together they exceed that of the node. */
 class WindowMemoryTest {
@@ -47,11 +49,7 @@ class WindowMemoryTest {
     leader.appliedEnd = 1;
     network.advanceTime(Duration.ofSeconds(1));
 
-    assertThat(
-            leader.replication.node.copies.values().stream()
-                .mapToLong(copy -> copy.log.getWindow().getByteCount())
-                .sum())
-        .isLessThanOrEqualTo(NODE_BUFFERED_BYTES);
+    assertThat(sumWindowBytes(leader)).isLessThanOrEqualTo(NODE_BUFFERED_BYTES);
   }
 
   @Test
@@ -72,6 +70,37 @@ class WindowMemoryTest {
     backup.isDiskStalled = false;
     network.advanceTime(Duration.ofSeconds(10));
     assertThat(leader.replication.isWindowMemoryExhausted()).isFalse();
+  }
+
+  /** A backup whose disk is stalled still confirms its primary, so the higher limit applies. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerStopsPullingIntoShardsThatHaveNotStalledYet(boolean isBackupReachable) {
+    leader.joinCluster("home", index, ShardPlacement.newBuilder().addVoters("leader"));
+    TestNetwork.TestNode primary = network.addNode("primary");
+    TestNetwork.TestNode backup = network.addNode("backup");
+    index.setFollow(FollowInfo.newBuilder().setRemoteCluster("home"));
+    var placement =
+        ShardPlacement.newBuilder()
+            .addAllVoters(List.of("primary", "backup"))
+            .setUpstream(RemoteShard.newBuilder().setCluster("home").setTransportAddress("leader"));
+    primary.joinCluster("east", index, placement);
+    backup.joinCluster("east", index, placement);
+    network.advanceTime(Duration.ofSeconds(2));
+    backup.isDiskStalled = true;
+    backup.dropsSentFrames = !isBackupReachable;
+
+    appendToEveryShard();
+    network.advanceTime(Duration.ofMinutes(5));
+
+    long limitBytes = (isBackupReachable ? 2L : 1L) * NODE_BUFFERED_BYTES;
+    assertThat(sumWindowBytes(primary)).isBetween(limitBytes, limitBytes + NODE_BUFFERED_BYTES / 2);
+  }
+
+  private static long sumWindowBytes(TestNetwork.TestNode node) {
+    return node.replication.node.copies.values().stream()
+        .mapToLong(copy -> copy.log.getWindow().getByteCount())
+        .sum();
   }
 
   private void appendToEveryShard() {

@@ -144,6 +144,22 @@ class DataNodeTest {
   }
 
   @Test
+  void primaryWithoutAMajorityAnswersPendingWritesAndLogsNoMore(@TempDir Path directory)
+      throws IOException {
+    LocalCopy primary = startShard(directory).getFirst().findCopy(SHARD_ID);
+    commitWrite(primary, WriteItem.Type.INDEX, "{}");
+    // The backup's node and transport.
+    IOUtils.close(components.pop(), components.pop());
+
+    for (boolean mayBeLogged : List.of(true, false)) {
+      assertThat(
+              CompletableFuture.supplyAsync(() -> sendWrite(primary, WriteItem.Type.INDEX, "{}")))
+          .succeedsWithin(TIMEOUT)
+          .isEqualTo(new ShardWriteResponse.Retry(mayBeLogged));
+    }
+  }
+
+  @Test
   void foreignFilesAreIgnoredAndKept(@TempDir Path directory) throws IOException {
     List<Path> paths = new ArrayList<>();
     for (String name : List.of("shards", "rebuilds", "damaged", "wal")) {
