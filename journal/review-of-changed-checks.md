@@ -66,10 +66,38 @@ None of these excuses a lost write: no checker reads `accept_data_loss`.
 
 ## Changes after the review
 
-These were not reviewed again.
-
 - The script of journal-3 waits 15 s more for green, and `RandomFaultTest` releases shards only in a region that also had a crash. It still waits for fresh reads first.
 - `DiskFaultInjector` accepts a loss only until every voter is reliable again. Requiring another machine's crash too failed 2 of 1,000 seeds, in which a voter
   abstained without one. Requiring a crash after the loss failed 12 of 2,500, because a node that is down can become a voter.
 - The simulator's first liveness check needs a write to each shard, and a slow random workload missed one in seed 167. After 30 s it now writes to the shards
   in turn, as it does after the faults. The check and its timeout are unchanged.
+
+## Second review
+
+Another model reviewer, which wrote none of them, judged those changes and three more.
+
+| Check | Verdict |
+|---|---|
+| Script of journal-3 | Still weaker: a quarantine that ended after 15 s passed. The original wait of 50 s is restored |
+| `RandomFaultTest` | Stricter, but a killed object store counted as a crash, and it justifies no quarantine. It no longer counts. The crash may still be in another round than the lost disk. The early wait for fresh reads can only fail a run. The default seed, 1, replaces no disk, so only other seeds reach this code |
+| `DiskFaultInjector` | Stricter: it accepts a loss in a subset of the former states, and no checker excuses a lost write. A needless quarantine still passes while a lost disk is not replaced |
+| First liveness check of the simulator | As strict. Each shard must still acknowledge a write in the same time. The order changes only before any fault, in runs that have not started after 30 s |
+| Script of repair-2 | As strict. The new wait establishes what its steps state, that the search replica has the writes, and a timeout is an error. The verdict is unchanged. Writes that no replica holds are [stale-1](bugs/stale-1-missed-boot-is-not-reported.md) |
+| `CatalogFollowingTest` | Stricter. The removed assertion expected the bug [catalog-8](bugs/catalog-8-unselected-index-not-adopted.md). The new one still requires the index on the former leader, and the same UUID on the new one |
+| `LastRelease` | As strict. Its assertion and its assumption moved to `Release`. Every test that used it still runs from e5a97df, and the rolling upgrade also from 034bf420 |
+
+### Tests that had not been seen to fail
+
+Each part of a fix was disabled in turn.
+
+| Fix | The existing tests fail without | They passed without; a new test fails |
+|---|---|---|
+| memory-2, memory-3 | The stall flag; the answers after 10 s | The report of the stall by `ShardCopy`; the refusal in `PrimaryWrites`, which is outside their module |
+| memory-4 | The limit | |
+| memory-5 | The first limit; the refusal of writes | The second limit on pulling; the recent confirmation |
+| memory-14 | The planner's rule | The engine's count |
+| bucket-3 | The random start | |
+| revival-1 | The rule in `VoteGuard` | Its argument from `RaftPeerGuard`, which is outside their module |
+| journal-9 (`LostMetadataTest`) | The refused registration; the orphaned copies; the kept objects | |
+
+The tests of memory-5 still pass without the check in `Subscription.onAppend`, because `CopyIntake` repeats it a little later.

@@ -22,3 +22,9 @@ Status: open
   - *Writes before a join.* The leader does not know that the other cluster exists.
 - **Checks.** The simulator's `Exemptions` waive exactly these writes, so they stay.
 - **Script.** `system-tests/cases/journal/journal_14_undetected_restore_reads_complete.py`
+- **Review.** A model reviewer agrees for `force`, `accept_loss`, lost clusters and joins, but not for most restores. With a `_flush` after the second put, the
+  script's read is still complete, although the store holds a commit that the restored log lacks. Two partial fixes are possible, and neither was attempted.
+  - While it takes writes, a node raises a counter every few seconds, first on its disk and then in the store. A store that is ahead of the disk proves a restore,
+    which no crash can imitate, and can act as `mark_restored`. No acknowledgement waits for it. It misses only a backup from the last seconds, or a store that
+    was down or restored too. It needs a new record and a wait at each boot.
+  - A restore by copying files changes their inode and birth time, which the boot record could hold. That misses volume snapshots, and takes a moved directory for a restore.

@@ -31,4 +31,4 @@ None measured.
 
 `system-tests/cases/memory/memory_14_noop_updates_never_compacted.py`
 
-`CompactionPlannerTest.operationsThatAddNoDocumentMakeACompactionDue` covers the rule.
+`CompactionPlannerTest.operationsThatAddNoDocumentMakeACompactionDue` covers the rule, and `CompactionTest.statusCountsNoopUpdatesAndDeletesOfMissingDocuments` the count.

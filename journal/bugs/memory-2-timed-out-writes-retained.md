@@ -44,4 +44,4 @@ While a shard is stalled, its coordinators send each waiting write again every 1
 It needs four nodes. With three, killing both backups also ends the controllers' majority, and the catalog lease then refuses the bulks before
 they reach the primary.
 
-`AcknowledgementQueueTest` covers the answers.
+`AcknowledgementQueueTest` covers the answers, and `DataNodeTest.primaryWithoutAMajorityAnswersPendingWritesAndLogsNoMore` the detection of the stall.

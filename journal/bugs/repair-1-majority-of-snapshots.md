@@ -23,6 +23,14 @@ snapshots would have left. A rule that stops this cluster also stops it after ev
 The election begins an incarnation, so a follower that has the writes returns them. Where other evidence survives, see
 [repair-2](repair-2-old-disk-of-only-voter.md).
 
+## Review
+
+A model reviewer found that the argument holds only for writes that were not uploaded. With a `_flush` after the later writes, the script still gives 100 of 200
+and green health, while the store holds that commit. `Candidate` restores only the commit that the catalog names, and here the controllers' disks were restored too.
+
+A partial fix is possible, and was not attempted: after a boot, compare each shard's log with the manifests whose generation is above the boot's state version, and
+restore or quarantine it. Elections would then depend on the store. The counter in [journal-14](journal-14-reads-claim-to-be-complete-after-restores-force.md) would detect the restore too.
+
 ## Test
 
 `system-tests/cases/journal/repair_1_majority_of_snapshots.py`

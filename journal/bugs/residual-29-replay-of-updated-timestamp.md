@@ -10,3 +10,6 @@ Status: open
   field. In the first case the create is a replay. In the second it is a new event that reuses the id, for which a 409 would mean lost data. No rule is right for both,
   and a duplicate is the lesser fault. New updates of the timestamp are refused, so the case ends when retention deletes those generations.
 - **Script.** `system-tests/cases/merge/residual_29_replay_of_updated_timestamp.py`
+- **Review.** A model reviewer agrees for compacted generations, by reading. Until the compaction, at most `erasure_delay` after the update, the original version is
+  still in the log, and a cluster without a store keeps it. A check could use it there, but a compaction would then change the answer to a create, and the
+  duplicate would only be delayed. That was not attempted.

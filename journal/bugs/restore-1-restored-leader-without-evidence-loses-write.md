@@ -15,3 +15,8 @@ Status: open
   follower has answered. `accept_loss` exists to end that, and without a store it would stop writes at each restart beside a dark follower.
 - **How to avoid it.** Correct the clock before a restore, and keep the store out of it, or use a group.
 - **Script.** `system-tests/cases/journal/restore_1_accepted_loss_with_slow_clock.py`
+- **Review.** A model reviewer found the argument too broad, by reading. No choice of a number in `Incarnations.beginAbove` is safe. But the two histories look
+  the same only after a further boot or failover. In the script the restored leader is still running when it merges, so it knows that its current boot is later than
+  every other branch of its own. It could log its writes since the boot again, above the forgotten branch. journal-5 rejected that as incomplete and large, which it is,
+  but it would save this write. Failing that, the merge could keep a version that a delete from an unrelated branch displaces in `convoy-conflicts`, at the price
+  of an exception to erasure. Neither was attempted.

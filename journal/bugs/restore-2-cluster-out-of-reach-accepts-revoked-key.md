@@ -14,3 +14,7 @@ Status: open
   they exist for. Applying the late deletion would lose the acknowledged writes that followed it.
 - **How to avoid it.** Give keys an expiration, and send `mark_restored` after every restore.
 - **Script.** `system-tests/cases/journal/restore_2_cut_off_follower_accepts_revoked_key.py`
+- **Review.** A model reviewer agrees for deletions, and for clusters without a group. In a group, as in the script, a fix is possible. A follower in the majority
+  has a new leader after one lease, so the outage of one region would not stop its reads. `Revocations.mayBeOutdated` could answer 503 to mirrored keys once the
+  catalog's freshness, which every node tracks, is older than a minute. That bounds the exposure; closing it needs a revocation to wait as long for a silent member.
+  It was not made, because an isolated region, or the survivor of two, would then serve no search with a key. That is a choice of availability, not an impossibility.

@@ -10,4 +10,4 @@ Status: fixed
 - **Fix.** It now requires the last entry of the revived log.
 - **Same mistake.** `VoteGuard.discardPeerLogs` is the only method that lowers the requirement.
 - **Cost.** None.
-- **Test.** `VoteGuardTest.emptyControllerThatJoinsARevivalSupportsNoEmptyCandidate`.
+- **Test.** `VoteGuardTest.emptyControllerThatJoinsARevivalSupportsNoEmptyCandidate` and `RaftPeerGuardTest`.

@@ -16,3 +16,6 @@ any fault. Telling the clients apart by their connection fails behind a proxy, a
 
 **Script:** `system-tests/cases/search/search_13_lost_second_page_of_a_scroll.py`.
 `PinnedPagingTest.scrollEndsOnceItIsKnownThatTheSecondPageWasLost` shows the 404.
+
+**Review:** a model reviewer agrees, by reading `ScrollService`. Both clients send the id of the first response twice, whatever its format. A 404 in place of a short or
+empty third page would close the silent case, but fail every scroll of that length by a program with a constant id. Only giving up those programs is a fix.

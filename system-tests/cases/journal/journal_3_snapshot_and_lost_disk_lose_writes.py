@@ -8,7 +8,7 @@ Expected: health that is not green, or a failed read, until an operator accepts 
 """
 from _journal import IS_CONTROL, index_documents, save_snapshot
 
-from common import count_documents, send_request, wait_until
+from common import count_documents, wait_until
 from faults import get_health, run_fault_scenario
 
 
@@ -25,10 +25,8 @@ def check_election(cluster):
     if not IS_CONTROL:
         cluster.restore_data("home-0")
     cluster.run_command("start", "home")
-    wait_until(lambda: "quarantined_copies" in str(send_request(port, "GET", "/_cluster/health"))
-               or (get_health(port) == "green" and count_documents(port, "accounts", "max_staleness=2s")[0] == 200), 50)
     # A quarantine must not end by itself.
-    wait_until(lambda: get_health(port) == "green", 15)
+    wait_until(lambda: count_documents(port, "accounts", "max_staleness=2s")[0] == 200 and get_health(port) == "green", 50)
     status, document_count, freshness = count_documents(port, "accounts", "max_staleness=2s")
     health = get_health(port)
     return status == 200 and document_count < 200 and health == "green", (

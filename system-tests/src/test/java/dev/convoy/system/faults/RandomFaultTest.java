@@ -117,7 +117,7 @@ class RandomFaultTest extends FaultScenario {
     String region = target.substring(0, target.lastIndexOf('-'));
     return switch (random.nextInt(mayLoseData ? 6 : 3)) {
       case 0, 1 -> {
-        if (!mayLoseData) {
+        if (!mayLoseData && !target.endsWith("-store")) {
           regionsWithCrash.add(region);
         }
         control.kill(target);
