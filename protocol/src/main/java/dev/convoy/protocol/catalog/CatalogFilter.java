@@ -20,7 +20,13 @@ final class CatalogFilter {
             .setCluster(update.getCluster())
             .addAllRemovedIndices(update.getRemovedIndicesList());
     // Should the reader ever lead, an index that it lacks must not count as deleted.
-    limited.getClusterBuilder().getCatalogBuilder().setPartial(true).setSkipsIndices(true);
+    limited
+        .getClusterBuilder()
+        .getCatalogBuilder()
+        .setPartial(true)
+        .setSkipsIndices(true)
+        .clearFollowedPatterns()
+        .clearSkippedNames();
     update.getIndicesList().stream().filter(scope::includesIndex).forEach(limited::addIndices);
     update.getStreamsList().stream()
         .filter(stream -> scope.includesName(stream.getName()))

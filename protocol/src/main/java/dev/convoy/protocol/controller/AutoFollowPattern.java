@@ -14,9 +14,13 @@ record AutoFollowPattern(String remoteCluster, List<String> included, List<Strin
   private static final String FAILBACK_NAME = "failback";
 
   static AutoFollowPattern parse(Resource resource) {
+    return parseJson(resource.getJson());
+  }
+
+  private static AutoFollowPattern parseJson(String json) {
     JsonNode body =
         JsonFields.parseObject(
-            resource.getJson(),
+            json,
             "auto_follow_pattern",
             "remote_cluster",
             "leader_index_patterns",
@@ -40,16 +44,24 @@ record AutoFollowPattern(String remoteCluster, List<String> included, List<Strin
 
   /** Returns a test for the names that any pattern of {@code state} selects. */
   static Predicate<String> createMatcher(ClusterState state) {
-    List<AutoFollowPattern> patterns =
-        state.listResources(Resource.Kind.AUTO_FOLLOW_PATTERN).stream()
-            .map(AutoFollowPattern::parse)
-            .toList();
+    return createMatcher(listBodies(state));
+  }
+
+  static Predicate<String> createMatcher(List<String> bodies) {
+    List<AutoFollowPattern> patterns = bodies.stream().map(AutoFollowPattern::parseJson).toList();
     return name ->
         patterns.stream()
             .anyMatch(
                 pattern ->
                     Names.matchesAny(pattern.included, name)
                         && !Names.matchesAny(pattern.excluded, name));
+  }
+
+  /** Returns the JSON of each pattern of {@code state}. */
+  static List<String> listBodies(ClusterState state) {
+    return state.listResources(Resource.Kind.AUTO_FOLLOW_PATTERN).stream()
+        .map(Resource::getJson)
+        .toList();
   }
 
   static boolean hasFailbackPattern(ClusterState state) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -62,7 +63,8 @@ public final class CatalogChanges {
     boolean needsMajority = false;
     for (String key : keys) {
       if (!isAliasOfAbsentTarget(transaction.getState(), key)) {
-        transaction.putChange(
+        ReplacedTombstones.putChange(
+            transaction,
             createChange(before, transaction.getState(), key, origin).toBuilder()
                 .setMinEpoch(minEpochsByKey.getOrDefault(key, 0L))
                 .build());
@@ -284,15 +286,25 @@ public final class CatalogChanges {
   private static Map<String, Long> computeMinEpochs(
       ClusterState before, ClusterState after, List<MetadataDelta> steps) {
     Map<String, Long> minEpochsByKey = new HashMap<>();
-    steps.stream()
-        .flatMap(step -> step.getRemovedIndicesList().stream())
-        .flatMap(uuid -> Stream.ofNullable(before.indices().get(uuid)))
-        .forEach(
-            index -> {
-              for (String key : listTombstoneKeys(after, index)) {
-                minEpochsByKey.merge(key, getMinEpoch(before, index), Math::min);
-              }
-            });
+    List<IndexInfo> deletedIndices =
+        steps.stream()
+            .flatMap(step -> step.getRemovedIndicesList().stream())
+            .flatMap(uuid -> Stream.ofNullable(before.indices().get(uuid)))
+            .toList();
+    // The generations that a local stream gets after a promotion were not local themselves.
+    Set<String> localNames =
+        deletedIndices.stream()
+            .filter(CatalogChanges::wasOutsideCatalog)
+            .map(ClusterState::getAccessName)
+            .collect(Collectors.toSet());
+    for (IndexInfo index : deletedIndices) {
+      long minEpoch =
+          localNames.contains(index.getStream())
+              ? PendingDeletions.getFirstOrigin(index).getEpoch()
+              : getMinEpoch(before, index);
+      listTombstoneKeys(after, index)
+          .forEach(key -> minEpochsByKey.merge(key, minEpoch, Math::min));
+    }
     // The new tombstone also stands for the one that it replaces, if no epoch lies between them.
     minEpochsByKey.replaceAll(
         (key, minEpoch) -> {
@@ -309,11 +321,15 @@ public final class CatalogChanges {
    * entered the catalog, its name or UUID may have meant data that this cluster did not follow.
    */
   private static long getMinEpoch(ClusterState state, IndexInfo index) {
-    return state.cluster().getCatalog().getPartial()
-            || index.getWasLocal()
-            || index.getCreatedOutsideCatalog()
+    return FollowedNames.mayHaveSkipped(
+                state.cluster().getCatalog(), ClusterState.getAccessName(index))
+            || wasOutsideCatalog(index)
         ? PendingDeletions.getFirstOrigin(index).getEpoch()
         : 0;
+  }
+
+  private static boolean wasOutsideCatalog(IndexInfo index) {
+    return index.getWasLocal() || index.getCreatedOutsideCatalog();
   }
 
   private static void dropOldUuids(Transaction transaction, String name) {

@@ -103,8 +103,16 @@ public final class CatalogMirror {
             .map(CatalogChange::getKey)
             .filter(this::isSettingOfSkippedIndex)
             .toList());
-    boolean skippedIndex =
-        updatedIndices.keySet().stream().anyMatch(uuid -> findFollowedIndex(uuid) == null);
+    List<IndexInfo> skippedIndices =
+        updatedIndices.values().stream()
+            .filter(index -> findFollowedIndex(index.getUuid()) == null)
+            .toList();
+    boolean skippedIndex = !skippedIndices.isEmpty();
+    if (leader.getCatalog().getPartial()) {
+      FollowedNames.clearRecord(transaction);
+    } else {
+      FollowedNames.recordSkipped(transaction, skippedIndices, isSnapshot);
+    }
     List<IndexOrigin> forgottenOrigins = listForgottenOrigins();
     transaction.updateCluster(
         cluster -> {

@@ -35,9 +35,20 @@ final class ChangeKeys {
     }
 
     boolean isDeletionByUuid() {
-      return type == Type.DELETION && !item.isEmpty();
+      return type == Type.DELETION && !item.isEmpty() && !isReplacedDeletion();
+    }
+
+    boolean isReplacedDeletion() {
+      return type == Type.DELETION && owner.startsWith(REPLACED_OWNER_PREFIX);
+    }
+
+    String getDeletedName() {
+      return isReplacedDeletion() ? owner.substring(REPLACED_OWNER_PREFIX.length()) : owner;
     }
   }
+
+  /** No name starts with an underscore. */
+  private static final String REPLACED_OWNER_PREFIX = "_replaced:";
 
   private ChangeKeys() {}
 
@@ -67,6 +78,11 @@ final class ChangeKeys {
   /** No name starts with an underscore, so no index or stream has this key as its tombstone. */
   static String forInitialDeletion(long indexUuid) {
     return formatKey(Type.DELETION, "_initial", Long.toString(indexUuid));
+  }
+
+  /** Returns the key prefix of the {@link ReplacedTombstones} of {@code name}. An epoch follows. */
+  static String formatReplacedPrefix(String name) {
+    return formatKey(Type.DELETION, REPLACED_OWNER_PREFIX + name, "");
   }
 
   static String forJoin(long indexUuid, int shard) {

@@ -38,9 +38,10 @@ final class ChangeMerger {
         continue;
       }
       if (isLaterThan(change, change.getKey()) && copyValue(change, original)) {
-        transaction.putChange(change);
+        ReplacedTombstones.putChange(transaction, change);
       } else if (isSparedByOwnTombstone(change)) {
         copyValue(change, original);
+        ReplacedTombstones.retainTombstone(transaction, change);
       }
     }
     indicesWithNewPolicy.forEach(
@@ -73,13 +74,18 @@ final class ChangeMerger {
     return switch (key.type()) {
       case RESOURCE -> copyResource(key.getResourceKind(), key.item());
       case DELETION -> {
-        if (change.getIsExpiry()) {
+        // A replaced tombstone that the marks cover has taken effect under its former key.
+        if (change.getIsExpiry()
+            || (key.isReplacedDeletion()
+                && CatalogMarks.covers(
+                    transaction.getCluster().getCatalog().getSeenVersionsMap(),
+                    change.getOrigin()))) {
           yield true;
         }
         if (key.isDeletionByUuid()) {
           PendingDeletions.markUuid(transaction, key.getIndexUuid(), change);
         } else {
-          PendingDeletions.markTarget(transaction, key.owner(), change);
+          PendingDeletions.markTarget(transaction, key.getDeletedName(), change);
         }
         yield true;
       }

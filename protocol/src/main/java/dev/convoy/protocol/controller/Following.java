@@ -274,6 +274,7 @@ public final class Following {
               .clearIncompleteClusters()
               .build(),
           List.of());
+      FollowedNames.recordSkipped(transaction, List.of(index), false);
       transaction.updateCluster(
           cluster -> cluster.getCatalogBuilder().setPartial(true).setSkipsIndices(true));
     }

@@ -10,6 +10,7 @@ import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.ShardKey;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -33,14 +34,17 @@ public final class PendingDeletions {
 
   /** Returns the origin of the latest tombstone in {@code state} that follows {@code index}. */
   static Optional<IndexOrigin> findTombstone(ClusterState state, IndexInfo index) {
-    return Stream.of(
-            ChangeKeys.forDeletion(index),
-            ChangeKeys.forDeletion(index.getName()),
-            ChangeKeys.forDeletion(ClusterState.getAccessName(index)))
+    return findLatestDeletion(state, index).map(CatalogChange::getOrigin);
+  }
+
+  private static Optional<CatalogChange> findLatestDeletion(ClusterState state, IndexInfo index) {
+    return Stream.concat(
+            Stream.of(ChangeKeys.forDeletion(index)),
+            Stream.of(index.getName(), ClusterState.getAccessName(index))
+                .flatMap(name -> ReplacedTombstones.streamKeys(state, name)))
         .map(key -> CatalogChanges.getChange(state, key))
         .filter(tombstone -> appliesTo(tombstone, index))
-        .map(CatalogChange::getOrigin)
-        .max(CatalogMarks.ORIGIN_ORDER);
+        .max(Comparator.comparing(CatalogChange::getOrigin, CatalogMarks.ORIGIN_ORDER));
   }
 
   /**
@@ -96,14 +100,21 @@ public final class PendingDeletions {
   static void copyTombstone(Transaction transaction, IndexInfo index, String newName) {
     ClusterState state = transaction.getState();
     String key = ChangeKeys.forDeletion(newName);
-    findTombstone(state, index)
+    findLatestDeletion(state, index)
         .filter(
-            origin ->
-                CatalogMarks.ORIGIN_ORDER.compare(origin, CatalogChanges.getOrigin(state, key)) > 0)
+            tombstone ->
+                CatalogMarks.ORIGIN_ORDER.compare(
+                        tombstone.getOrigin(), CatalogChanges.getOrigin(state, key))
+                    > 0)
         .ifPresent(
-            origin ->
-                transaction.putChange(
-                    CatalogChange.newBuilder().setKey(key).setOrigin(origin).build()));
+            tombstone ->
+                ReplacedTombstones.putChange(
+                    transaction,
+                    CatalogChange.newBuilder()
+                        .setKey(key)
+                        .setOrigin(tombstone.getOrigin())
+                        .setMinEpoch(tombstone.getMinEpoch())
+                        .build()));
   }
 
   /** A check describes one leader's copies, and another cluster's may hold later writes. */

@@ -1,0 +1,68 @@
+package dev.convoy.protocol.controller;
+
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.CatalogInfo;
+import dev.convoy.model.proto.IndexInfo;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Tracks the names of which a partial catalog is known to have skipped no stream or index. */
+final class FollowedNames {
+  /** Bounds the cluster's entry. With more exceptions, every name counts as possibly skipped. */
+  private static final int MAX_SKIPPED_NAMES = 64;
+
+  private FollowedNames() {}
+
+  static boolean mayHaveSkipped(CatalogInfo catalog, String name) {
+    return catalog.getPartial()
+        && (catalog.getSkippedNamesList().contains(name)
+            || !AutoFollowPattern.createMatcher(catalog.getFollowedPatternsList()).test(name));
+  }
+
+  /**
+   * Call it for each mirrored update and each unfollow, before the catalog becomes partial.
+   *
+   * @param isSnapshot whether {@code skippedIndices} replaces those of the earlier calls
+   */
+  static void recordSkipped(
+      Transaction transaction, List<IndexInfo> skippedIndices, boolean isSnapshot) {
+    CatalogInfo catalog = transaction.getCluster().getCatalog();
+    boolean hasEarlierSkips = catalog.getPartial() && !isSnapshot;
+    // A new pattern may select a name that was skipped earlier.
+    List<String> patterns =
+        AutoFollowPattern.listBodies(transaction.getState()).stream()
+            .filter(body -> !hasEarlierSkips || catalog.getFollowedPatternsList().contains(body))
+            .toList();
+    Set<String> names = new TreeSet<>(hasEarlierSkips ? catalog.getSkippedNamesList() : List.of());
+    skippedIndices.stream()
+        .map(ClusterState::getAccessName)
+        .filter(AutoFollowPattern.createMatcher(patterns))
+        .forEach(names::add);
+    // A controller of an earlier release would skip names without updating the record.
+    if ((hasEarlierSkips || !skippedIndices.isEmpty())
+        && names.size() <= MAX_SKIPPED_NAMES
+        && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+      putRecord(transaction, patterns, names);
+    } else {
+      clearRecord(transaction);
+    }
+  }
+
+  /** Makes every name of a partial catalog count as possibly skipped, until the next snapshot. */
+  static void clearRecord(Transaction transaction) {
+    putRecord(transaction, List.of(), Set.of());
+  }
+
+  private static void putRecord(Transaction transaction, List<String> patterns, Set<String> names) {
+    transaction.updateCluster(
+        cluster ->
+            cluster
+                .getCatalogBuilder()
+                .clearFollowedPatterns()
+                .addAllFollowedPatterns(patterns)
+                .clearSkippedNames()
+                .addAllSkippedNames(names));
+  }
+}

@@ -1,0 +1,165 @@
+package dev.convoy.protocol.controller;
+
+import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.model.proto.Resource;
+import dev.convoy.model.proto.Unfollow;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The epochs to which the tombstones of a leader with a partial catalog apply. */
+class TombstoneScopeTest extends TwoClusterTestCase {
+  private static final String STREAM = "events-0";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionOfAFollowedNameCoversTheFormerLeadersStream(boolean isUnfollowed) {
+    home.putStreamTemplate("{}");
+    home.create("orders");
+    east.follow(home, isUnfollowed ? "*" : "events-*");
+    if (isUnfollowed) {
+      unfollowOrders();
+    }
+    home.create("other");
+    east.mirror(home);
+    long uuid = createStream(home).getUuid();
+    east.promote(2);
+    createStream(east);
+
+    deleteStream(east);
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getState().indices()).doesNotContainKey(uuid);
+    assertThat(home.getState().indices()).doesNotContainKey(uuid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"newPattern", "unfollowed", "local", "partialLeader"})
+  void deletionSparesASkippedIndexThatThePatternsSelect(String history) {
+    home.create("orders");
+    long uuid = home.getIndex("orders").getUuid();
+    east.follow(home, history.equals("unfollowed") ? "*" : "events-*");
+    switch (history) {
+      case "unfollowed" -> {
+        unfollowOrders();
+        east.deleteIndex("orders");
+      }
+      case "local" -> {
+        east.create("orders");
+        east.follow(home, "*");
+        east.deleteIndex("orders");
+      }
+      case "partialLeader" -> {
+        var west = new ControllerFixture("west", 3, "home", "east");
+        west.follow(home, "events-*");
+        west.promote(2);
+        selectAllNames();
+        east.enterEpochOf(west);
+        east.mirror(west);
+      }
+      default -> selectAllNames();
+    }
+    east.promote(3);
+    east.create("orders");
+
+    east.deleteIndex("orders");
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getIndex("orders").getUuid()).isEqualTo(uuid);
+    assertThat(east.getIndex("orders").hasPendingDeletion()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mirrored", "mergedByEast", "mergedByHome"})
+  void secondDeletionKeepsTheTombstoneOfAnEarlierEpoch(String history) {
+    var west = new ControllerFixture("west", 3, "home", "east");
+    home.putStreamTemplate("{}");
+    home.create("orders");
+    IndexInfo deleted = createStream(home);
+    west.follow(home, "*");
+    east.follow(home, "other-*");
+    deleteStream(home);
+    if (history.equals("mirrored")) {
+      east.mirror(home);
+    }
+    east.promote(2);
+    createStream(east);
+    deleteStream(east);
+
+    ControllerFixture leader = history.equals("mergedByHome") ? home : east;
+    if (leader == home) {
+      home.promote(3);
+      exchangeCatalogs(home, east);
+    } else if (history.equals("mergedByEast")) {
+      mergeChangesOfHome();
+    }
+    leader.update(transaction -> MemberReports.requestReport(transaction, "west"));
+    leader.adopt(west);
+
+    assertThat(leader.getState().indices()).doesNotContainKey(deleted.getUuid());
+    assertThat(PendingDeletions.findTombstone(leader.getState(), deleted)).isPresent();
+  }
+
+  @Test
+  void tombstoneOfARenamedStreamSparesTheSameEpochs() {
+    home.putStreamTemplate("{}");
+    IndexInfo spared = createStream(home);
+    east.follow(home, "other-*");
+    east.promote(2);
+    IndexInfo deleted = createStream(east);
+    deleteStream(east);
+    String name = Names.formatRecoveredName(STREAM, spared.getOrigin());
+
+    east.update(transaction -> PendingDeletions.copyTombstone(transaction, deleted, name));
+
+    assertThat(hasTombstone(deleted.toBuilder().setStream(name).build())).isTrue();
+    assertThat(hasTombstone(spared.toBuilder().setStream(name).build())).isFalse();
+  }
+
+  @Test
+  void deletionOfALocalStreamAfterARolloverSparesTheFormerLeadersStream() {
+    home.putStreamTemplate("{}");
+    home.create("orders");
+    east.follow(home, "other-*");
+    createStream(east);
+    east.follow(home, "events-*");
+    long uuid = createStream(home).getUuid();
+    east.promote(2);
+    east.rollOver(STREAM);
+
+    deleteStream(east);
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getState().indices()).containsKey(uuid);
+  }
+
+  private boolean hasTombstone(IndexInfo index) {
+    return PendingDeletions.findTombstone(east.getState(), index).isPresent();
+  }
+
+  private void selectAllNames() {
+    east.putResource(
+        Resource.Kind.AUTO_FOLLOW_PATTERN,
+        "pattern",
+        "{'remote_cluster':'home','leader_index_patterns':['*']}");
+  }
+
+  private void unfollowOrders() {
+    east.execute(
+        Command.newBuilder()
+            .setUnfollow(Unfollow.newBuilder().addIndexUuids(east.getIndex("orders").getUuid())));
+  }
+
+  private static IndexInfo createStream(ControllerFixture cluster) {
+    cluster.create(STREAM);
+    return cluster.getIndex(cluster.listBackingIndices(STREAM).getFirst());
+  }
+
+  private static void deleteStream(ControllerFixture cluster) {
+    cluster.execute(Command.newBuilder().setDeleteStream(STREAM));
+  }
+}
