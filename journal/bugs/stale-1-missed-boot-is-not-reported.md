@@ -29,7 +29,13 @@ These were read, not reproduced. The winner takes no records from a search repli
 
 ## Proposed fix, untested
 
-Let a node tell the controllers once its boot record is durable, and record an unknown loss for a disk from before such a boot. That needs a new command.
+Let a node tell the controllers once its boot record is durable, and record an unknown loss for a disk from before such a boot. A design without a new command, not yet compiled:
+
+- Once its boot record is durable, the node sends its session id in `ShardReports`, and starts its copies only after that commits.
+- `NodeInfo` keeps the value across registrations.
+- `BootValidator` records an unknown loss for an only copy whose disk has an older session. A crash during a boot cannot produce that evidence.
+
+The only voter of repair-2 would then need `accept_data_loss`. A majority on old disks needs a further rule.
 
 ## Test
 

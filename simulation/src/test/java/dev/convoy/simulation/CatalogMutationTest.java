@@ -43,7 +43,7 @@ class CatalogMutationTest extends MutationTestCase {
         new Mutation(
                 "a member's deletion of a stream has no effect",
                 "controller.ChangeMerger",
-                "PendingDeletions.markTarget(transaction, key.owner(), change);",
+                "PendingDeletions.markTarget(transaction, key.getDeletedName(), change);",
                 "")
             .withScript(FaultScript.DELETION_UNKNOWN_TO_SUCCESSOR),
         new Mutation(
