@@ -1,6 +1,6 @@
 # ledger-3: `_trust_local_log` on a survivor that has kept running splits the controllers' state
 
-Status: open
+Status: fixed
 
 Found by a model tester of recorded histories, as a gap in the fix of [operator-4](operator-4-trust-local-log-splits-state.md). Kind: crash.
 Trigger: of five controllers, three lose their disks, one is down, and the survivor has missed an election without restarting.
@@ -23,10 +23,14 @@ each other, and so rely on no trust either. The revived history then reuses the 
 
 With three controllers no revival is recorded either, but an abandoned log then exists only if a lost disk returns.
 
-## Proposed fix, untested
+## Fix
 
-Propose a revival whenever the vote of an empty log counts because of trust. Or compare the last entry's term with the term at the time of the call, not of the boot.
+`VoteGuard.requiresRevival` also holds whenever a trusted candidate counts the vote of an empty log.
+
+## Cost
+
+Trust lasts until the controller stops. If it later wins an election with the vote of one replaced, still empty controller, that is a revival and a boot too.
 
 ## Test
 
-`system-tests/cases/controllers/ledger_3_running_survivor_records_no_revival.py`
+`EmptyMajorityTest.survivorThatKeptRunningRecordsARevival`, and `system-tests/cases/controllers/ledger_3_running_survivor_records_no_revival.py`.

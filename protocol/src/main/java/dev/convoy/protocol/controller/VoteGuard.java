@@ -2,6 +2,7 @@ package dev.convoy.protocol.controller;
 
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.RaftBootMessage;
+import dev.convoy.model.proto.RaftIdentity;
 import dev.convoy.model.proto.RaftStopRecord;
 import java.util.Collection;
 import java.util.Comparator;
@@ -136,6 +137,22 @@ public final class VoteGuard {
     return isDiskTrusted && lastEntry.term() <= Math.max(localTerm, highestTerm);
   }
 
+  /**
+   * Returns whether this candidate may count the vote of a log that ends at {@code voterEntry}.
+   * After the first commit, a candidate needs an empty log's vote only if no majority with logs
+   * answers. Committed entries may then be lost, which only {@link #trustDisk} accepts.
+   *
+   * @param identity of the local files; it has a cluster UUID once they have seen a commit
+   */
+  public synchronized boolean mayCountVote(RaftIdentity identity, LogEntryId voterEntry) {
+    return !voterEntry.isEmptyLog() || isDiskTrusted || identity.getClusterUuid().isEmpty();
+  }
+
+  /** Returns whether this candidate's election with that voter rests on {@link #trustDisk}. */
+  public synchronized boolean requiresRevival(LogEntryId lastEntry, LogEntryId voterEntry) {
+    return reliesOnTrust(lastEntry) || (isDiskTrusted && voterEntry.isEmptyLog());
+  }
+
   public synchronized boolean isPollComplete() {
     return isDiskTrusted
         || (stop.getWitnessesCount() > 0 && confirmingPeers.containsAll(stop.getWitnessesList()))
@@ -199,6 +216,10 @@ public final class VoteGuard {
 
     public static LogEntryId fromStatus(ControllerStatus status) {
       return new LogEntryId(status.getLastLogTerm(), status.getLastLogIndex());
+    }
+
+    private boolean isEmptyLog() {
+      return index < 0;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.RaftBootMessage;
+import dev.convoy.model.proto.RaftIdentity;
 import dev.convoy.model.proto.RaftMemberStatus;
 import dev.convoy.model.proto.RaftStopRecord;
 import dev.convoy.protocol.controller.VoteGuard.LogEntryId;
@@ -58,6 +59,23 @@ class VoteGuardTest {
     assertThat(guard.maySupport(LogEntryId.NONE, 4, false)).isFalse();
     assertThat(guard.maySupport(new LogEntryId(2, 39), 4, false)).isFalse();
     assertThat(guard.maySupport(new LogEntryId(2, 40), 4, false)).isTrue();
+  }
+
+  @Test
+  void emptyLogVotesOnlyBeforeTheFirstCommitOrInARevival() {
+    var guard = new VoteGuard("a");
+    var lastEntry = new LogEntryId(1, 0);
+    RaftIdentity identity = RaftIdentity.newBuilder().setClusterUuid("uuid").build();
+    assertThat(guard.mayCountVote(RaftIdentity.getDefaultInstance(), LogEntryId.NONE)).isTrue();
+    assertThat(guard.requiresRevival(lastEntry, LogEntryId.NONE)).isFalse();
+    assertThat(guard.mayCountVote(identity, lastEntry)).isTrue();
+    assertThat(guard.mayCountVote(identity, LogEntryId.NONE)).isFalse();
+
+    guard.trustDisk();
+
+    assertThat(guard.mayCountVote(identity, LogEntryId.NONE)).isTrue();
+    assertThat(guard.requiresRevival(lastEntry, LogEntryId.NONE)).isTrue();
+    assertThat(guard.requiresRevival(lastEntry, lastEntry)).isFalse();
   }
 
   @Test

@@ -110,9 +110,16 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
             .clearShouldShutdown();
     RaftIdentity voter = findIdentity(reply);
     LogEntryId lastEntry = getCandidateEntry(request);
+    var voterEntry =
+        new LogEntryId(reply.getLastEntry().getTerm(), reply.getLastEntry().getIndex());
+    // Ratis's own check needs the commit index, which a restart without a snapshot resets.
+    if (!voteGuard.mayCountVote(peerGuard.getIdentity(), voterEntry)) {
+      reply.getServerReplyBuilder().setSuccess(false);
+    }
     if (!request.getPreVote()
         && reply.getServerReply().getSuccess()
-        && (voteGuard.reliesOnTrust(lastEntry) || (voter != null && voter.getReliesOnTrust()))) {
+        && (voteGuard.requiresRevival(lastEntry, voterEntry)
+            || (voter != null && voter.getReliesOnTrust()))) {
       peerGuard.recordTrustedVote(request.getCandidateTerm(), lastEntry);
     }
     if (voteGuard.isDiskTrusted()) {
