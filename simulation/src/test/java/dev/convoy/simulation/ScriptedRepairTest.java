@@ -122,6 +122,45 @@ class ScriptedRepairTest extends ScriptedTestCase {
         });
   }
 
+  @Test
+  void voterThatCaughtUpOnAReplacedDiskDoesNotWaitForASearchReplica() {
+    runScript(
+        7,
+        () -> {
+          addSearchReplicas();
+          // A shorter delay would remove the search replica, which also ends a wait for it.
+          home.submitCommand(
+              Command.newBuilder()
+                  .setUpdateClusterSettings(
+                      SettingsChange.newBuilder()
+                          .putUpdated(
+                              "cluster.routing.allocation.node_left.delayed_timeout", "1m")));
+          for (Machine voter : listVotersWithPrimaryFirst()) {
+            voter.stopProcess(false);
+            voter.disk = new Disk();
+            voter.startProcess();
+            scheduler.runFor(20 * SECOND);
+          }
+          List<Machine> voters = listVotersWithPrimaryFirst();
+          Machine survivor = voters.getLast();
+          Machine searchReplica =
+              home.getMachine(getPlainShard().getSearchReplicasList().getLast());
+          simulation.writing = false;
+          scheduler.runFor(5 * SECOND);
+          long committedEnd = getAppliedEnd(survivor);
+
+          searchReplica.stopProcess(false);
+          voters.subList(0, 2).forEach(machine -> machine.stopProcess(false));
+          scheduler.runFor(3 * SECOND);
+          voters.subList(0, 2).forEach(Machine::startProcess);
+          simulation.writing = true;
+          waitUntil(() -> getAppliedEnd(survivor) > committedEnd);
+
+          assertThat(getPlainShard().getSearchReplicasList()).contains(searchReplica.host.name);
+          searchReplica.startProcess();
+        });
+  }
+
   private void addSearchReplicas() {
     home.submitCommand(
         Command.newBuilder()

@@ -150,7 +150,8 @@ final class Candidate implements CopyRole {
   /**
    * Returns whether the best log may lack committed records that a copy without a vote holds. A
    * missed boot does not prove that: a crash between a registration and the write of the boot
-   * record leaves the same evidence as an old disk.
+   * record leaves the same evidence as an old disk. It says nothing about a copy that has since
+   * caught up with a primary or won an election, and so no longer abstains.
    */
   private boolean shouldCollectRecords(NavigableMap<String, LogSummary> votes) {
     ShardPlacement placement = copy.getPlacement();
@@ -158,6 +159,7 @@ final class Candidate implements CopyRole {
       return CopyFailurePolicy.shouldCollectRecords(copy, node.state.cluster());
     }
     return node.hasMissedBoot
+        && copy.summarizeLog().abstaining()
         && placement.getTerm() > 1
         && !copy.getIndex().hasFollow()
         && !Election.hasReliableMajority(placement, votes)
