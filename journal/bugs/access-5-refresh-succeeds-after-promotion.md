@@ -1,6 +1,6 @@
 # access-5: a forwarded `refresh=true` succeeds without its write if the follower is promoted meanwhile
 
-Status: open
+Status: fixed
 
 Found by a model tester of clients under faults. 034bf420 has it too.
 
@@ -12,10 +12,17 @@ Found by a model tester of clients under faults. 034bf420 has it too.
   the new leader's own writes reach the token's position.
 - Same mistake, by reading: `unfollow` during the wait.
 
-## Proposed fix, untested
+## Fix
 
-Always send the marks of a forwarded write, or those whose branch is not this cluster's own.
+The copies also compare marks if any is of another branch than the one that this cluster writes. That covers `unfollow` from feature level 3 on; below it,
+a follower writes its local indices in its leader's branch.
+
+The same mistake was in `LeaderForwarder.tryRefreshCopies`, by reading: a promoted cluster's catalog is current, so an index whose creation had never arrived
+counted as deleted. After a failover, the catalog's marks must now cover the token's index origins.
+
+Cost: such a write waits for the timeout and gets the 503. So does one that logs nothing in a shard last written in an earlier branch, while a copy with a full disk lacks that branch's end.
 
 ## Test
 
+`ForwardedWriteTest.absentIndexCountsAsDeletedAfterAFailoverOnlyIfItsCreationArrived`, `system-tests/cases/writes/access_5_refresh_succeeds_after_unfollow.py` and
 `system-tests/cases/writes/access_5_refresh_succeeds_after_promotion.py`

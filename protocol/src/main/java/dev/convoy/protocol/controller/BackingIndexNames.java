@@ -6,10 +6,15 @@ import dev.convoy.model.proto.ClusterInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Names backing indices so that two branches never produce the same name. */
 public final class BackingIndexNames {
   private static final int BRANCH_HASH_BITS = 40;
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile(
+          Pattern.quote(Names.BACKING_INDEX_PREFIX) + "(.+?)-[0-9]{6,}(-e[0-9]+(-[0-9a-z]+)?)?");
 
   private BackingIndexNames() {}
 
@@ -25,6 +30,12 @@ public final class BackingIndexNames {
         stream,
         generation,
         formatSuffix(cluster));
+  }
+
+  /** Returns the stream in a result of {@link #format}, and any other {@code name} unchanged. */
+  public static String parseStreamName(String name) {
+    Matcher matcher = NAME_PATTERN.matcher(name);
+    return matcher.matches() ? matcher.group(1) : name;
   }
 
   private static String formatSuffix(ClusterInfo cluster) {

@@ -108,7 +108,7 @@ public final class CatalogMarks {
   }
 
   /** Returns the key of the mark. Origins without an incarnation have one mark per cluster. */
-  static String formatKey(IndexOrigin origin) {
+  public static String formatKey(IndexOrigin origin) {
     return origin.getIncarnation() == 0
         ? origin.getClusterUuid()
         : Long.toHexString(origin.getEpoch()) + "." + Long.toHexString(origin.getIncarnation());

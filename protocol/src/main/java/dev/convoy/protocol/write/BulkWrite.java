@@ -109,6 +109,7 @@ public final class BulkWrite {
   }
 
   public void start() {
+    new ItemOrder(host.getState()).propagateFailures(request.items);
     resetDeadline();
     startStep();
   }
@@ -268,7 +269,7 @@ public final class BulkWrite {
         recordProgress(batch);
       }
     }
-    var order = new ItemOrder(plan.state);
+    ItemOrder order = plan.order;
     checks.forEach(batch -> order.addResults(batch.items));
     writes.forEach(batch -> order.addResults(batch.items));
     if (order.hasFailures()) {

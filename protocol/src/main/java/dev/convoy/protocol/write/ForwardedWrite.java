@@ -13,6 +13,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.controller.ClusterSettings;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.controller.Leadership;
@@ -136,6 +137,23 @@ public final class ForwardedWrite {
         : refused.stream().filter(item -> item.getIndexUuid() == BulkItem.ANY_INDEX).toList();
   }
 
+  /**
+   * Returns whether a current catalog may lack an index of {@code token} because a failover came
+   * before its creation arrived. Otherwise an absent index was deleted or is not followed.
+   */
+  public static boolean mayLackIndexAfterFailover(ClusterState state, CheckpointToken token) {
+    ClusterInfo cluster = state.cluster();
+    return token.epoch() != cluster.getEpoch()
+        && token.committedEnds().keySet().stream()
+            .map(ShardId::indexUuid)
+            .anyMatch(uuid -> uuid != BulkItem.ANY_INDEX && !state.indices().containsKey(uuid))
+        && token.indexOrigins().stream()
+            .anyMatch(
+                origin ->
+                    origin.getVersion() != 0
+                        && !CatalogMarks.covers(cluster.getCatalog().getSeenVersionsMap(), origin));
+  }
+
   public void start() {
     sendNextPart();
   }
@@ -197,7 +215,16 @@ public final class ForwardedWrite {
   private void failRefusedItems() {
     ConvoyException error = createLeaderError("it no longer leads");
     listReadOnlyItems(part).forEach(item -> item.fail(error));
+    failSuccessorsOfPart();
     sendNextPart();
+  }
+
+  private void failSuccessorsOfPart() {
+    var order = new ItemOrder(host.getState());
+    order.addResults(part);
+    if (order.hasFailures()) {
+      remainingItems = order.failSuccessors(remainingItems);
+    }
   }
 
   private void applyResponse(Response response, Runnable onAnswer) {
@@ -208,11 +235,7 @@ public final class ForwardedWrite {
           part.get(i).complete(requireNonNull(answered.getResult()), answered.getDestination());
         }
         token.addToken(answer.token);
-        var order = new ItemOrder(host.getState());
-        order.addResults(part);
-        if (order.hasFailures()) {
-          remainingItems = order.failSuccessors(remainingItems);
-        }
+        failSuccessorsOfPart();
         onAnswer.run();
       }
       case Failed(ConvoyException error) when !error.isServerFailure() -> failItems(error, false);

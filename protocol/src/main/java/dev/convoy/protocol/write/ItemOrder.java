@@ -5,6 +5,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.BackingIndexNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,20 +29,44 @@ final class ItemOrder {
 
   /** Takes note of the failures among {@code items}, which have run. */
   void addResults(List<BulkItem> items) {
-    for (BulkItem item : items) {
-      if (item.getWrite().id() != null
-          && item.getResult() instanceof WriteResult.Failure(ConvoyException error)
-          && error.isServerFailure()) {
-        if (error.hasCode(ErrorCode.TAIL_OUTSTANDING)) {
-          errors.putIfAbsent(createKey(item), error);
-        } else {
-          errors.put(
-              createKey(item),
-              ConvoyException.shardUnavailable(
-                  "an earlier item with this id is not acknowledged: " + error.getReason()));
-        }
+    items.forEach(this::addResult);
+  }
+
+  void addResult(BulkItem item) {
+    if (item.getWrite().id() != null
+        && item.getResult() instanceof WriteResult.Failure(ConvoyException error)
+        && error.isServerFailure()) {
+      if (error.hasCode(ErrorCode.TAIL_OUTSTANDING)) {
+        errors.putIfAbsent(createKey(item), error);
+      } else {
+        errors.put(
+            createKey(item),
+            ConvoyException.shardUnavailable(
+                "an earlier item with this id is not acknowledged: " + error.getReason()));
       }
     }
+  }
+
+  /**
+   * Fails each of {@code items} that would still run or be forwarded after a failed one of its id.
+   */
+  void propagateFailures(List<BulkItem> items) {
+    for (BulkItem item : items) {
+      if (item.getResult() == null || item.hasFailedWith(ErrorCode.FOLLOWER_READ_ONLY)) {
+        failIfSuccessor(item);
+      } else {
+        addResult(item);
+      }
+    }
+  }
+
+  /** Fails {@code item} if it must not run, and returns whether it did. */
+  boolean failIfSuccessor(BulkItem item) {
+    ConvoyException error = hasFailures() ? errors.get(createKey(item)) : null;
+    if (error != null) {
+      item.fail(error);
+    }
+    return error != null;
   }
 
   boolean hasFailures() {
@@ -52,11 +77,8 @@ final class ItemOrder {
   List<BulkItem> failSuccessors(List<BulkItem> pendingItems) {
     List<BulkItem> remaining = new ArrayList<>(pendingItems.size());
     for (BulkItem item : pendingItems) {
-      ConvoyException error = errors.get(createKey(item));
-      if (error == null) {
+      if (!failIfSuccessor(item)) {
         remaining.add(item);
-      } else {
-        item.fail(error);
       }
     }
     return remaining;
@@ -65,6 +87,9 @@ final class ItemOrder {
   private DocumentKey createKey(BulkItem item) {
     IndexInfo index = state.indicesByName().get(item.getTarget());
     return new DocumentKey(
-        index == null ? item.getTarget() : ClusterState.getAccessName(index), item.getWrite().id());
+        index == null
+            ? BackingIndexNames.parseStreamName(item.getTarget())
+            : ClusterState.getAccessName(index),
+        item.getWrite().id());
   }
 }

@@ -31,6 +31,9 @@ final class WritePlan {
 
   final ClusterState state;
 
+  /** The failures of this step, beginning with those of {@link #addItems}. */
+  final ItemOrder order;
+
   private final WriteHost host;
   private final CoordinatorState coordinator;
   private final WriteAccess access;
@@ -51,6 +54,7 @@ final class WritePlan {
     this.coordinator = coordinator;
     this.access = access;
     this.state = host.getState();
+    this.order = new ItemOrder(state);
     this.selectFirstShard =
         new ReplicaSetSelector(state, coordinator.getNodeName(), host.drawRandomInt())::selectShard;
   }
@@ -61,7 +65,7 @@ final class WritePlan {
    */
   void addItems(List<BulkItem> items, int maxItemCount, long maxBytes) {
     for (BulkItem item : items) {
-      if (item.getResult() != null) {
+      if (item.getResult() != null || order.failIfSuccessor(item)) {
         continue;
       }
       if (itemCount == maxItemCount
@@ -72,6 +76,7 @@ final class WritePlan {
         addItem(item);
       } catch (ConvoyException refusal) {
         item.fail(refusal);
+        order.addResult(item);
       }
     }
   }

@@ -19,6 +19,7 @@ import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.TimeRangeSet;
+import dev.convoy.protocol.controller.Following;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,6 +106,36 @@ class BulkWriteTest implements WriteHost {
 
     assertThat(sentWrites).hasSize(1);
     assertThat(create.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
+  }
+
+  @Test
+  void itemIsNotSentAfterOneOfItsIdThatFailedBeforeTheStart() {
+    BulkItem earlier = createItem(INDEX, "orders", "a");
+    BulkItem failed = createItem(DELETE, "orders", "a");
+    BulkItem later = createItem(INDEX, "orders", "a");
+    failed.fail(ForwardedWrite.createLeaderError("the index is unknown here"));
+    BulkItem forwardable = createItem(INDEX, "orders", "a");
+    forwardable.fail(Following.createWriteError(snapshot.getCluster(), "orders"));
+    startBulk(earlier, failed, later, forwardable, createItem(INDEX, "orders", "b"));
+
+    answerLastWrite(CREATED);
+    answerLastWrite(CREATED);
+
+    assertThat(listSentIds()).containsExactly("a", "b");
+    assertThat(earlier.getResult()).isEqualTo(CREATED);
+    assertThat(forwardable.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
+    assertThat(later.hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {".ds-events-000003", ".ds-events-000003-e2", ".ds-events-000003-e2-1k9x03ab"})
+  void createDoesNotOvertakeADeleteInAnUnknownBackingIndex(String indexName) {
+    BulkItem create = createItem(CREATE, "events", "a");
+    startBulk(createItem(DELETE, indexName, "a"), create, createItem(INDEX, "orders", "a"));
+
+    assertThat(sentWrites).map(sent -> sent.write.shardId().indexUuid()).containsExactly(1L);
+    assertThat(create.hasFailedWith(ErrorCode.TAIL_OUTSTANDING)).isTrue();
   }
 
   @Test

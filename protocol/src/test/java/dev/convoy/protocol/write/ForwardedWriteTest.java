@@ -3,15 +3,19 @@ package dev.convoy.protocol.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.model.Branch;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.IndexOrigin;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.controller.CatalogMarks;
 import dev.convoy.protocol.controller.Following;
 import dev.convoy.protocol.write.ForwardedWrite.Answered;
 import dev.convoy.protocol.write.ForwardedWrite.Lost;
@@ -41,6 +45,7 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
   private final List<Runnable> tasks = new ArrayList<>();
   private final List<CheckpointToken> completions = new ArrayList<>();
   private final ForwardedWrite write = new ForwardedWrite(this, items, 1, TOKEN, completions::add);
+  private WriteResult writeResult = CREATED;
 
   private record SentRequest(String address, Request request, Consumer<Response> callback) {}
 
@@ -122,6 +127,22 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
   }
 
   @Test
+  void itemIsNotSentAfterBothClustersRefusedOneOfItsId() {
+    List<BulkItem> changes =
+        Stream.of("a", "a", "b")
+            .map(id -> BulkWriteTest.createItem(WriteItem.Type.INDEX, "orders", id))
+            .toList();
+    new ForwardedWrite(this, changes, 1, TOKEN, completions::add).start();
+    writeResult = new WriteResult.Failure(Following.createWriteError(east.build(), "orders"));
+
+    answerLastRequest();
+
+    assertThat(changes.getFirst().hasFailedWith(ErrorCode.NO_WRITABLE_LEADER)).isTrue();
+    assertThat(changes.get(1).hasFailedWith(ErrorCode.SHARD_UNAVAILABLE)).isTrue();
+    assertThat(sentRequests.getLast().request.items()).containsExactly(changes.getLast());
+  }
+
+  @Test
   void newEpochEndsTheWaitAndALateAnswerChangesNothing() {
     east.setEpoch(2).setLeader("west");
     write.checkProgress();
@@ -130,6 +151,26 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
     answerLastRequest();
 
     assertAllItemsUnconfirmed();
+  }
+
+  @Test
+  void absentIndexCountsAsDeletedAfterAFailoverOnlyIfItsCreationArrived() {
+    IndexOrigin origin =
+        IndexOrigin.newBuilder()
+            .setEpoch(1)
+            .setIncarnation(Branch.MIN_INCARNATION)
+            .setVersion(7)
+            .build();
+    var token =
+        new CheckpointToken(1, Map.of(new ShardId(5, 0), 1L), Map.of(), List.of(origin), false);
+    east.getCatalogBuilder().putSeenVersions(CatalogMarks.formatKey(origin), 6);
+    assertThat(ForwardedWrite.mayLackIndexAfterFailover(getState(), token)).isFalse();
+
+    east.setEpoch(2).setLeader("east");
+    assertThat(ForwardedWrite.mayLackIndexAfterFailover(getState(), token)).isTrue();
+
+    east.getCatalogBuilder().putSeenVersions(CatalogMarks.formatKey(origin), 7);
+    assertThat(ForwardedWrite.mayLackIndexAfterFailover(getState(), token)).isFalse();
   }
 
   @Override
@@ -152,7 +193,7 @@ class ForwardedWriteTest implements ForwardedWrite.Host {
   public void writeLocally(List<BulkItem> written, Consumer<Response> callback) {
     written.stream()
         .filter(item -> item.getResult() == null)
-        .forEach(item -> item.complete(CREATED, null));
+        .forEach(item -> item.complete(writeResult, null));
     callback.accept(new Answered(written, TOKEN));
   }
 

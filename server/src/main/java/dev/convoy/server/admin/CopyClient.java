@@ -1,6 +1,7 @@
 package dev.convoy.server.admin;
 
 import com.google.protobuf.ByteString;
+import dev.convoy.model.Branch;
 import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.HighWaterMarks;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -51,14 +53,18 @@ final class CopyClient {
   /** Makes one attempt to bring every copy to {@code token}. Never fails, as {@link #run}. */
   CompletableFuture<List<CopyReport>> waitUntilApplied(CheckpointToken token) {
     ClusterState state = metadata.getState();
+    Set<Branch> ownBranches = Set.of(Branch.of(state.cluster(), 0));
     return sendRequests(
         Operation.WAIT_UNTIL_APPLIED,
         token.committedEnds(),
         shardId -> {
-          // Only a follower's copy serves a forked log, which reaches the end with other records.
+          // A position identifies a write only in the branch that this cluster writes. A follower's
+          // forked log reaches it with other records, as does a log after a promotion or unfollow.
           IndexInfo index = state.indices().get(shardId.indexUuid());
           HighWaterMarks marks = token.marks().get(shardId);
-          return index != null && index.hasFollow() && marks != null
+          return index != null
+                  && marks != null
+                  && (index.hasFollow() || !marks.getEnds().keySet().equals(ownBranches))
               ? ByteString.copyFrom(marks.toBytes())
               : ByteString.EMPTY;
         });

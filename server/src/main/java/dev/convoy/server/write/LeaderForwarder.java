@@ -127,7 +127,8 @@ public final class LeaderForwarder {
     // The leader may have written to an index that this cluster has yet to hear of.
     Predicate<ClusterState> knowsIndices =
         state ->
-            metadata.getCatalogFreshAtNanos() >= startNanos
+            (metadata.getCatalogFreshAtNanos() >= startNanos
+                    && !ForwardedWrite.mayLackIndexAfterFailover(state, token))
                 || state.shards().keySet().containsAll(token.committedEnds().keySet());
     return waitForState(knowsIndices, startNanos)
         .thenCompose(state -> refresher.apply(token).thenApply(_ -> knowsIndices.test(state)))
