@@ -5,7 +5,8 @@ Steps: write 500 events, flush the index and back up the disk. Delete the index,
 Wait up to 75 s for an upload, which is longer than the delay of an idle shard. Corrupt the segment, and restart the node.
 Expected: the shard is salvaged with 500 events.
 Actual: health was green and `_checkpoints` showed a `stored_checkpoint`, but the store has no object. The shard is quarantined.
---control restores the backup without the deletion. --flush writes and flushes one more event instead of deleting the index.
+--control restores the backup without the deletion. --flush writes and flushes one more event instead of deleting the index,
+whose commit must stay in the store. --compact compacts the shard before the backup.
 """
 import glob
 import os
@@ -27,6 +28,10 @@ def run_steps(deployment):
         return {path for path in list_files(bucket) if path.count("/") == 2}
 
     store_events(port, "orders", range(EVENT_COUNT))
+    if "--compact" in sys.argv:
+        call_api(port, "PUT", "/orders/_doc/deleted", {"message": "deleted"})
+        call_api(port, "DELETE", "/orders/_doc/deleted")
+        call_api(port, "POST", "/orders/_forcemerge")
     call_api(port, "POST", "/orders/_flush")
     wait_until(lambda: len(list_shard_objects()) > 1, 20, "the store holds a chunk and a manifest")
     cluster.run_command("pause", "home-0")
@@ -53,6 +58,8 @@ def run_steps(deployment):
         wait_until(lambda: list_shard_objects() - objects_at_restore, 75)
     wait_for_green(port)
     log_message("green with", len(list_shard_objects()), "objects:", call_api(port, "GET", "/orders/_checkpoints"))
+    if objects_at_restore - list_shard_objects():
+        return True, "the restored cluster has deleted objects, although it took no write"
 
     # A clean shutdown trims the write-ahead log, which would otherwise still hold the events.
     pid = cluster.list_nodes("home")[0]["pid"]

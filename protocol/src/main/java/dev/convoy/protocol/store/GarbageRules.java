@@ -55,6 +55,13 @@ public final class GarbageRules {
         .toList();
   }
 
+  /** Returns whether any of {@code keys} has a higher generation than the current commit. */
+  public static boolean hasNewerObjects(ShardPlacement placement, Collection<ObjectKey> keys) {
+    ObjectKey current = ObjectKey.tryParse(placement.getCommit().getManifestKey());
+    return current != null
+        && keys.stream().anyMatch(key -> key.generation() > current.generation());
+  }
+
   /**
    * Returns the listed objects of the shards that do not exist.
    *

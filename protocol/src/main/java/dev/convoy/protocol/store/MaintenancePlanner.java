@@ -46,6 +46,8 @@ public final class MaintenancePlanner {
   private final Set<ShardId> removedShards = new TreeSet<>();
   private final Map<ShardId, Long> followingTerms = new HashMap<>();
   private final Set<ShardId> inheritedShards = new TreeSet<>();
+  private final Map<ShardId, Long> primaryTerms = new HashMap<>();
+  private final Set<ShardId> unverifiedShards = new TreeSet<>();
   private Map<ShardId, Observation> observations = Map.of();
   private long recheckNumber;
 
@@ -59,6 +61,11 @@ public final class MaintenancePlanner {
       return Repair.IMPORT;
     }
     return isActivePrimary ? Repair.UPLOAD : Repair.NONE;
+  }
+
+  /** Returns whether {@link #selectShardsToRecheck} applies to {@code placement}. */
+  public static boolean isCollectedPeriodically(ShardPlacement placement) {
+    return placement.getCollectedStart() != 0 || placement.hasUpstream();
   }
 
   /** Call it with every delta and the state after it. */
@@ -99,6 +106,14 @@ public final class MaintenancePlanner {
     return takeAll(inheritedShards);
   }
 
+  /**
+   * Returns, once per term, each shard that had a stored commit when this node became its primary.
+   * A restored placement can name a commit that garbage collection has deleted since the backup.
+   */
+  public synchronized List<ShardId> takeUnverifiedShards() {
+    return takeAll(unverifiedShards);
+  }
+
   /** Returns, once, each shard that was deleted while this node was the sweeper. */
   public synchronized List<ShardId> takeRemovedShards() {
     return takeAll(removedShards);
@@ -118,8 +133,7 @@ public final class MaintenancePlanner {
         .shards()
         .forEach(
             (shardId, placement) -> {
-              if (!placement.getPrimary().equals(nodeName)
-                  || (placement.getCollectedStart() == 0 && !placement.hasUpstream())) {
+              if (!placement.getPrimary().equals(nodeName) || !isCollectedPeriodically(placement)) {
                 return;
               }
               Observation observation = observations.get(shardId);
@@ -146,6 +160,13 @@ public final class MaintenancePlanner {
     } else if (!Objects.equals(
         followingTerms.put(shardId, placement.getTerm()), placement.getTerm())) {
       inheritedShards.add(shardId);
+    }
+    if (!isPrimary) {
+      primaryTerms.remove(shardId);
+      unverifiedShards.remove(shardId);
+    } else if (!Objects.equals(primaryTerms.put(shardId, placement.getTerm()), placement.getTerm())
+        && !placement.getCommit().getManifestKey().isEmpty()) {
+      unverifiedShards.add(shardId);
     }
     if (isPrimary && placement.getDamagedObjectsCount() > 0) {
       damagedShards.add(shardId);

@@ -140,6 +140,17 @@ public final class UploadPlan {
         : null;
   }
 
+  /**
+   * Returns whether an upload up to {@code commitEnd} must skip garbage collection. It only repairs
+   * the base, and newer {@code storedKeys} may be the last copy of writes that a restore has lost.
+   */
+  public boolean mustRetainObjects(long commitEnd, Set<ObjectKey> storedKeys) {
+    return base.getDamagedObjectsCount() > 0
+        && base.getCommit().getEnd() == commitEnd
+        && !MaintenancePlanner.isCollectedPeriodically(base)
+        && GarbageRules.hasNewerObjects(base, storedKeys);
+  }
+
   /** Returns the command that records {@code commit}, once all its objects are stored. */
   public StoreCommand.Builder createRecordCommand(StoredCommit commit) {
     return StoreCommand.newBuilder()

@@ -290,6 +290,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     return recoveries.isDownloading(shardId);
   }
 
+  CommitRepository getLocalRepository() {
+    return localRepository;
+  }
+
   GarbageCollector getCollector() {
     return collector;
   }
@@ -318,8 +322,11 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       if (files == null) {
         throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no commit to upload");
       }
+      boolean collectsGarbage =
+          !writer.getPlan().mustRetainObjects(files.getEnd(), writer.getListedObjects());
       StoredCommit commit =
-          storeCommit(shardId, writer, () -> uploader.upload(shardId, files, writer));
+          storeCommit(
+              shardId, writer, collectsGarbage, () -> uploader.upload(shardId, files, writer));
       firstImportVersions.invalidate(new ShardTerm(shardId, term));
       unfinishedUploads.invalidate(shardId);
       return commit;
@@ -346,6 +353,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     return storeCommit(
         recovery.getShardId(),
         writer,
+        /* collectsGarbage= */ true,
         () ->
             writer.writeCommit(
                 remoteCommit,
@@ -359,15 +367,20 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   }
 
   /** Runs {@code transfer}, and sees to the objects that it leaves. Needs the commit lock. */
-  private StoredCommit storeCommit(ShardId shardId, CommitWriter writer, Transfer transfer)
+  private StoredCommit storeCommit(
+      ShardId shardId, CommitWriter writer, boolean collectsGarbage, Transfer transfer)
       throws IOException, InterruptedException {
     storingShards.add(shardId);
     try {
       StoredCommit commit = transfer.storeCommit();
-      collectReplacedObjects(shardId, writer);
+      if (collectsGarbage) {
+        collectReplacedObjects(shardId, writer);
+      }
       return commit;
     } catch (IOException | InterruptedException | RuntimeException failure) {
-      collections.addShard(shardId, CollectionQueue.ABANDONED_WRITE_DELAY);
+      if (collectsGarbage) {
+        collections.addShard(shardId, CollectionQueue.ABANDONED_WRITE_DELAY);
+      }
       throw failure;
     } finally {
       storingShards.remove(shardId);

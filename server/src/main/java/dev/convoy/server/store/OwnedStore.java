@@ -68,6 +68,10 @@ final class OwnedStore implements ObjectStore {
     }
   }
 
+  boolean isOwned() {
+    return getStatus() == Status.OWNED;
+  }
+
   @Nullable String findProblem() {
     return getStatus() == Status.REJECTED ? describeRejection() : null;
   }

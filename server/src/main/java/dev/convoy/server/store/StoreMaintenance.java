@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,8 @@ final class StoreMaintenance implements MetadataService.Listener {
   private final MonitoredStore localStore;
   private final ShardService shards;
   private final MaintenancePlanner planner;
+  private final BooleanSupplier ownsPrefix;
+  private final CommitVerifier verifier;
   private final Set<ShardId> shardsToCollect = new LinkedHashSet<>();
   private final Map<ShardId, Future<?>> repairImports = new HashMap<>();
   private final Map<ShardId, Future<?>> repairFlushes = new HashMap<>();
@@ -52,6 +55,7 @@ final class StoreMaintenance implements MetadataService.Listener {
       StoreControl control,
       ObjectCommitStore store,
       MonitoredStore localStore,
+      BooleanSupplier ownsPrefix,
       BootMarker bootMarker,
       LeaderMarker leaderMarker,
       ShardService shards,
@@ -61,7 +65,9 @@ final class StoreMaintenance implements MetadataService.Listener {
     this.localStore = localStore;
     this.shards = shards;
     this.nanoClock = nanoClock;
+    this.ownsPrefix = ownsPrefix;
     planner = new MaintenancePlanner(nodeName);
+    verifier = new CommitVerifier(control, store.getLocalRepository());
     nextSweepNanos = nanoClock.getAsLong();
     nextRecheckNanos = nextSweepNanos;
     tasks =
@@ -72,7 +78,8 @@ final class StoreMaintenance implements MetadataService.Listener {
             new RetriedTask(this::repairDamagedShards, Duration.ofSeconds(10)),
             new RetriedTask(this::sweepDeletedShards, SWEEP_INTERVAL),
             new RetriedTask(store::runDueCollections, Duration.ofSeconds(30)),
-            new RetriedTask(this::collectIdleShards, SWEEP_INTERVAL));
+            new RetriedTask(this::collectIdleShards, SWEEP_INTERVAL),
+            new RetriedTask(this::verifyCommits, Duration.ofSeconds(30)));
   }
 
   @Override
@@ -144,6 +151,14 @@ final class StoreMaintenance implements MetadataService.Listener {
                   UploadPlan.parseMarks(placement.getCommit())));
       case UPLOAD -> repairFlushes.put(shardId, Objects.requireNonNull(copy).flush());
       case NONE -> {}
+    }
+  }
+
+  /** Until the claim is confirmed, another cluster may still delete objects under the prefix. */
+  private void verifyCommits() throws IOException, InterruptedException {
+    if (ownsPrefix.getAsBoolean()) {
+      verifier.addShards(planner.takeUnverifiedShards());
+      verifier.verifyNextShards();
     }
   }
 

@@ -122,6 +122,7 @@ public final class StoreModule implements Closeable {
               control,
               commitStore,
               localStore,
+              ownedStore::isOwned,
               new BootMarker(metadata, ownedStore),
               new LeaderMarker(metadata, ownedStore),
               shards,

@@ -26,6 +26,7 @@ class StoreMaintenanceTest {
   @AutoClose private ObjectCommitStore commitStore;
   private StoreMaintenance maintenance;
   private long nowNanos;
+  private boolean ownsPrefix = true;
 
   @BeforeEach
   void createMaintenance() throws IOException {
@@ -47,6 +48,7 @@ class StoreMaintenanceTest {
             region.control,
             commitStore,
             new MonitoredStore("home", region.store, () -> nowNanos),
+            () -> ownsPrefix,
             new BootMarker(metadata, region.store),
             new LeaderMarker(metadata, region.store),
             TestRegion.createStub(ShardService.class, Map.of()),
@@ -123,6 +125,98 @@ class StoreMaintenanceTest {
 
     assertThat(region.store.objects).doesNotContainKey(leftKey);
     assertThat(commitStore.isCollectionPending(SHARD)).isFalse();
+  }
+
+  @Test
+  void newPrimaryReportsAMissingManifestOnceThePrefixIsOwned() throws Exception {
+    ObjectKey manifestKey = uploadAndDeleteManifest();
+    ownsPrefix = false;
+    assignPrimary(region.getPlacement().toBuilder());
+    runMaintenance(Duration.ofSeconds(10));
+    assertThat(region.getPlacement().getDamagedObjectsList()).isEmpty();
+
+    ownsPrefix = true;
+    runMaintenance(Duration.ofSeconds(1));
+    assertThat(region.getPlacement().getDamagedObjectsList())
+        .containsExactly(manifestKey.getName());
+  }
+
+  @Test
+  void repairRetainsNewerObjectsUntilTheShardGrows() throws Exception {
+    String newerKey = putNewerObject(uploadAndDeleteManifest());
+    assignPrimary(region.getPlacement().toBuilder());
+    runMaintenance(Duration.ofSeconds(1));
+
+    var repaired = commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
+    runMaintenance(Duration.ofHours(1));
+    assertThat(region.store.objects).containsOnlyKeys(newerKey, repaired.getManifestKey());
+
+    var next = commitStore.upload(SHARD, 1, new TestCommit(2, List.of()).toIndex()).get();
+    assertThat(region.store.objects).containsOnlyKeys(next.getManifestKey());
+  }
+
+  @Test
+  void verificationOfACompactedShardRetainsNewerObjects() throws Exception {
+    String newerKey = putNewerObject(uploadAndDeleteManifest());
+    assignPrimary(region.getPlacement().toBuilder().setCollectedStart(1));
+    runMaintenance(Duration.ofHours(1));
+
+    assertThat(region.getPlacement().getDamagedObjectsList()).isEmpty();
+    assertThat(region.store.objects).containsKey(newerKey);
+  }
+
+  @Test
+  void verificationIsRateLimitedAndRetriedAndDeletesNothing() throws Exception {
+    var commit = commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
+    byte[] manifest = region.store.objects.get(commit.getManifestKey());
+    int shardCount = 2_000;
+    for (int number = 0; number < shardCount; number++) {
+      var shardId = new ShardId(8, number);
+      String key =
+          ObjectKey.formatShardDirectory(region.control.getState().cluster(), shardId)
+              + ObjectKey.parse(commit.getManifestKey()).getName();
+      region.store.putObject(key, manifest);
+      putUnreferencedObject(shardId);
+      assignPrimary(
+          ShardPlacement.newBuilder()
+              .setKey(shardId.toKey())
+              .setTerm(2)
+              .setCommit(commit.toBuilder().setManifestKey(key)));
+    }
+    int objectCount = region.store.objects.size();
+    runMaintenance(Duration.ofSeconds(1));
+    assertThat(region.store.readKeys).hasSize(CommitVerifier.MAX_SHARDS_PER_RUN);
+
+    region.store.beforeGet =
+        () -> {
+          throw new IOException("the store is unavailable");
+        };
+    runMaintenance(Duration.ofMinutes(1));
+    region.store.beforeGet = () -> {};
+    runMaintenance(Duration.ofMinutes(10));
+
+    assertThat(region.store.readKeys).hasSize(shardCount).doesNotHaveDuplicates();
+    assertThat(region.store.objects).hasSize(objectCount);
+  }
+
+  private ObjectKey uploadAndDeleteManifest() throws Exception {
+    var commit = commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
+    region.store.objects.remove(commit.getManifestKey());
+    return ObjectKey.parse(commit.getManifestKey());
+  }
+
+  private String putNewerObject(ObjectKey manifestKey) throws IOException {
+    byte[] content = {2};
+    String key =
+        new ObjectKey(
+                manifestKey.directory(), manifestKey.generation() + 1, Sha256.computeHex(content))
+            .toString();
+    region.store.putObject(key, content);
+    return key;
+  }
+
+  private void assignPrimary(ShardPlacement.Builder placement) {
+    applyDelta(MetadataDelta.newBuilder().addShards(placement.setPrimary("node")));
   }
 
   private String putUnreferencedObject(ShardId shardId) throws IOException {
