@@ -291,7 +291,7 @@ public final class CatalogChanges {
             .flatMap(step -> step.getRemovedIndicesList().stream())
             .flatMap(uuid -> Stream.ofNullable(before.indices().get(uuid)))
             .toList();
-    // The generations that a local stream gets after a promotion were not local themselves.
+    // Adopted generations, and those from before SAFETY_RULES, lack stream_was_local.
     Set<String> localNames =
         deletedIndices.stream()
             .filter(CatalogChanges::wasOutsideCatalog)
@@ -328,8 +328,8 @@ public final class CatalogChanges {
         : 0;
   }
 
-  private static boolean wasOutsideCatalog(IndexInfo index) {
-    return index.getWasLocal() || index.getCreatedOutsideCatalog();
+  static boolean wasOutsideCatalog(IndexInfo index) {
+    return index.getWasLocal() || index.getCreatedOutsideCatalog() || index.getStreamWasLocal();
   }
 
   private static void dropOldUuids(Transaction transaction, String name) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.IndexOrigin;
@@ -89,9 +90,15 @@ public final class PendingDeletions {
         findTombstone(state, previous)
             .filter(_ -> !previous.hasPendingDeletion())
             .orElse(getFirstOrigin(previous)));
+    List<IndexInfo> generations =
+        requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList().stream()
+            .map(uuid -> requireNonNull(state.indices().get(uuid)))
+            .toList();
+    index.setStreamWasLocal(
+        FeatureLevel.SAFETY_RULES.isActive(state.cluster())
+            && generations.stream().anyMatch(CatalogChanges::wasOutsideCatalog));
     if (previous.hasPendingDeletion()
-        && requireNonNull(state.streams().get(previous.getStream())).getIndexUuidsList().stream()
-            .allMatch(uuid -> requireNonNull(state.indices().get(uuid)).hasPendingDeletion())) {
+        && generations.stream().allMatch(IndexInfo::hasPendingDeletion)) {
       index.setPendingDeletion(previous.getPendingDeletion().toBuilder().clearCheckedShards());
     }
   }

@@ -120,16 +120,21 @@ class TombstoneScopeTest extends TwoClusterTestCase {
     assertThat(hasTombstone(spared.toBuilder().setStream(name).build())).isFalse();
   }
 
-  @Test
-  void deletionOfALocalStreamAfterARolloverSparesTheFormerLeadersStream() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionOfALocalStreamAfterARolloverSparesTheFormerLeadersStream(
+      boolean deletesLocalGenerationFirst) {
     home.putStreamTemplate("{}");
     home.create("orders");
     east.follow(home, "other-*");
-    createStream(east);
+    IndexInfo localGeneration = createStream(east);
     east.follow(home, "events-*");
     long uuid = createStream(home).getUuid();
     east.promote(2);
     east.rollOver(STREAM);
+    if (deletesLocalGenerationFirst) {
+      east.deleteIndex(localGeneration.getName());
+    }
 
     deleteStream(east);
     exchangeCatalogs(east, home);
