@@ -101,3 +101,8 @@ Each part of a fix was disabled in turn.
 | journal-9 (`LostMetadataTest`) | The refused registration; the orphaned copies; the kept objects | |
 
 The tests of memory-5 still pass without the check in `Subscription.onAppend`, because `CopyIntake` repeats it a little later.
+
+## Scripted mutants
+
+Ten mutants have a `FaultScript` in place of the random search. A model that did not write the change judged it as strict, by reading: a named invariant
+must fail, and the unmutated code must pass the same five seeds. The test no longer shows that the random scenarios reach those ten bugs.
