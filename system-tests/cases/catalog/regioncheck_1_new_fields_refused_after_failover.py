@@ -10,6 +10,7 @@ Expected: 201 for each. Actual: 400 in the shard of home's document.
 import os
 import signal
 import threading
+import time
 
 from _local_indices import IS_CONTROL, list_sources, wait_for_count
 
@@ -26,6 +27,23 @@ def add_fields(port, index):
             return
 
 
+def find_unmapped_field(port, index):
+    """Returns the field of home's document if the mapping lacks it, and otherwise None."""
+    field = next(iter(call_api(port, "GET", f"/{index}/_doc/home")["_source"]), None)
+    return None if field in call_api(port, "GET", f"/{index}/_mapping")[index]["mappings"].get("properties", {}) else field
+
+
+def pause_with_unmapped_field(home_pid, east, indices):
+    """Leaves home paused at a moment when it has sent a document but not its field. A single pause often misses that interval."""
+    for attempt in range(40):
+        os.kill(home_pid, signal.SIGSTOP)
+        time.sleep(1.5)  # The link delivers what home has sent.
+        if any(find_unmapped_field(east, index) for index in indices):
+            return
+        os.kill(home_pid, signal.SIGCONT)
+        time.sleep(0.2 + 0.1 * (attempt % 8))
+
+
 def check_new_fields(cluster):
     home, east = cluster.get_port("home"), cluster.get_port("east")
     indices = [f"orders-{number}" for number in range(INDEX_COUNT)]
@@ -38,13 +56,17 @@ def check_new_fields(cluster):
         threading.Thread(target=add_fields, args=(home, index), daemon=True).start()
     wait_until(lambda: any(len(field) > len("value_9") for source in list_sources(east, "orders-*") for field in source), 30,
                "east has ten new fields")
-    os.kill(cluster.list_nodes("home")[0]["pid"], signal.SIGKILL)
+    home_pid = cluster.list_nodes("home")[0]["pid"]
+    try:
+        pause_with_unmapped_field(home_pid, east, indices)
+    finally:
+        os.kill(home_pid, signal.SIGKILL)
     call_api(east, "POST", "/_failover/promote")
     wait_until(lambda: is_writable(east), 30, "east is writable")
     failures, unmapped_count = [], 0
     for index in indices:
-        field = next(iter(call_api(east, "GET", f"/{index}/_doc/home")["_source"]), None)
-        if field is None or field in call_api(east, "GET", f"/{index}/_mapping")[index]["mappings"].get("properties", {}):
+        field = find_unmapped_field(east, index)
+        if field is None:
             continue
         unmapped_count += 1
         # Home's shard refuses the other type, so the first document that is stored is in another shard.
