@@ -106,3 +106,9 @@ The tests of memory-5 still pass without the check in `Subscription.onAppend`, b
 
 Ten mutants have a `FaultScript` in place of the random search. A model that did not write the change judged it as strict, by reading: a named invariant
 must fail, and the unmutated code must pass the same five seeds. The test no longer shows that the random scenarios reach those ten bugs.
+
+## The script of regioncheck-1
+
+It killed the leader once, and ended with a setup error unless the follower then had a document without its field. That happened three times in a row.
+It now pauses the leader until that holds, and then kills it. A model that did not write the change judged it as strict: the workload and the assertions are
+unchanged, and it showed the bug in both runs on 34bae31e, the commit before the fix.
