@@ -19,6 +19,10 @@ Found by a model tester of the fix of [journal-3](journal-3-snapshot-and-lost-di
 A copy is reported under `replaceable_copies` from the end of the boot until its deletion is durable. `SetAsideQueue` deletes in batches, each with one
 fsync of `damaged/` and one call of `deleteUnneededLogs`. Health becomes green that much later. A deletion that fails is still only logged.
 
+## Cost
+
+After a disk replacement, health stays yellow until the deletions are durable.
+
 ## Test
 
 `system-tests/cases/operator/bootcheck_1_crash_after_replaced_disk_quarantines.py`

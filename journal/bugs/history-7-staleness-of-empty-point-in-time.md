@@ -12,3 +12,4 @@ Status: fixed
 - **Fix.** A page without shards reports an unbounded staleness. The time of opening in the id would need a clock that all nodes share.
 - **Same mistake.** The pages of a scroll over no shards are covered too.
 - **Test.** `PinnedPagingTest.pointInTimeWithoutShardsClaimsNoFreshness`
+- **Cost.** Such a page has no staleness bound, even if no matching index was created.

@@ -24,6 +24,10 @@ long since caught up with a primary, and also one of an index that was created a
 The winner collects records only while its own copy abstains. A copy stops abstaining once it has caught up with a primary or won an election, and a founding voter
 of a new index never abstains.
 
+## Cost
+
+None. Elections wait in fewer cases.
+
 ## Test
 
 `ScriptedRepairTest.voterThatCaughtUpOnAReplacedDiskDoesNotWaitForASearchReplica`, and

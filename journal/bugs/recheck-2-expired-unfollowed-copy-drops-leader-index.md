@@ -13,3 +13,4 @@ Status: fixed
 - **Fix.** The tombstone of an expiry has the `min_epoch` of [recheck-1](recheck-1-local-deletion-drops-leader-index.md). An unfollowed copy enters the
   catalog at the promotion, so its tombstone spares the former leader's copy, which is adopted.
 - **Test.** `LocalIndexTest.expiryOfAnUnfollowedCopySparesTheFormerLeadersCopy`.
+- **Cost.** The former leader's copy returns, with the documents that it shared with the expired one.

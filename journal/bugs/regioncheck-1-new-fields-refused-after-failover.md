@@ -12,3 +12,4 @@ Status: fixed
 - **Same mistake.** Read, not run: a join that needs a new field in such a shard throws the same refusal, which would block the merge.
 - **Fix.** The check was undone, which reopens residual-34. No release had it.
 - **Script.** `system-tests/cases/catalog/regioncheck_1_new_fields_refused_after_failover.py`
+- **Cost.** A rejected document can add its fields again.

@@ -13,3 +13,4 @@ Status: fixed
 - **Same mistake.** The record is mirrored, so it also covers a generation that expired before the promotion.
 - **Rejected.** A tombstone per generation grows without a bound. The marks cannot tell a skipped generation from an expired one.
 - **Test.** `LocalIndexTest.partialLeaderDoesNotAdoptAnExpiredGeneration`.
+- **Cost.** The catalog holds up to 16 more origins for each stream.

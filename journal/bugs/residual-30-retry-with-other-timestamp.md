@@ -12,3 +12,4 @@ Status: fixed
   inside the window, and a replay is promised to be stored once only with its `@timestamp`. Keeping such a window would lose events, as in merge-1.
 - **Test.** `DuplicateRemovalTest.updateByALaterLeaderRemovesARetryWithAnotherTimestamp`. The fixture of `updateInAnEarlierGenerationLeavesAnotherEventOfItsId`
   lacked the delete of history-9, without which it described this bug. It now has that delete.
+- **Cost.** None. The rule runs only in a merge.

@@ -12,3 +12,4 @@ Status: fixed
   contributes those that the leader has not changed.
 - **Unchanged.** Where both creating requests set one key, the later leader's value stays, as for any item.
 - **Test.** `LocalIndexTest.mergeKeepsTheSettingsOfAnUnfollowedCopy` and `mergeKeepsTheSettingsOfBothCreatingRequests`.
+- **Cost.** The catalog holds the keys of the settings that a user has changed in a local index.

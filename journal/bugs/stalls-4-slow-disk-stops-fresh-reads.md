@@ -19,6 +19,10 @@ The node hands its primaries over, as in stalls-3. Fresh reads fail for the seco
 Not done: vouching for a committed end that the primary has not applied. It would shorten that interval, but change the rule on which every
 fresh read depends.
 
+## Cost
+
+A node whose fsyncs take 5 s loses its primaries, even if its disk then recovers.
+
 ## Test
 
 `ImpairmentDetectorTest`, and `system-tests/cases/stalls/stalls_4_slow_disk_stops_fresh_reads.py`.

@@ -8,3 +8,4 @@ Status: fixed
 - **Cause.** `PendingDeletions.copyTombstone` copied only the origin.
 - **Fix.** It copies `min_epoch` too.
 - **Test.** `TombstoneScopeTest.tombstoneOfARenamedStreamSparesTheSameEpochs`.
+- **Cost.** None.

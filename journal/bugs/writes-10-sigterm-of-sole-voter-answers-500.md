@@ -27,6 +27,10 @@ answer, as after `PrimaryWrites.resubmitAfter`, fails when the transport closes,
 
 Any other task that a closed executor rejects, in a transport handler or a REST request, now gets a 503 that says that it may have taken effect.
 
+## Cost
+
+Such a write is now retried until its `timeout` instead of failing at once.
+
 ## Test
 
 `WriteForwarderTest`, and `system-tests/cases/writes/writes_10_sigterm_of_sole_voter_answers_500.py`.
