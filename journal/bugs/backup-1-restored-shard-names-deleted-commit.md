@@ -27,8 +27,8 @@ A node that becomes the primary of a shard with a stored commit lists the shard'
 missing manifest or chunk, and the existing repair uploads the commit again. `scheduleCollection` was not used, because it also deletes objects.
 
 A commit from after the backup can be the last copy of the writes that the restore lost. A repair that adds no operation therefore skips garbage collection
-if the store has newer objects (`UploadPlan.mustRetainObjects`). The shard's next upload deletes them, as it did before. A compacted shard with such objects
-is not repaired: see [commit-1](commit-1-restored-compacted-shard-names-deleted-commit.md).
+if the store has newer objects (`UploadPlan.mustRetainObjects`). The shard's next upload deletes them, as it did before. For a compacted shard with such objects,
+see [commit-1](commit-1-restored-compacted-shard-names-deleted-commit.md).
 
 ## Cost
 

@@ -35,6 +35,7 @@ public final class StoreCommands {
       case RECORD_COMMIT -> {
         checkPreconditions(placement, command.getRecordCommit());
         result.setCommit(command.getRecordCommit().getCommit());
+        result.setRetainsObjects(command.getRecordCommit().getRetainsObjects());
         result.setCollectedStart(
             Math.min(result.getCollectedStart(), result.getCommit().getHistoryStart()));
         damagedObjects.removeAll(command.getRecordCommit().getReplacedObjectsList());

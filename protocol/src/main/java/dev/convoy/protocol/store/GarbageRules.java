@@ -2,6 +2,8 @@ package dev.convoy.protocol.store;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.CommitPin;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
@@ -34,6 +36,9 @@ public final class GarbageRules {
   public static <E extends Exception> List<ObjectKey> listGarbage(
       ShardPlacement placement, Collection<ObjectKey> candidates, ManifestReader<E> manifests)
       throws E {
+    if (placement.getRetainsObjects()) {
+      return List.of();
+    }
     ObjectKey current = ObjectKey.tryParse(placement.getCommit().getManifestKey());
     List<ObjectKey> currentChunks = current == null ? null : manifests.findChunkKeys(current);
     if (current == null || currentChunks == null) {
@@ -53,6 +58,12 @@ public final class GarbageRules {
     return candidates.stream()
         .filter(key -> key.generation() <= current.generation() && !reachable.contains(key))
         .toList();
+  }
+
+  /** Returns whether a repair of {@code placement} can keep unreferenced objects from deletion. */
+  public static boolean canRetainObjects(ClusterInfo cluster, ShardPlacement placement) {
+    return FeatureLevel.SAFETY_RULES.isActive(cluster)
+        || !MaintenancePlanner.isCollectedPeriodically(placement);
   }
 
   /** Returns whether any of {@code keys} has a higher generation than the current commit. */

@@ -4,6 +4,8 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.RecordCommit;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.StoreCommand;
@@ -21,13 +23,18 @@ import org.jspecify.annotations.Nullable;
  * if the base is still current.
  */
 public final class UploadPlan {
+  private final ClusterInfo cluster;
   private final ShardPlacement base;
   private final String directory;
   private final long minUnreferencedGeneration;
   private final Map<String, Map.Entry<ObjectKey, Long>> reusableByHash = new HashMap<>();
   private long generation;
 
+  /** An object of the base is missing, as if the upload of a newer commit had collected it. */
+  private boolean mayHaveForgottenCommit;
+
   private UploadPlan(ClusterState state, ShardPlacement base, long firstAttemptVersion) {
+    cluster = state.cluster();
     this.base = base;
     directory = ObjectKey.formatShardDirectory(state.cluster(), ShardId.fromKey(base.getKey()));
     ObjectKey baseKey = ObjectKey.tryParse(base.getCommit().getManifestKey());
@@ -106,6 +113,10 @@ public final class UploadPlan {
    * @param baseChunks the chunks of the base, or none if its manifest cannot be read
    */
   public void selectReusableObjects(Map<ObjectKey, Long> storedSizes, Set<ObjectKey> baseChunks) {
+    mayHaveForgottenCommit =
+        GarbageRules.hasNewerObjects(base, storedSizes.keySet())
+            && !(storedSizes.containsKey(findBaseManifestKey())
+                && storedSizes.keySet().containsAll(baseChunks));
     for (Map.Entry<ObjectKey, Long> object : storedSizes.entrySet()) {
       ObjectKey key = object.getKey();
       generation = Math.max(generation, key.generation());
@@ -141,14 +152,17 @@ public final class UploadPlan {
   }
 
   /**
-   * Returns whether an upload up to {@code commitEnd} must skip garbage collection. It only repairs
-   * the base, and newer {@code storedKeys} may be the last copy of writes that a restore has lost.
+   * Returns whether the upload of {@code summary} must skip garbage collection. It only repairs the
+   * base, and newer objects may be the last copy of writes that a restore has lost. The erasure of
+   * what a compaction has removed takes precedence.
    */
-  public boolean mustRetainObjects(long commitEnd, Set<ObjectKey> storedKeys) {
-    return base.getDamagedObjectsCount() > 0
-        && base.getCommit().getEnd() == commitEnd
-        && !MaintenancePlanner.isCollectedPeriodically(base)
-        && GarbageRules.hasNewerObjects(base, storedKeys);
+  public boolean mustRetainObjects(StoredCommit summary) {
+    StoredCommit commit = base.getCommit();
+    return (base.getRetainsObjects() || mayHaveForgottenCommit)
+        && GarbageRules.canRetainObjects(cluster, base)
+        && commit.getEnd() == summary.getEnd()
+        && commit.getDigest() == summary.getDigest()
+        && base.getCollectedStart() >= summary.getHistoryStart();
   }
 
   /** Returns the command that records {@code commit}, once all its objects are stored. */
@@ -159,6 +173,8 @@ public final class UploadPlan {
                 .setTerm(base.getTerm())
                 .setExpectedManifestKey(base.getCommit().getManifestKey())
                 .setCommit(commit)
+                .setRetainsObjects(
+                    FeatureLevel.SAFETY_RULES.isActive(cluster) && mustRetainObjects(commit))
                 .addAllReplacedObjects(base.getDamagedObjectsList()));
   }
 }

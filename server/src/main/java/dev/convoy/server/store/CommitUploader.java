@@ -40,18 +40,8 @@ record CommitUploader(String nodeName, TransferPool pool) {
       manifest.addFiles(uploadedFiles.getOrDefault(file, file));
     }
     Map<Path, VerifiedFile> verifiedFiles = new ConcurrentHashMap<>();
-    long historyStart =
-        manifest.getFilesList().stream()
-            .mapToLong(file -> SegmentFiles.getCompactionEnd(file.getName()))
-            .max()
-            .orElse(0);
     return writer.writeCommit(
-        StoredCommit.newBuilder()
-            .setEnd(commit.getEnd())
-            .setDigest(commit.getDigest())
-            .setHistoryStart(historyStart)
-            .setMarks(ByteString.copyFrom(commit.getMarks().toBytes()))
-            .build(),
+        summarizeCommit(commit),
         manifest.build(),
         pool,
         chunk ->
@@ -60,6 +50,21 @@ record CommitUploader(String nodeName, TransferPool pool) {
                     paths.getFirst().resolveSibling(chunk.file().getName()),
                     path -> new VerifiedFile(shardId, path, CHUNK_BYTES))
                 .readChunk(chunk));
+  }
+
+  /** Returns the description of {@code commit}, without a manifest key or size. */
+  static StoredCommit summarizeCommit(CommitFiles commit) {
+    long historyStart =
+        commit.listFiles().stream()
+            .mapToLong(path -> SegmentFiles.getCompactionEnd(path.getFileName().toString()))
+            .max()
+            .orElse(0);
+    return StoredCommit.newBuilder()
+        .setEnd(commit.getEnd())
+        .setDigest(commit.getDigest())
+        .setHistoryStart(historyStart)
+        .setMarks(ByteString.copyFrom(commit.getMarks().toBytes()))
+        .build();
   }
 
   /** Other copies, and this one after a rebuild, use the same file names for other content. */

@@ -323,7 +323,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
         throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no commit to upload");
       }
       boolean collectsGarbage =
-          !writer.getPlan().mustRetainObjects(files.getEnd(), writer.getListedObjects());
+          !writer.getPlan().mustRetainObjects(CommitUploader.summarizeCommit(files));
       StoredCommit commit =
           storeCommit(
               shardId, writer, collectsGarbage, () -> uploader.upload(shardId, files, writer));

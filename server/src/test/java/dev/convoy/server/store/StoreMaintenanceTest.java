@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.Sha256;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardPlacement;
@@ -156,6 +157,26 @@ class StoreMaintenanceTest {
   }
 
   @Test
+  void repairOfACompactedShardRetainsAllObjectsUntilTheShardGrows() throws Exception {
+    activateSafetyRules();
+    String newerKey = putNewerObject(uploadAndDeleteManifest());
+    String sharedChunkKey = putUnreferencedObject(SHARD);
+    assignPrimary(region.getPlacement().toBuilder().setCollectedStart(1));
+    runMaintenance(Duration.ofSeconds(1));
+    assertThat(region.getPlacement().getDamagedObjectsList()).hasSize(1);
+
+    for (int uploadCount = 0; uploadCount < 2; uploadCount++) {
+      var repaired = commitStore.upload(SHARD, 1, new TestCommit(1, List.of()).toIndex()).get();
+      runMaintenance(Duration.ofHours(7));
+      assertThat(region.store.objects)
+          .containsOnlyKeys(newerKey, sharedChunkKey, repaired.getManifestKey());
+    }
+
+    var next = commitStore.upload(SHARD, 1, new TestCommit(2, List.of()).toIndex()).get();
+    assertThat(region.store.objects).containsOnlyKeys(next.getManifestKey());
+  }
+
+  @Test
   void verificationOfACompactedShardRetainsNewerObjects() throws Exception {
     String newerKey = putNewerObject(uploadAndDeleteManifest());
     assignPrimary(region.getPlacement().toBuilder().setCollectedStart(1));
@@ -197,6 +218,14 @@ class StoreMaintenanceTest {
 
     assertThat(region.store.readKeys).hasSize(shardCount).doesNotHaveDuplicates();
     assertThat(region.store.objects).hasSize(objectCount);
+  }
+
+  private void activateSafetyRules() {
+    applyDelta(
+        MetadataDelta.newBuilder()
+            .setCluster(
+                region.control.getState().cluster().toBuilder()
+                    .setFeatureLevel(FeatureLevel.SAFETY_RULES.getNumber())));
   }
 
   private ObjectKey uploadAndDeleteManifest() throws Exception {
