@@ -4,6 +4,7 @@ import dev.convoy.index.engine.block.BlockCache;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ForwardedCredential;
 import dev.convoy.model.proto.LinkTraffic;
 import dev.convoy.server.admin.AdminModule;
 import dev.convoy.server.admin.CertificateMonitor;
@@ -253,15 +254,25 @@ public final class Node implements Closeable {
   /** Before it joins, a node has an empty catalog and would report existing indices as missing. */
   private Authorizer requireJoined(
       CompletableFuture<?> joined, MetadataNode metadata, Authorizer authorizer) {
-    return (authorizationHeader, route) -> {
-      if (!joined.isDone() && !ControllerEndpoints.isAvailableBeforeJoin(route)) {
-        throw new ConvoyException(
-            ErrorCode.CONTROLLER_NOT_DISCOVERED,
-            Objects.requireNonNullElse(
-                metadata.findRegistrationRefusal(),
-                "node [" + config.nodeName() + "] has not reached a majority of the controllers"));
+    return new Authorizer() {
+      @Override
+      public Predicate<String> authorize(@Nullable String authorizationHeader, Route route) {
+        if (!joined.isDone() && !ControllerEndpoints.isAvailableBeforeJoin(route)) {
+          throw new ConvoyException(
+              ErrorCode.CONTROLLER_NOT_DISCOVERED,
+              Objects.requireNonNullElse(
+                  metadata.findRegistrationRefusal(),
+                  "node ["
+                      + config.nodeName()
+                      + "] has not reached a majority of the controllers"));
+        }
+        return authorizer.authorize(authorizationHeader, route);
       }
-      return authorizer.authorize(authorizationHeader, route);
+
+      @Override
+      public @Nullable ForwardedCredential findForwardedCredential(String authorizationHeader) {
+        return authorizer.findForwardedCredential(authorizationHeader);
+      }
     };
   }
 
@@ -271,6 +282,11 @@ public final class Node implements Closeable {
       @Override
       public Predicate<String> authorize(@Nullable String authorizationHeader, Route route) {
         return authorizer.authorize(authorizationHeader, route);
+      }
+
+      @Override
+      public @Nullable ForwardedCredential findForwardedCredential(String authorizationHeader) {
+        return authorizer.findForwardedCredential(authorizationHeader);
       }
 
       @Override

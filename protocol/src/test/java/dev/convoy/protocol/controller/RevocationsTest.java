@@ -2,11 +2,14 @@ package dev.convoy.protocol.controller;
 
 import static dev.convoy.model.proto.Resource.Kind.CREDENTIAL;
 import static dev.convoy.protocol.controller.CatalogExchangeFixture.exchangeCatalogs;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.Epochs;
 import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.ForwardedCredential;
 import dev.convoy.model.proto.Resource;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +50,35 @@ class RevocationsTest {
     exchangeCatalogs(home, west);
     assertThat(isInDoubt(home)).isFalse();
     assertThat(home.getState().findResource(CREDENTIAL, "key")).isNull();
+  }
+
+  @Test
+  void leaderRefusesAForwardedKeyThatItHasRevokedOrReplaced() {
+    ForwardedCredential revoked =
+        requireNonNull(Revocations.findForwardedCredential(east.getState(), "key"));
+    assertThatThrownBy(() -> Revocations.checkForwardedCredential(home.getState(), revoked))
+        .hasMessageContaining("revoked");
+
+    home.putResource(CREDENTIAL, "key", "2");
+    east.mirror(home);
+
+    assertThatThrownBy(() -> Revocations.checkForwardedCredential(home.getState(), revoked))
+        .hasMessageContaining("revoked");
+    Revocations.checkForwardedCredential(
+        home.getState(),
+        requireNonNull(Revocations.findForwardedCredential(east.getState(), "key")));
+  }
+
+  @Test
+  void successorDoesNotCallAKeyRevokedThatItHasYetToMerge() {
+    home.putResource(CREDENTIAL, "new", "1");
+    west.mirror(home);
+    east.promote(Epochs.pack(2, 1));
+    ForwardedCredential key =
+        requireNonNull(Revocations.findForwardedCredential(west.getState(), "new"));
+
+    assertThatThrownBy(() -> Revocations.checkForwardedCredential(east.getState(), key))
+        .hasMessageContaining("cannot confirm");
   }
 
   @Test

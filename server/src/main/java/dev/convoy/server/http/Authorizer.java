@@ -1,5 +1,6 @@
 package dev.convoy.server.http;
 
+import dev.convoy.model.proto.ForwardedCredential;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,11 @@ public interface Authorizer {
    * {@code ConvoyException} with status 401 or 403 if the caller may not use the route.
    */
   Predicate<String> authorize(@Nullable String authorizationHeader, Route route);
+
+  /** Returns the key that the leader must check if the request is forwarded, or null for none. */
+  default @Nullable ForwardedCredential findForwardedCredential(String authorizationHeader) {
+    return null;
+  }
 
   /** Throws a 429 if this node cannot take another authorized request for {@code route}. */
   default void checkCapacity(Route route) {}

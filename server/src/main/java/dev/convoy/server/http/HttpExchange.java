@@ -5,6 +5,7 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.JsonTreeSize;
 import dev.convoy.model.MemoryAccount;
 import dev.convoy.model.MemoryBudget;
+import dev.convoy.model.proto.ForwardedCredential;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -118,6 +119,12 @@ final class HttpExchange implements RequestContext {
   @Override
   public void checkCredential() {
     var _ = authorize(Objects.requireNonNull(match).route());
+  }
+
+  @Override
+  public @Nullable ForwardedCredential findForwardedCredential() {
+    String header = getAuthorizationHeader();
+    return header == null ? null : options.authorizer().findForwardedCredential(header);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.convoy.server.http;
 
+import dev.convoy.model.proto.ForwardedCredential;
+import org.jspecify.annotations.Nullable;
+
 /** The link from a handler to its client's connection. Thread-safe. */
 public interface RequestContext {
   /** The context of a request that belongs to no connection. */
@@ -28,6 +31,11 @@ public interface RequestContext {
 
   /** Throws if the request's credential is no longer valid. */
   default void checkCredential() {}
+
+  /** See {@link Authorizer#findForwardedCredential}. Call {@link #checkCredential} afterwards. */
+  default @Nullable ForwardedCredential findForwardedCredential() {
+    return null;
+  }
 
   /** Returns whether the client retries whole requests, and would discard a failed bulk item. */
   default boolean retriesOnlyWholeRequests() {

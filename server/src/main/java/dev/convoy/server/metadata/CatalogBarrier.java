@@ -5,6 +5,8 @@ import dev.convoy.model.ErrorCode;
 import dev.convoy.model.WriteErrors;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.Revocations;
+import dev.convoy.protocol.replication.CopyStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,6 +21,7 @@ import java.util.function.Supplier;
 public final class CatalogBarrier {
   public static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WRITE_LEASE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration FIRST_CONFIRMATION_TIMEOUT = Duration.ofSeconds(25);
   private static final long POLL_INTERVAL_MILLIS = 20;
 
   private CatalogBarrier() {}
@@ -96,6 +99,27 @@ public final class CatalogBarrier {
                 : createLeaseError());
   }
 
+  /**
+   * Fails if the catalog is too stale for API keys. A node that has just started waits for its
+   * first confirmation, which on a leader follows the wait after a boot.
+   */
+  static CompletableFuture<?> waitForRevocations(MetadataService metadata, Executor executor) {
+    return poll(
+        () -> {
+          long freshAtNanos = metadata.getCatalogFreshAtNanos();
+          boolean isTooStale =
+              Revocations.isCatalogTooStale(
+                  metadata.getState().cluster(), freshAtNanos, System.nanoTime());
+          if (isTooStale && freshAtNanos != CopyStatus.NEVER) {
+            throw createRevocationError();
+          }
+          return !isTooStale;
+        },
+        FIRST_CONFIRMATION_TIMEOUT,
+        executor,
+        CatalogBarrier::createRevocationError);
+  }
+
   /** Completes once {@code condition} holds, which is checked first on the calling thread. */
   static CompletableFuture<?> poll(
       BooleanSupplier condition,
@@ -122,6 +146,14 @@ public final class CatalogBarrier {
       }
     }.run();
     return result;
+  }
+
+  private static ConvoyException createRevocationError() {
+    return new ConvoyException(
+        ErrorCode.CREDENTIALS_NOT_LOADED,
+        ("no leader with a majority of the failover group has confirmed this node's catalog in the"
+                + " last %d s, so the API key may be revoked; the admin secret still works")
+            .formatted(Revocations.MAX_CATALOG_STALENESS.toSeconds()));
   }
 
   private static ConvoyException createLeaseError() {

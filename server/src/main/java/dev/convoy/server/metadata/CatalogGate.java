@@ -64,6 +64,14 @@ public record CatalogGate(
   @Override
   public CompletableFuture<?> admitRequest(
       Router.Match match, @Nullable String authorizationHeader, Executor ioThread) {
+    CompletableFuture<?> admission = waitForLeases(match, authorizationHeader, ioThread);
+    return match.route().privilege() != Privilege.PUBLIC && usesCatalogKey(authorizationHeader)
+        ? admission.thenCompose(_ -> CatalogBarrier.waitForRevocations(metadata, ioThread))
+        : admission;
+  }
+
+  private CompletableFuture<?> waitForLeases(
+      Router.Match match, @Nullable String authorizationHeader, Executor ioThread) {
     Route route = match.route();
     if ((changesCatalog(route) || isRefresh(route)) && !isDiagnostic(route)) {
       // The lease does not cover what writes and policies create, which the request may name.
@@ -94,6 +102,9 @@ public record CatalogGate(
   @Override
   public CompletableFuture<RestResponse> invokeHandler(RestRequest request, Executor executor) {
     Route route = request.route();
+    if (deletesMirroredEntry(route) && !Leadership.isLeader(metadata.getState().cluster())) {
+      return deleteOnFollower(request, executor);
+    }
     if (route.privilege() == Privilege.WRITE || changesCatalog(route)) {
       return route.handler().handle(request);
     }
@@ -106,6 +117,31 @@ public record CatalogGate(
                         && error.isIndexNotFound()
                     ? repeatIfOutdated(request, initialVersion, error, executor)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A client takes a 404 for a completed deletion, so it must hold for the leader too. */
+  private CompletableFuture<RestResponse> deleteOnFollower(RestRequest request, Executor executor) {
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(request.route().handler()::handle)
+        .exceptionallyCompose(
+            failure ->
+                Async.unwrapFailure(failure) instanceof ConvoyException error
+                        && error.getStatus() == 404
+                    ? waitForLeaderCatalog(request)
+                        .thenRun(request.context()::checkCredential)
+                        .thenComposeAsync(_ -> request.route().handler().handle(request), executor)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<?> waitForLeaderCatalog(RestRequest request) {
+    return CatalogBarrier.poll(
+        () -> metadata.getCatalogFreshAtNanos() >= request.receivedNanos(),
+        CatalogBarrier.TIMEOUT,
+        request.executor(),
+        () ->
+            new ConvoyException(
+                ErrorCode.CATALOG_NOT_READY,
+                "the name is unknown here, and the leader cluster has not confirmed that it does not exist"));
   }
 
   private CompletableFuture<RestResponse> repeatIfOutdated(
@@ -137,6 +173,13 @@ public record CatalogGate(
 
   private boolean usesCatalogKey(@Nullable String authorizationHeader) {
     return authorizationHeader != null && isCatalogKey.test(authorizationHeader);
+  }
+
+  private static boolean deletesMirroredEntry(Route route) {
+    return route.method().equals("DELETE")
+        && changesCatalog(route)
+        && !isDiagnostic(route)
+        && !LOCAL_CHANGE_PATTERN.matcher(route.pattern()).find();
   }
 
   private static boolean isRefresh(Route route) {

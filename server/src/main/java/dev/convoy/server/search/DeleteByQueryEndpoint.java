@@ -235,7 +235,11 @@ record DeleteByQueryEndpoint(
           .write(
               items,
               new WriteOptions(
-                  timeout, false, request.permittedNames(), request.context()::checkCredential),
+                  timeout,
+                  false,
+                  request.permittedNames(),
+                  request.context()::checkCredential,
+                  request.context().findForwardedCredential()),
               services.searches.coordinator().executor())
           .thenAccept(
               batchToken -> {

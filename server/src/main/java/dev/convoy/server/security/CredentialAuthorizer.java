@@ -7,6 +7,7 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
 import dev.convoy.model.Json;
+import dev.convoy.model.proto.ForwardedCredential;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.protocol.controller.Revocations;
 import dev.convoy.server.http.Authorizer;
@@ -74,6 +75,14 @@ final class CredentialAuthorizer implements Authorizer {
                   affectsWholeCluster(route) ? " on [*]" : ""));
     }
     return new CredentialGrants(credential, privilege);
+  }
+
+  @Override
+  public @Nullable ForwardedCredential findForwardedCredential(String authorizationHeader) {
+    ApiKey key = ApiKey.parseAuthorizationHeader(authorizationHeader);
+    return key == null
+        ? null
+        : Revocations.findForwardedCredential(stateSupplier.get(), key.name());
   }
 
   private @Nullable Credential findCredential(String name) {

@@ -8,6 +8,7 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.protocol.controller.Leadership;
+import dev.convoy.protocol.controller.Revocations;
 import dev.convoy.protocol.write.BulkItem;
 import dev.convoy.protocol.write.BulkWrite;
 import dev.convoy.protocol.write.ForwardedWrite;
@@ -227,6 +228,13 @@ public final class LeaderForwarder {
         .thenCompose(
             state -> {
               forwarded.admitItems(state.cluster());
+              if (request.hasCredential() && Leadership.isLeader(state.cluster())) {
+                try {
+                  Revocations.checkForwardedCredential(state, request.getCredential());
+                } catch (ConvoyException refusal) {
+                  items.forEach(item -> item.fail(refusal));
+                }
+              }
               return coordinator.write(items, options);
             })
         .thenCompose(token -> refreshIfRequested(items, token, options, executors.requestWorkers))

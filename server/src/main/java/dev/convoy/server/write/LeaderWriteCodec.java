@@ -11,6 +11,7 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.LeaderWriteRequest;
 import dev.convoy.model.proto.LeaderWriteResponse;
@@ -36,6 +37,10 @@ final class LeaderWriteCodec {
             .setEpoch(forwarded.epoch())
             .setTimeoutMillis(options.timeout().toMillis())
             .setRefresh(options.refresh());
+    if (options.forwardedCredential() != null
+        && FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
+      request.setCredential(options.forwardedCredential());
+    }
     Set<String> targets = new HashSet<>();
     for (BulkItem item : forwarded.items()) {
       WriteItem write = item.getWrite();

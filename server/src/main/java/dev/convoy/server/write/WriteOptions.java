@@ -1,6 +1,7 @@
 package dev.convoy.server.write;
 
 import dev.convoy.model.ConvoyException;
+import dev.convoy.model.proto.ForwardedCredential;
 import dev.convoy.protocol.write.WriteAccess;
 import dev.convoy.server.http.Grants;
 import dev.convoy.server.http.Privilege;
@@ -8,6 +9,7 @@ import dev.convoy.server.http.RestRequest;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options that apply to every item of a write request.
@@ -16,9 +18,14 @@ import java.util.function.Predicate;
  * @param refresh whether the response waits until every copy in this cluster shows the writes
  * @param permittedNames the indices and streams that the caller may write to
  * @param credentialCheck throws if the caller's credential is no longer valid
+ * @param forwardedCredential the key that the leader must still have if the write is forwarded
  */
 public record WriteOptions(
-    Duration timeout, boolean refresh, Predicate<String> permittedNames, Runnable credentialCheck)
+    Duration timeout,
+    boolean refresh,
+    Predicate<String> permittedNames,
+    Runnable credentialCheck,
+    @Nullable ForwardedCredential forwardedCredential)
     implements WriteAccess {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
   private static final Set<String> NEUTRAL_QUERY_PARAMETERS =
@@ -26,7 +33,7 @@ public record WriteOptions(
 
   /** Creates the options of a write whose credential, if any, another cluster checks. */
   public WriteOptions(Duration timeout, boolean refresh, Predicate<String> permittedNames) {
-    this(timeout, refresh, permittedNames, () -> {});
+    this(timeout, refresh, permittedNames, () -> {}, null);
   }
 
   static WriteOptions fromRequest(RestRequest request) {
@@ -40,7 +47,8 @@ public record WriteOptions(
         request.getDuration("timeout", DEFAULT_TIMEOUT),
         "wait_for".equals(request.findParameter("refresh")) || request.getBoolean("refresh", false),
         request.permittedNames(),
-        request.context()::checkCredential);
+        request.context()::checkCredential,
+        request.context().findForwardedCredential());
   }
 
   /** Returns whether the response reports {@code forced_refresh}. */

@@ -28,6 +28,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -171,6 +172,47 @@ class CatalogGateTest {
   void changeOrRefreshResolvesItsTargetsInASynchronizedCatalog(String method, String path) {
     assertThat(send(method, path, "admin").join()).isEqualTo(404);
     assertThat(metadata.getSynchronizationCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "home, true, 91, shipper, 503",
+    "east, true, 91, shipper, 503",
+    "east, true, 91, admin, 200",
+    "east, true, 60, shipper, 200",
+    "east, false, 3600, shipper, 200"
+  })
+  void memberOfAGroupRefusesKeysOnceItsCatalogIsTooStale(
+      String leader,
+      boolean isGroupConfirmed,
+      int stalenessSeconds,
+      String key,
+      int expectedStatus) {
+    ClusterInfo.Builder cluster =
+        ClusterInfo.newBuilder().setEpoch(1).setName("home").setLeader(leader);
+    cluster
+        .getFailoverBuilder()
+        .addAllGroup(List.of("home", "east", "west"))
+        .setGroupConfirmed(isGroupConfirmed);
+    metadata.applyDelta(MetadataDelta.newBuilder().setCluster(cluster));
+    metadata.addIndex(1, "orders", "", "home-0");
+    metadata.setCatalogStalenessNanos(TimeUnit.SECONDS.toNanos(stalenessSeconds));
+
+    assertThat(send("GET", "/orders", key).join()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void followerRepeatsTheDeletionOfAMissingNameInAConfirmedCatalog() {
+    setLeader("east");
+    metadata.setCatalogStalenessNanos(TimeUnit.HOURS.toNanos(1));
+    CompletableFuture<Integer> status = send("DELETE", "/orders", "admin");
+    await().atMost(Duration.ofMinutes(1)).until(() -> handlerCallCount.get() == 1);
+
+    metadata.addIndex(1, "orders", "", "home-0");
+    metadata.setCatalogStalenessNanos(0);
+
+    assertThat(status.join()).isEqualTo(200);
+    assertThat(send("DELETE", "/other", "admin").join()).isEqualTo(404);
   }
 
   private void setLeader(String leader) {

@@ -290,7 +290,7 @@ class WriteCoordinatorTest {
             throw new ConvoyException(ErrorCode.UNAUTHENTICATED, "revoked");
           }
         };
-    var options = new WriteOptions(Duration.ofSeconds(20), false, _ -> true, credentialCheck);
+    var options = new WriteOptions(Duration.ofSeconds(20), false, _ -> true, credentialCheck, null);
     items = BulkParser.parse("{\"index\":{}}\n{}\n".getBytes(UTF_8), "plain", 1);
     metadata.setCatalogLease(false);
     completion = createForwarder().write(items, options, Runnable::run);
