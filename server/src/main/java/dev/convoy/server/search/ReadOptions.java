@@ -17,6 +17,7 @@ import java.util.Set;
  * The query parameters that every read shares.
  *
  * @param isRealtime whether a leader index is read from its primary
+ * @param defaultBoundAllowsIncomplete {@code allow_incomplete} under the cluster's default bound
  */
 record ReadOptions(
     RequestContext context,
@@ -26,7 +27,8 @@ record ReadOptions(
     MinCheckpoint minCheckpoint,
     Preference preference,
     boolean isRealtime,
-    boolean allowsPartialResults) {
+    boolean allowsPartialResults,
+    boolean defaultBoundAllowsIncomplete) {
   static final Set<String> PARAMETERS =
       Set.of("max_staleness", "allow_incomplete", "min_checkpoint", "preference", "timeout");
 
@@ -52,7 +54,8 @@ record ReadOptions(
         token == null ? MinCheckpoint.NONE : new MinCheckpoint(CheckpointToken.parse(token)),
         Preference.parse(preference),
         defaultsToRealtime && preference.isEmpty() && !promise.limitsStaleness(),
-        request.getBoolean("allow_partial_search_results", false));
+        request.getBoolean("allow_partial_search_results", false),
+        request.getBoolean("allow_incomplete", true));
   }
 
   /**
@@ -66,7 +69,8 @@ record ReadOptions(
             : ClusterSettings.findDefaultMaxStaleness(state.cluster());
     return defaultBound == null
         ? promise
-        : new FreshnessPromise(defaultBound.toNanos(), true, promise.waitsForLaggingCopy());
+        : new FreshnessPromise(
+            defaultBound.toNanos(), defaultBoundAllowsIncomplete, promise.waitsForLaggingCopy());
   }
 
   SearchBudget createBudget(ReadExecutor executor) {
@@ -83,6 +87,7 @@ record ReadOptions(
         MinCheckpoint.NONE,
         Preference.forPointInTime(pointInTime),
         false,
-        allowsPartialResults);
+        allowsPartialResults,
+        defaultBoundAllowsIncomplete);
   }
 }
