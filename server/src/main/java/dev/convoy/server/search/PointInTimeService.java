@@ -1,5 +1,7 @@
 package dev.convoy.server.search;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.index.search.common.Options;
 import dev.convoy.index.search.common.WireLists;
 import dev.convoy.model.ByteReader;
@@ -16,6 +18,7 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.rest.TargetResolver;
 import dev.convoy.transport.Action;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -33,6 +37,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** Opens and closes points in time. */
 record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader) {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
+
+  private record Attempt(UUID pinId, Collection<ShardId> shardIds) {}
 
   void registerActions() {
     LocalReader localReader = remoteReader.localReader();
@@ -73,20 +79,27 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
     }
     ReadOptions options = ReadOptions.parse(request, isRealtime);
     long freshAtNanos = coordinator.metadata().getCatalogFreshAtNanos();
-    var pin = new Pin(UUID.randomUUID(), keepAlive);
+    var latestAttempt = new AtomicReference<>(new Attempt(UUID.randomUUID(), List.of()));
     return coordinator.read(
         options,
-        state ->
-            ReadCoordinator.Plan.ofIndices(
-                new PinRead(
-                    remoteReader.localReader(),
-                    pin,
-                    Freshness.computeStalenessNanos(freshAtNanos, System.nanoTime())),
-                TargetResolver.resolveIndices(state, request)),
+        state -> {
+          // A pin keeps each shard's first snapshot, which a later attempt must not reuse.
+          var pin = new Pin(UUID.randomUUID(), keepAlive);
+          ReadCoordinator.Plan<PointInTime> plan =
+              ReadCoordinator.Plan.ofIndices(
+                  new PinRead(
+                      remoteReader.localReader(),
+                      pin,
+                      Freshness.computeStalenessNanos(freshAtNanos, System.nanoTime())),
+                  TargetResolver.resolveIndices(state, request));
+          releaseAttempt(latestAttempt.getAndSet(new Attempt(pin.id(), plan.shardIds())));
+          return plan;
+        },
         read -> {
           Map<ShardId, String> nodesByShard = new LinkedHashMap<>();
           read.results().forEach(part -> nodesByShard.putAll(part.nodesByShard()));
-          var pointInTime = new PointInTime(pin.id(), nodesByShard);
+          var pointInTime =
+              new PointInTime(requireNonNull(latestAttempt.get()).pinId(), nodesByShard);
           if (!read.failures().isEmpty()) {
             var _ = release(pointInTime);
           }
@@ -97,20 +110,32 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
 
   /** Completes with whether any node held a snapshot. Those of an unreachable node expire. */
   CompletableFuture<Boolean> release(PointInTime pointInTime) {
+    return releaseShards(
+        pointInTime.id(),
+        pointInTime.nodesByShard().keySet(),
+        Set.copyOf(pointInTime.nodesByShard().values()));
+  }
+
+  private void releaseAttempt(Attempt attempt) {
+    var _ = releaseShards(attempt.pinId(), attempt.shardIds(), Set.of());
+  }
+
+  /** Asks every copy's node, and waits only for {@code holders}. */
+  private CompletableFuture<Boolean> releaseShards(
+      UUID pinId, Collection<ShardId> shardIds, Set<String> holders) {
     CompletableFuture<Boolean> anyReleased = CompletableFuture.completedFuture(false);
     // A client can forge an id, so only the indices that it lists, and was checked for, are
     // released.
-    List<Long> indexUuids = pointInTime.listIndexUuids();
+    List<Long> indexUuids = shardIds.stream().map(ShardId::indexUuid).distinct().toList();
     Consumer<ByteWriter> payloadWriter =
         output -> {
-          new Pin(pointInTime.id(), Duration.ZERO).writeTo(output);
+          new Pin(pinId, Duration.ZERO).writeTo(output);
           WireLists.writeList(output, indexUuids, (uuid, _) -> output.writeLong(uuid));
         };
     ClusterState state = coordinator.metadata().getState();
-    Set<String> holders = Set.copyOf(pointInTime.nodesByShard().values());
     // A hedged or repeated request can have pinned other copies too.
     Set<String> names = new HashSet<>(holders);
-    pointInTime.nodesByShard().keySet().stream()
+    shardIds.stream()
         .flatMap(shardId -> Stream.ofNullable(state.shards().get(shardId)))
         .forEach(placement -> names.addAll(Preference.listCopies(placement)));
     for (String name : names) {
