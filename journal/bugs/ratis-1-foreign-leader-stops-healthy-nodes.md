@@ -1,0 +1,31 @@
+# ratis-1: healthy nodes exit when a controller's address leads another cluster
+
+Status: open
+
+Found by a model tester of the controllers. Kind: crash. Trigger: a cluster has grown from one controller to three. The first loses its disk, and starts
+empty with its original file, which lists only itself, before the Raft leader reaches it.
+
+## Promise
+
+A controller that has lost its disk can be started empty. A disk of another cluster affects no other node.
+
+## How it shows
+
+The empty node founds a second cluster of the same name, and answers 404 for an existing index with green health. Both healthy controllers then exit with
+status 70: "the controllers' metadata does not follow version 13". A restarted one can exit again, with "data_dir belongs to the cluster with UUID".
+
+## Cause
+
+`LeaderClient` takes any controller that answers as a leader for its own. `StatePublisher.fetchState` answers a position of another cluster UUID with
+`METADATA_ROLLED_BACK`, and `Nodes.checkIdentity` refuses the registration for good. Both errors end the node.
+
+By reading, a `CommandRequest` names no cluster either, so the foreign leader can run a healthy node's catalog change, which is then acknowledged.
+
+## Proposed fix, untested
+
+Send the cluster UUID with commands too. A leader answers a fetch, command or registration of another UUID as a non-leader, so that the sender tries
+the next controller. An only member that gets Raft messages of another cluster UUID reports that in its health.
+
+## Test
+
+`system-tests/cases/operator/ratis_1_foreign_leader_stops_healthy_nodes.py`
