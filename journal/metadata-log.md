@@ -38,7 +38,7 @@ majority sits out elections for 10 s.
 ## Resuming writes within 1 s when the Raft leader dies
 
 A Ratis follower can take two election timeouts to notice. Timeouts short enough for the goal (about 200 ms) are within
-the scheduling delay of a busy machine, so they are 600-900 ms, and a dead process is handled separately: a closed
+the scheduling delay of a busy machine, so they were 600-900 ms ([now longer](sustained-overload.md)), and a dead process is handled separately: a closed
 connection triggers probes, three failures mark the node dead, and the survivor with the best log starts an election
 through Ratis's leadership-transfer call. Standby controllers run the failure detector too; in the logs, the new leader
 reassigns primaries 1 ms after it starts.

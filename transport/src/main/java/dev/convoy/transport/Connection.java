@@ -39,7 +39,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   final NettyTransport transport;
-  final EventLoop eventLoop;
+
+  /** Changes at most once, before the handshake completes. */
+  volatile EventLoop eventLoop;
+
   private final SocketMonitor monitor = new SocketMonitor();
   private final FrameCodec codec = new FrameCodec();
   private final Queue<Frame> sendQueue = new ConcurrentLinkedQueue<>();
@@ -79,10 +82,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       newChannel.pipeline().addLast(tlsHandler);
     }
     newChannel.pipeline().addLast(codec, this);
-    long interval = TICK_INTERVAL.toMillis();
-    timer =
-        eventLoop.scheduleWithFixedDelay(
-            () -> onTick(monitor.pollReceived()), interval, interval, TimeUnit.MILLISECONDS);
+    startTimer();
   }
 
   /** Queues a frame. Frames queued before the event loop next runs share one system call. */
@@ -159,7 +159,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
                 tls.authenticatePeer(tlsHandler.engine().getSession(), handshake.sender()));
       }
       transport.checkFeatureLevel(handshake);
-      completeHandshake(handshake);
+      if (handshake.purpose() == Purpose.METADATA
+          && !eventLoop.equals(transport.metadataEventLoop)) {
+        moveToEventLoop(context.channel(), transport.metadataEventLoop, handshake);
+      } else {
+        completeHandshake(handshake);
+      }
     } else if (frame.type() != Frame.Type.PING) {
       onFrame(peer, frame);
     }
@@ -181,6 +186,41 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   static long convertToTicks(Duration duration) {
     return duration.dividedBy(TICK_INTERVAL);
+  }
+
+  private void startTimer() {
+    long interval = TICK_INTERVAL.toMillis();
+    timer =
+        eventLoop.scheduleWithFixedDelay(
+            () -> onTick(monitor.pollReceived()), interval, interval, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * An inbound connection learns its purpose only from the handshake. Its peer sends no frame until
+   * that is answered, which happens on {@code target}.
+   */
+  private void moveToEventLoop(Channel movedChannel, EventLoop target, Handshake handshake) {
+    if (!Objects.requireNonNull(timer).cancel(false)) {
+      close("the peer repeated its handshake");
+      return;
+    }
+    movedChannel
+        .deregister()
+        .addListener(
+            _ -> {
+              eventLoop = target;
+              target
+                  .register(movedChannel)
+                  .addListener(
+                      registration -> {
+                        if (!registration.isSuccess()) {
+                          close(registration.cause().toString());
+                        } else if (!closed) {
+                          startTimer();
+                          completeHandshake(handshake);
+                        }
+                      });
+            });
   }
 
   private void completeHandshake(Handshake handshake) {

@@ -51,6 +51,10 @@ public final class NettyTransport implements Transport, Closeable {
   private final TransportSettings settings;
   private final EventLoopGroup eventLoops;
   private final EventLoop localEventLoop;
+
+  /** Heartbeats that waited behind the data of a saturated node would report it as dead. */
+  final EventLoop metadataEventLoop;
+
   private final Bootstrap clientTemplate;
   private final Dispatcher dispatcher;
   private final Peer localPeer;
@@ -74,6 +78,7 @@ public final class NettyTransport implements Transport, Closeable {
     int threadCount = coreCount <= 4 ? 1 : Math.clamp(coreCount / 16, 2, 4);
     eventLoops = Sockets.createEventLoops("transport", threadCount);
     localEventLoop = eventLoops.next();
+    metadataEventLoop = Sockets.createEventLoops("transport-metadata", 1).next();
     clientTemplate = new Bootstrap().channel(Sockets.getChannelClass()).disableResolver();
     ChannelFuture binding =
         new ServerBootstrap()
@@ -88,6 +93,7 @@ public final class NettyTransport implements Transport, Closeable {
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       var _ = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      var _ = metadataEventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       throw new IOException(
           "cannot bind the transport to %s:%d: %s"
               .formatted(settings.host(), settings.port(), binding.cause().getMessage()),
@@ -120,7 +126,7 @@ public final class NettyTransport implements Transport, Closeable {
     }
     if (address.equals(localPeer.address())) {
       Frame message = new Frame(Frame.Type.MESSAGE, action.getCode(), 0, payload);
-      executeLocally(() -> dispatcher.dispatchMessage(localPeer, message));
+      executeLocally(action, () -> dispatcher.dispatchMessage(localPeer, message));
     } else if (!closed) {
       getConnection(address, action).sendMessage(action, payload);
     }
@@ -136,7 +142,7 @@ public final class NettyTransport implements Transport, Closeable {
       return getConnection(address, action).sendRequest(action, payload, timeout);
     }
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-    if (!executeLocally(() -> dispatchLocalRequest(action, payload, timeout, response))) {
+    if (!executeLocally(action, () -> dispatchLocalRequest(action, payload, timeout, response))) {
       response.completeExceptionally(new TransportException(CLOSED_REASON, false));
     }
     return response;
@@ -165,6 +171,7 @@ public final class NettyTransport implements Transport, Closeable {
       connection.execute(() -> connection.close(CLOSED_REASON));
     }
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    metadataEventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   @Nullable TransportTls getTls() {
@@ -233,17 +240,25 @@ public final class NettyTransport implements Transport, Closeable {
   private OutboundConnection openConnection(ConnectionKey key) {
     boolean followsFailure = unreachableKeys.remove(key);
     OutboundConnection connection =
-        new OutboundConnection(this, eventLoops.next(), key, followsFailure);
+        new OutboundConnection(
+            this,
+            key.purpose() == Action.Purpose.METADATA ? metadataEventLoop : eventLoops.next(),
+            key,
+            followsFailure);
     scheduleConnect(connection, followsFailure ? RECONNECT_DELAY_MILLIS : 0);
     return connection;
   }
 
-  private boolean executeLocally(Runnable task) {
+  private EventLoop getLocalEventLoop(Action action) {
+    return action.getPurpose() == Action.Purpose.METADATA ? metadataEventLoop : localEventLoop;
+  }
+
+  private boolean executeLocally(Action action, Runnable task) {
     if (closed) {
       return false;
     }
     try {
-      localEventLoop.execute(task);
+      getLocalEventLoop(action).execute(task);
       return true;
     } catch (RejectedExecutionException e) {
       return false;
@@ -253,14 +268,15 @@ public final class NettyTransport implements Transport, Closeable {
   private void dispatchLocalRequest(
       Action action, byte[] payload, Duration timeout, CompletableFuture<byte[]> response) {
     Future<?> timeoutTask =
-        localEventLoop.schedule(
-            () ->
-                response.completeExceptionally(
-                    new TransportException(
-                        "local " + action + " timed out after " + timeout.toMillis() + " ms",
-                        true)),
-            timeout.toNanos(),
-            TimeUnit.NANOSECONDS);
+        getLocalEventLoop(action)
+            .schedule(
+                () ->
+                    response.completeExceptionally(
+                        new TransportException(
+                            "local " + action + " timed out after " + timeout.toMillis() + " ms",
+                            true)),
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
     dispatcher.dispatchRequest(
         localPeer,
         new Frame(Frame.Type.REQUEST, action.getCode(), 0, payload),

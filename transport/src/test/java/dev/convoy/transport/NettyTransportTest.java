@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +73,36 @@ class NettyTransportTest {
       }
       await().atMost(TIMEOUT).until(() -> received.size() == expected.size());
       assertThat(List.copyOf(received)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void answersHeartbeatsWhileTheThreadsOfOtherPurposesAreBusy() throws IOException {
+    var release = new CompletableFuture<Boolean>();
+    var blockedCount = new AtomicInteger();
+    server.registerRequestHandler(
+        Action.CONTROLLER_HEARTBEAT, (_, payload) -> CompletableFuture.completedFuture(payload));
+    server.registerMessageHandler(
+        Action.REPLICATE,
+        (_, _) -> {
+          blockedCount.incrementAndGet();
+          release.join();
+        });
+    client.request(address, Action.CONTROLLER_HEARTBEAT, PAYLOAD, TIMEOUT).join();
+    try {
+      // Connections take the threads in turn, of which there are at most four.
+      for (int count = 0; count < 4; count++) {
+        startTransport("home", "a", 0, null).send(address, Action.REPLICATE, PAYLOAD);
+      }
+      await().atMost(TIMEOUT).until(() -> blockedCount.get() > 0);
+      server.send(address, Action.REPLICATE, PAYLOAD);
+
+      for (NettyTransport sender : List.of(client, server)) {
+        assertThat(sender.request(address, Action.CONTROLLER_HEARTBEAT, PAYLOAD, TIMEOUT))
+            .succeedsWithin(TIMEOUT);
+      }
+    } finally {
+      release.complete(true);
     }
   }
 

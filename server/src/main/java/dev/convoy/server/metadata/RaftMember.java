@@ -64,10 +64,19 @@ import org.slf4j.LoggerFactory;
 final class RaftMember implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
 
-  /** These bound the detection of a silent leader. A dead process is replaced without waiting. */
-  private static final int MIN_ELECTION_TIMEOUT_MILLIS = 600;
+  /**
+   * These bound the detection of a silent leader, and must exceed the collection pauses of a
+   * saturated node. A dead process is replaced without waiting.
+   */
+  private static final int MIN_ELECTION_TIMEOUT_MILLIS = 1_500;
 
-  private static final int MAX_ELECTION_TIMEOUT_MILLIS = 900;
+  private static final int MAX_ELECTION_TIMEOUT_MILLIS = 2_200;
+
+  /** These apply until the member has known a leader. */
+  private static final int MIN_FIRST_ELECTION_TIMEOUT_MILLIS = 600;
+
+  private static final int MAX_FIRST_ELECTION_TIMEOUT_MILLIS = 900;
+  private static final int RETRY_DELAY_MILLIS = 100;
   private static final int ENTRIES_PER_SNAPSHOT = 4_096;
   private static final int MAX_FOLLOWER_SILENCE_MILLIS = 3_000;
   private static final int MAX_FOLLOWER_LAG_ENTRIES = 200;
@@ -401,14 +410,14 @@ final class RaftMember implements Closeable {
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
-    RaftServerConfigKeys.Rpc.setSleepTime(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS / 6));
-    if (controllerCount == 1) {
-      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(10));
-      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(20));
-    }
+    RaftServerConfigKeys.Rpc.setSleepTime(properties, toDuration(RETRY_DELAY_MILLIS));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
+        properties, toDuration(controllerCount == 1 ? 10 : MIN_FIRST_ELECTION_TIMEOUT_MILLIS));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
+        properties, toDuration(controllerCount == 1 ? 20 : MAX_FIRST_ELECTION_TIMEOUT_MILLIS));
     // By default a former leader sits out 10 s, and a process paused for 60 s shuts Raft down.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-        properties, toDuration(2 * MAX_ELECTION_TIMEOUT_MILLIS));
+        properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
     // Persisting the commit index would cost a second fsync per entry.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
