@@ -6,7 +6,6 @@ Status: fixed
 - **How it showed.** With 15,000 nested `[`, a `range` query and a `date_histogram` got 500 from a StackOverflowError.
 - **Cause.** The JDK's formatter recurses once per section, and any depth was compiled.
 - **Fix.** `DateFormat.checkNesting` refuses more than 64 levels in searches, mappings and templates.
-- **Same mistake.** Stored mappings are not checked, so that they stay readable. One that already has thousands of levels still fails the
-  writes and queries that use the field.
+- **Same mistake.** Stored mappings are not checked, so that they stay readable. See residual-39 for those.
 - **Cost.** None.
 - **Test.** `MappingSizeLimitTest`.

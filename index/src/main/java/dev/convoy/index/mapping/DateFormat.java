@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code format} parameter: named formats or Java patterns, separated by {@code ||}. */
@@ -23,7 +24,7 @@ public final class DateFormat {
   private DateFormat(String pattern) {
     List<String> names = splitPattern(pattern);
     this.pattern = pattern;
-    this.alternatives = names.stream().map(DateSyntaxCompiler::compile).toList();
+    this.alternatives = compileAlternatives(names, DateSyntaxCompiler::compile);
     this.isoFirst = names.getFirst().contains("date_optional_time");
     this.epochMillisAllowed =
         names.get(isoFirst && names.size() > 1 ? 1 : 0).equals("epoch_millis");
@@ -47,17 +48,10 @@ public final class DateFormat {
    */
   public static void checkNesting(String pattern) {
     for (String alternative : splitPattern(pattern)) {
-      int depth = 0;
-      boolean isQuoted = false;
-      for (int index = 0; index < alternative.length(); index++) {
-        char symbol = alternative.charAt(index);
-        isQuoted ^= symbol == '\'';
-        depth += isQuoted ? 0 : (symbol == '[' ? 1 : 0) - (symbol == ']' ? 1 : 0);
-        if (depth > MAX_SECTION_DEPTH) {
-          throw ConvoyException.illegalArgument(
-              "format [%.100s...] nests more than %d optional sections"
-                  .formatted(alternative, MAX_SECTION_DEPTH));
-        }
+      if (measureNesting(alternative) > MAX_SECTION_DEPTH) {
+        throw ConvoyException.illegalArgument(
+            "format [%.100s...] nests more than %d optional sections"
+                .formatted(alternative, MAX_SECTION_DEPTH));
       }
     }
   }
@@ -95,7 +89,7 @@ public final class DateFormat {
   public long parseInitialMillis(String text) {
     List<DateSyntax> syntaxes = initialAlternatives;
     if (syntaxes == null) {
-      syntaxes = splitPattern(pattern).stream().map(DateSyntaxCompiler::compileInitial).toList();
+      syntaxes = compileAlternatives(splitPattern(pattern), DateSyntaxCompiler::compileInitial);
       initialAlternatives = syntaxes;
     }
     return tryAlternatives(syntaxes, text, ZoneOffset.UTC, false)
@@ -130,6 +124,31 @@ public final class DateFormat {
   /** Returns the alternatives of {@code pattern}. */
   public static List<String> splitPattern(String pattern) {
     return List.of(pattern.split("\\|\\|", -1));
+  }
+
+  private static List<DateSyntax> compileAlternatives(
+      List<String> names, Function<String, DateSyntax> compiler) {
+    return names.stream()
+        .map(
+            name -> {
+              DateSyntax syntax = compiler.apply(name);
+              int depth = measureNesting(name);
+              return depth > MAX_SECTION_DEPTH ? new LargeStackSyntax(syntax, depth) : syntax;
+            })
+        .toList();
+  }
+
+  private static int measureNesting(String alternative) {
+    int depth = 0;
+    int maxDepth = 0;
+    boolean isQuoted = false;
+    for (int index = 0; index < alternative.length(); index++) {
+      char symbol = alternative.charAt(index);
+      isQuoted ^= symbol == '\'';
+      depth += isQuoted ? 0 : (symbol == '[' ? 1 : 0) - (symbol == ']' ? 1 : 0);
+      maxDepth = Math.max(maxDepth, depth);
+    }
+    return maxDepth;
   }
 
   private static OptionalLong tryAlternatives(
