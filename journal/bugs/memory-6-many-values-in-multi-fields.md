@@ -17,5 +17,5 @@ Status: fixed
 - **Rejected.** Indexing only a prefix of a logged document would answer queries wrongly. Quarantining the shard would make its other
   documents unreadable and the document undeletable. A limit on multi-fields alone helps neither stored mappings nor logged records.
 - **Cost.** A document that indexes over 12 MiB is refused with a 1 GiB heap, and over 96 MiB with 8 GiB. One that is already stored can be
-  replaced or deleted, but not updated. Until such a tail is flushed, a query over hundreds of its fields still holds all their columns.
+  replaced or deleted, but not updated. Until such a tail is flushed, a query over hundreds of its fields can get 429 (residual-38).
 - **Tests.** `WriteLimitsTest`, `OversizedTailTest`.

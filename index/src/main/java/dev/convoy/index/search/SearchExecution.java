@@ -1,6 +1,7 @@
 package dev.convoy.index.search;
 
 import dev.convoy.index.ShardSnapshot;
+import dev.convoy.index.engine.column.ColumnAccount;
 import dev.convoy.index.mapping.Mapping;
 import dev.convoy.index.search.common.FieldDefinitions;
 import dev.convoy.index.search.common.SearchBudget;
@@ -71,10 +72,14 @@ public final class SearchExecution {
       var search = new ShardSearch(plan, snapshot, layout, queue, shardBudget);
       ConvoyException rejection = plan.rejection();
       long shardMatchCount =
-          ShardReadException.attributeFailure(
-              snapshot.getShardId(),
+          ColumnAccount.runSearch(
+              shardBudget::reserveBytes,
               () ->
-                  search.searchSegments(rejection == null ? request.countLimit() - matchCount : 0));
+                  ShardReadException.attributeFailure(
+                      snapshot.getShardId(),
+                      () ->
+                          search.searchSegments(
+                              rejection == null ? request.countLimit() - matchCount : 0)));
       if (rejection != null && shardMatchCount > 0) {
         throw rejection.withReason(
             "in index [%s], %s".formatted(index.getName(), rejection.getReason()));

@@ -3,17 +3,24 @@ package dev.convoy.index.search;
 import static dev.convoy.index.write.InMemoryShard.createItem;
 import static dev.convoy.index.write.InMemoryShard.toJson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.EngineResources;
 import dev.convoy.index.engine.ShardEngine;
 import dev.convoy.index.engine.column.Column;
 import dev.convoy.index.search.common.ColumnValues;
+import dev.convoy.index.search.common.CountCache;
+import dev.convoy.index.search.common.SearchBudget;
+import dev.convoy.index.search.common.SearchResources;
+import dev.convoy.model.Json;
+import dev.convoy.model.MemoryBudget;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -69,6 +76,10 @@ final class OversizedTailTest {
         Column first = ColumnValues.findColumn(leaf, "value");
         assertThat(ColumnValues.findColumn(leaf, "value.m9")).isNotNull();
         assertThat(ColumnValues.findColumn(leaf, "value")).as("built again").isNotSameAs(first);
+
+        sumFields(snapshot, 2);
+        assertThatThrownBy(() -> sumFields(snapshot, MULTI_FIELD_COUNT / 3))
+            .hasMessageContaining("[searches]");
       }
       assertEqualAnswers(actual, expected);
       actual.engine().flush();
@@ -88,6 +99,24 @@ final class OversizedTailTest {
         assertThat(shard.engine().getUnflushedBytes() - before)
             .isGreaterThan(300L * MULTI_FIELD_COUNT * 5);
       }
+    }
+  }
+
+  /**
+   * Sums {@code fieldCount} multi-fields in one search, whose budget holds a few of their columns.
+   */
+  private static void sumFields(ShardSnapshot snapshot, int fieldCount) throws IOException {
+    String body =
+        IntStream.range(0, fieldCount)
+            .mapToObj(n -> "'s%d':{'sum':{'field':'value.m%d'}}".formatted(n, 3 * n))
+            .collect(Collectors.joining(",", "{'size':0,'aggs':{", "}}"));
+    var resources =
+        new SearchResources(new MemoryBudget("searches", 5 << 20), new CountCache(0), () -> {});
+    try (var budget =
+        new SearchBudget(
+            resources, System.nanoTime() + Duration.ofHours(1).toNanos(), () -> false)) {
+      new SearchExecution(SearchRequest.parse(Json.MAPPER.readTree(toJson(body)), 0, null), budget)
+          .searchShard(INDEX, snapshot);
     }
   }
 

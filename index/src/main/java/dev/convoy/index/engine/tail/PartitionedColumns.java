@@ -4,6 +4,7 @@ import dev.convoy.index.document.FieldVisitor;
 import dev.convoy.index.document.Operation;
 import dev.convoy.index.document.RecordDecoder;
 import dev.convoy.index.engine.column.Column;
+import dev.convoy.index.engine.column.ColumnAccount;
 import dev.convoy.index.engine.column.ColumnSet;
 import dev.convoy.index.engine.column.History;
 import dev.convoy.index.mapping.MappedField;
@@ -34,8 +35,11 @@ final class PartitionedColumns implements ColumnSet {
   /** The ordinals of the fields that are built together with each field. */
   private final Map<String, BitSet> partitionsByField = new HashMap<>();
 
+  private final Map<String, Long> bytesByField = new HashMap<>();
+
   // Guarded by this.
   private @Nullable ColumnSet partition;
+  private Object buildId = new Object();
 
   PartitionedColumns(History history, RecordDecoder decoder, long maxPartitionBytes) {
     this.history = history;
@@ -58,6 +62,7 @@ final class PartitionedColumns implements ColumnSet {
       }
       ordinals.set(field.ordinal());
       partitionsByField.put(field.name(), ordinals);
+      bytesByField.put(field.name(), bytesByOrdinal[field.ordinal()]);
     }
     fields =
         Stream.concat(
@@ -95,7 +100,9 @@ final class PartitionedColumns implements ColumnSet {
       // Frees the previous partition before the next is built.
       partition = null;
       partition = TailIndexer.forFields(ordinals).indexHistory(history, decoder);
+      buildId = new Object();
     }
+    ColumnAccount.chargeColumn(buildId, field, bytesByField.getOrDefault(field, 0L));
     return partition.findColumn(field);
   }
 
