@@ -1,27 +1,14 @@
 # journal-24: a follower rebuilds again and again if its lease is shorter than a download
 
-Status: suspected
+Status: fixed
 
-Found by a model tester at commit 034bf420, by reading, and not reproduced. Kind: hang. Trigger: operator action.
-
-## Promises
-
-- A follower whose leases expired re-bootstraps without silently skipping anything.
-- History is kept for a stopped follower for the lease period, also in new generations.
-
-## How it shows
-
-By reading. A primary does not pull while its backups download, so its new lease can expire first. The journal's runs with a lease of 1 s
-converged.
-
-## Cause
-
-Only a subscription renews a retention lease (LeaseKeeper), and a Rebuild has none.
-
-## Proposed fix, untested
-
-Possible. Renew the lease during the rebuild, as the commit's pin is.
-
-## Same mistake
-
-None found.
+- **Found by** a model tester at commit 034bf420, by reading.
+- **How it showed.** The lease period was 1 s, a download took 8 s, and the leader stored a commit every second. Once its backups had
+  downloaded the shard, the follower's primary was refused again and began a second rebuild.
+- **Cause.** The refused subscription renews the lease during the primary's own download. It was closed when the replacement was installed,
+  and the replacement subscribes only once a majority has caught up.
+- **Fix.** `CopyIntake` passes that subscription to the replacement, which closes it when it becomes active or loses its role.
+- **Same mistake.** If the session or either primary changes during a rebuild, nothing renews the lease until the rebuild ends. Each such
+  fault can cost one more rebuild.
+- **Cost.** The leader keeps the history, and delays its erasure, for as long as that primary waits for its backups.
+- **Test.** `system-tests/cases/replication/journal_24_lease_expires_while_backups_download.py`

@@ -19,6 +19,12 @@ final class CopyIntake {
   private long rebuildBackoffNanos;
   private boolean preferOwnZone = true;
 
+  /**
+   * The subscription of the follower primary that this copy has replaced. It renews the retention
+   * lease while the backups download, because this copy subscribes only once it is active.
+   */
+  private @Nullable Subscription leaseSubscription;
+
   /** Whether the copy may have lost what it acknowledged. A search replica always abstains. */
   private boolean abstaining;
 
@@ -102,7 +108,37 @@ final class CopyIntake {
     abstaining = false;
   }
 
+  /** Keeps the subscription that renewed the lease of a rebuild open when that rebuild finishes. */
+  private void retainLeaseSubscription() {
+    if (subscription != null && subscription.isAwaitingBootstrap()) {
+      closeLeaseSubscription();
+      leaseSubscription = subscription;
+      subscription = null;
+    }
+  }
+
+  @Nullable Subscription detachLeaseSubscription() {
+    Subscription detached = leaseSubscription;
+    leaseSubscription = null;
+    return detached;
+  }
+
+  void adoptLeaseSubscription(@Nullable Subscription detached) {
+    leaseSubscription = detached;
+  }
+
+  void closeLeaseSubscription() {
+    if (leaseSubscription != null) {
+      leaseSubscription.releaseLease();
+      leaseSubscription = null;
+    }
+  }
+
   void updateSubscription() {
+    if (copy.getRole().getKind() != CopyRole.Kind.ELECTED_PRIMARY
+        || SourceTarget.findUpstream(copy.getIndex(), copy.getPlacement()) == null) {
+      closeLeaseSubscription();
+    }
     SourceTarget target = findTarget();
     if (subscription != null && !subscription.getTarget().equals(target)) {
       closeSubscription();
@@ -169,6 +205,9 @@ final class CopyIntake {
             ? Math.clamp(
                 2 * rebuildBackoffNanos, MIN_REBUILD_BACKOFF_NANOS, MAX_REBUILD_BACKOFF_NANOS)
             : 0;
+    if (!failed) {
+      retainLeaseSubscription();
+    }
     closeSubscription();
   }
 

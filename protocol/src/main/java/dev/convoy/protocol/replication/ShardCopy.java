@@ -199,8 +199,10 @@ final class ShardCopy {
    */
   void replaceWith(RecoveredCopy replacement, CopyHost replacementHost, boolean rebuilt) {
     CopyRole previousRole = role;
+    Subscription leaseSubscription = rebuilt ? intake.detachLeaseSubscription() : null;
     close();
     var successor = new ShardCopy(node, replacement, replacementHost, true);
+    successor.intake.adoptLeaseSubscription(leaseSubscription);
     successor.handleEvent(() -> successor.inheritStateFrom(this, previousRole, rebuilt));
   }
 
@@ -315,6 +317,7 @@ final class ShardCopy {
     setRole(CopyRole.Passive.CLOSED, false);
     intake.cancelRebuild();
     intake.closeSubscription();
+    intake.closeLeaseSubscription();
     detachFeeds();
     log.close();
     node.removeCopy(this);

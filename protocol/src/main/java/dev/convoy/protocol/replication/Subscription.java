@@ -74,6 +74,16 @@ final class Subscription {
     copy.status.setKnownCommittedEnd(copy.log.getCommittedEnd());
   }
 
+  /** Returns whether the upstream sends no records, and may hold a lease for a download. */
+  boolean isAwaitingBootstrap() {
+    return isFollower() && !started;
+  }
+
+  /** Ends the subscription of a copy that has been replaced. */
+  void releaseLease() {
+    session.unsubscribe(handle);
+  }
+
   void restart() {
     copy.handleEvent(
         () -> {
