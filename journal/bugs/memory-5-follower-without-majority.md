@@ -32,7 +32,7 @@ The same limit covers a leader's uncommitted records.
 
 ## Cost
 
-Above the second limit, healthy shards on that node wait for the stalled ones.
+Above the second limit, healthy shards on that node wait for the stalled ones. The fix of overload-1 stops the stalled ones before it.
 
 ## Test
 

@@ -156,6 +156,19 @@ final class Primary implements CopyRole {
     }
   }
 
+  /**
+   * Adds the voters for which the stalled log waits. It omits a connected node whose copy takes no
+   * records, as during a rebuild, because that says nothing about the node's other copies.
+   */
+  void collectStalledVoters(Set<String> nodeNames) {
+    for (String voter : copy.getPlacement().getVotersList()) {
+      long durableEnd = findDurableEnd(voter);
+      if (durableEnd < 0 ? !isConnected(voter) : durableEnd <= copy.log.getCommittedEnd()) {
+        nodeNames.add(voter);
+      }
+    }
+  }
+
   /** Returns a time before which no later term can have been won. */
   long findConfirmedAtNanos(long nowNanos) {
     return findMajoritySessionValue(nowNanos, SourceSession::getConfirmedAtNanos);
@@ -254,6 +267,14 @@ final class Primary implements CopyRole {
     }
     Feed feed = findFeed(voter);
     return feed == null ? -1 : feed.getAcknowledgedEnd();
+  }
+
+  private boolean isConnected(String voter) {
+    return node.sourceSessions.values().stream()
+        .anyMatch(
+            session ->
+                session.receiver.node().equals(voter)
+                    && session.clusterUuid.equals(node.state.cluster().getUuid()));
   }
 
   private @Nullable Feed findFeed(String voter) {

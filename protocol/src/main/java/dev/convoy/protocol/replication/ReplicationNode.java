@@ -211,6 +211,11 @@ public final class ReplicationNode {
     return node.windowMemory.isExhausted();
   }
 
+  /** The host must give no write to a primary whose commits the result blocks. */
+  public StalledVoters getStalledVoters() {
+    return node.windowMemory.getStalledVoters();
+  }
+
   /** Lists the copies that had a recent event, or whose host is not {@link CopyHost#isIdle}. */
   public List<ShardId> listActiveShards() {
     return node.activity.activeCopies.stream().map(copy -> copy.shardId).toList();

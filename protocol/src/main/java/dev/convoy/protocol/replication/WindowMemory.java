@@ -2,6 +2,8 @@ package dev.convoy.protocol.replication;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Limits the {@link LogWindow}s of a node's copies together, as measured at each tick. Records that
@@ -13,6 +15,7 @@ final class WindowMemory {
   private final ReplicationSettings settings;
   private long stalledBytes;
   private long otherBytes;
+  private StalledVoters stalledVoters = StalledVoters.NONE;
 
   WindowMemory(ReplicationSettings settings) {
     this.settings = settings;
@@ -29,6 +32,15 @@ final class WindowMemory {
         otherBytes += copy.log.getWindow().getByteCount();
       }
     }
+    stalledVoters =
+        stalledBytes > settings.nodeBufferedBytes() / 2
+            ? findStalledVoters(activeCopies)
+            : StalledVoters.NONE;
+  }
+
+  /** Names nobody while the stalled records take little memory. */
+  StalledVoters getStalledVoters() {
+    return stalledVoters;
   }
 
   /** Returns how many bytes of applied records each copy may keep for lagging subscribers. */
@@ -51,6 +63,18 @@ final class WindowMemory {
     }
     return stalledBytes <= settings.nodeBufferedBytes()
         || (!copy.log.isStalled()
+            && !stalledVoters.blocksCommits(copy.getPlacement())
             && primary.findConfirmedAtNanos(nowNanos) >= nowNanos - MAX_CONFIRMATION_AGE_NANOS);
+  }
+
+  private static StalledVoters findStalledVoters(Collection<ShardCopy> activeCopies) {
+    Set<String> nodeNames = new HashSet<>();
+    for (ShardCopy copy : activeCopies) {
+      Primary primary = copy.findActivePrimary();
+      if (primary != null && copy.log.isStalled()) {
+        primary.collectStalledVoters(nodeNames);
+      }
+    }
+    return new StalledVoters(nodeNames);
   }
 }

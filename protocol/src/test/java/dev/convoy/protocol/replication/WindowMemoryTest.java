@@ -72,7 +72,32 @@ class WindowMemoryTest {
     assertThat(leader.replication.isWindowMemoryExhausted()).isFalse();
   }
 
-  /** A backup whose disk is stalled still confirms its primary, so the higher limit applies. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyShardsThatNeedAStalledVoterAreBlocked(boolean isBackupReachable) {
+    TestNetwork.TestNode backup = network.addNode("backup");
+    var placement = ShardPlacement.newBuilder().addAllVoters(List.of("leader", "backup"));
+    leader.joinCluster("home", index, placement);
+    backup.joinCluster("home", index, placement);
+    network.advanceTime(Duration.ofSeconds(2));
+    backup.isDiskStalled = true;
+    backup.dropsSentFrames = !isBackupReachable;
+
+    appendToEveryShard();
+    for (int seconds : new int[] {3, 60}) {
+      network.advanceTime(Duration.ofSeconds(seconds));
+      StalledVoters voters = leader.replication.getStalledVoters();
+      assertThat(voters.blocksCommits(placement.build())).isTrue();
+      assertThat(voters.blocksCommits(placement.clone().addVoters("other").build())).isFalse();
+    }
+
+    backup.isDiskStalled = false;
+    backup.dropsSentFrames = false;
+    network.advanceTime(Duration.ofSeconds(30));
+    assertThat(leader.replication.getStalledVoters().blocksCommits(placement.build())).isFalse();
+  }
+
+  /** A backup whose disk is stalled still confirms its primary. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void followerStopsPullingIntoShardsThatHaveNotStalledYet(boolean isBackupReachable) {
@@ -93,7 +118,7 @@ class WindowMemoryTest {
     appendToEveryShard();
     network.advanceTime(Duration.ofMinutes(5));
 
-    long limitBytes = (isBackupReachable ? 2L : 1L) * NODE_BUFFERED_BYTES;
+    long limitBytes = NODE_BUFFERED_BYTES;
     assertThat(sumWindowBytes(primary)).isBetween(limitBytes, limitBytes + NODE_BUFFERED_BYTES / 2);
   }
 

@@ -1,5 +1,7 @@
 package dev.convoy.server.shard;
 
+import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.replication.StalledVoters;
 import dev.convoy.server.runtime.HeapBudgets;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,7 +17,11 @@ final class MemoryAccounting {
   /** Measured at each tick, and raised by each apply in between. */
   private final AtomicLong tailBytes = new AtomicLong();
 
+  /** The records of the writes that this node's primaries have not yet answered. */
+  private final AtomicLong unansweredBytes = new AtomicLong();
+
   private volatile boolean isWindowMemoryExhausted;
+  private volatile StalledVoters stalledVoters = StalledVoters.NONE;
 
   MemoryAccounting(HeapBudgets budgets) {
     this.budgets = budgets;
@@ -35,6 +41,24 @@ final class MemoryAccounting {
 
   void setWindowMemoryExhausted(boolean isExhausted) {
     isWindowMemoryExhausted = isExhausted;
+  }
+
+  void addUnansweredBytes(long change) {
+    unansweredBytes.addAndGet(change);
+  }
+
+  void setStalledVoters(StalledVoters voters) {
+    stalledVoters = voters;
+  }
+
+  /**
+   * Returns whether a write to the shard must wait at its coordinator. A record stays in memory
+   * until it commits, so shards without a majority would otherwise exhaust the window memory. The
+   * limit on unanswered bytes covers the time until their stall is detected.
+   */
+  boolean shouldDeferWrite(ShardPlacement placement) {
+    return unansweredBytes.get() > budgets.recordQueueBytes
+        || stalledVoters.blocksCommits(placement);
   }
 
   /** Returns whether replication should slow down. */

@@ -14,6 +14,7 @@ import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.PutMapping;
+import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.protocol.write.AcknowledgementQueue;
 import dev.convoy.protocol.write.RetryDetector;
 import dev.convoy.protocol.write.ShardWrite;
@@ -163,6 +164,11 @@ final class PrimaryWrites {
               write,
               ConvoyException.overloaded(
                   "node [" + context.nodeName + "] has too many writes in memory")));
+      return;
+    }
+    ShardPlacement placement = context.metadata.getState().shards().get(copy.getShardId());
+    if (placement != null && context.memory.shouldDeferWrite(placement)) {
+      responder.accept(new ShardWriteResponse.Retry(false));
       return;
     }
     // The compaction's own reset has no items.
@@ -377,13 +383,22 @@ final class PrimaryWrites {
             new ShardWriteResponse.Committed(results, view.getPreparedEnd(), branch),
             response -> {
               uncommittedBytes.addAndGet(-recordBytes);
+              context.memory.addUnansweredBytes(-recordBytes);
               responder.accept(response);
             });
     if (record != null) {
       retryDetector.addPreparedRecord(record);
       uncommittedBytes.addAndGet(recordBytes);
+      context.memory.addUnansweredBytes(recordBytes);
     }
-    context.loop.enqueue(() -> acknowledgements.addEntry(entry));
+    context.loop.enqueue(
+        () -> {
+          acknowledgements.addEntry(entry);
+          // An append that fails the copy stops the queue before the entry has joined it.
+          if (stopped) {
+            acknowledgements.stop();
+          }
+        });
     if (recordBytes >= MIN_RELEASED_RECORD_BYTES) {
       largeRecordEnd = view.getPreparedEnd();
       scheduleRecordRelease();

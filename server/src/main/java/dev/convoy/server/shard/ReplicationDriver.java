@@ -114,6 +114,7 @@ final class ReplicationDriver {
     context.protocol.getReplication().tick();
     context.memory.setWindowMemoryExhausted(
         context.protocol.getReplication().isWindowMemoryExhausted());
+    context.memory.setStalledVoters(context.protocol.getReplication().getStalledVoters());
     context.packing.removeIdleChannels(System.nanoTime());
     flushScheduler.tick();
     log.tick();
