@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a model while it fixed [memory-5](memory-5-follower-without-majority.md), whose limit causes it. 034bf420 has no such limit.
+- **Found by** a model, as a cost of the limit that fixed [memory-5](memory-5-follower-without-majority.md). 034bf420 has no such limit.
 - **How it showed.** Two of four nodes with 1 GiB heaps were killed, and the shards that had both backups there got random data. After four
   of them, a healthy index on the primaries' node answered 429 for all 30 s of the check.
 - **Cause.** An uncommitted record stays in memory. Each shard took up to 32 MiB before its own stall was detected, and the node refuses all
