@@ -3,7 +3,6 @@ package dev.convoy.index.search;
 import static dev.convoy.index.write.InMemoryShard.createItem;
 import static dev.convoy.index.write.InMemoryShard.toJson;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.index.ShardSnapshot;
 import dev.convoy.index.engine.EngineResources;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReader;
@@ -77,9 +77,11 @@ final class OversizedTailTest {
         assertThat(ColumnValues.findColumn(leaf, "value.m9")).isNotNull();
         assertThat(ColumnValues.findColumn(leaf, "value")).as("built again").isNotSameAs(first);
 
-        sumFields(snapshot, 2);
-        assertThatThrownBy(() -> sumFields(snapshot, MULTI_FIELD_COUNT / 3))
-            .hasMessageContaining("[searches]");
+        try (ShardSnapshot whole = expected.engine().acquireSnapshot()) {
+          assertThat(measureSearchBytes(snapshot) - measureSearchBytes(whole))
+              .as("the charge for 30 columns of 10,000 numbers")
+              .isGreaterThan(30L * 10_000 * Long.BYTES);
+        }
       }
       assertEqualAnswers(actual, expected);
       actual.engine().flush();
@@ -102,22 +104,26 @@ final class OversizedTailTest {
     }
   }
 
-  /**
-   * Sums {@code fieldCount} multi-fields in one search, whose budget holds a few of their columns.
-   */
-  private static void sumFields(ShardSnapshot snapshot, int fieldCount) throws IOException {
+  /** Returns the most heap that a search reserves while it sums every numeric multi-field. */
+  private static long measureSearchBytes(ShardSnapshot snapshot) throws IOException {
     String body =
-        IntStream.range(0, fieldCount)
+        IntStream.range(0, MULTI_FIELD_COUNT / 3)
             .mapToObj(n -> "'s%d':{'sum':{'field':'value.m%d'}}".formatted(n, 3 * n))
             .collect(Collectors.joining(",", "{'size':0,'aggs':{", "}}"));
+    var memory = new MemoryBudget("searches", Long.MAX_VALUE);
+    var peakBytes = new AtomicLong();
     var resources =
-        new SearchResources(new MemoryBudget("searches", 5 << 20), new CountCache(0), () -> {});
+        new SearchResources(
+            memory,
+            new CountCache(0),
+            () -> peakBytes.accumulateAndGet(memory.getUsedBytes(), Math::max));
     try (var budget =
         new SearchBudget(
             resources, System.nanoTime() + Duration.ofHours(1).toNanos(), () -> false)) {
       new SearchExecution(SearchRequest.parse(Json.MAPPER.readTree(toJson(body)), 0, null), budget)
           .searchShard(INDEX, snapshot);
     }
+    return peakBytes.get();
   }
 
   private static void assertEqualAnswers(SearchableShard actual, SearchableShard expected)
