@@ -1,26 +1,12 @@
 # journal-20: `_forcemerge` of 1,568 shards silenced a node for 5 s
 
-Status: suspected
+Status: dismissed
 
-Found by a model tester at commit 034bf420, by reading, and not reproduced. Kind: hang. Trigger: operator action.
-
-## Promises
-
-- A node silent for 2 s loses its primaries at once, and its copies after the node-left delay.
-- `_forcemerge` ends under continuous updates, and waits at most 20 s for a reader.
-
-## How it shows
-
-A follower node sent nothing for 5 s, and its copies were reported as failed.
-
-## Cause
-
-Unknown. CopyService.runOnCopies starts the compaction of every shard at once.
-
-## Proposed fix, untested
-
-Probably possible, by bounding the shards in flight.
-
-## Same mistake
-
-`_flush` takes the same path.
+- **Suspected by** a model tester at commit 034bf420, from [one benchmark run](../cost-of-safety-rules.md) on an overloaded machine.
+  `CopyService.runOnCopies` requests the compaction of every shard at once.
+- **What was run.** Two regions of three nodes with heaps of 900 MiB held 2,000 shards and about 300,000 events. Both got `_forcemerge` at once,
+  at load averages of 78 and 149, once before and once after the fix of overload-2.
+- **Result.** All 6,000 copies of each region succeeded. No node took over 0.2 s to answer a probe, none was declared dead, no election
+  occurred, and every event was present.
+- **Not shown.** The shards were small, and the cause of the original silence is unknown.
+  [overload-2](overload-2-overload-causes-election-storm.md) had the same symptom on saturated nodes.

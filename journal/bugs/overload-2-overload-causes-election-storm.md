@@ -10,6 +10,7 @@ Status: fixed
 - **Fix.** The timeout is 1.5 to 2.2 s. Connections and local calls with the purpose `METADATA` have their own thread.
 - **Failed attempt.** With the longer timeout alone, live nodes were still declared dead.
 - **Cost.** One thread. A Raft leader that is paused or cut off is replaced after 1.5 to 4.4 s instead of 0.6 to 1.8 s (calculated), so requests
-  may have to wait for a new catalog lease. A killed one is still replaced at once.
+  may have to wait for a new catalog lease. Writes to 12 streams resumed 2.1 to 3.4 s after a pause (five measured). A killed one is still
+  replaced at once.
 - **Tests.** `system-tests/cases/overload/sustained_overload.py`, which CI does not run, and
   `NettyTransportTest.answersHeartbeatsWhileTheThreadsOfOtherPurposesAreBusy`.
