@@ -1,6 +1,6 @@
 # trace-2: the pages of a point in time report a staleness below the age of a write that they lack
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of client histories. Kind: wrong answer. Trigger: a follower's pattern is widened while it is cut off. 034bf420 has it too.
 - **Promise.** `staleness_ms` bounds the age of the missing writes, over the catalog and every shard of the target (search.md).
@@ -9,5 +9,6 @@ Status: open
 - **Cause.** `PointInTimeService.open` gives `PinRead` the raw `getCatalogFreshAtNanos`, not the result of `ReadAdmission.assessCatalog`. The pins
   therefore miss `awaitsSkippedNames`.
 - **Same mistake, by reading.** They also miss the catalog's `incomplete` flag, and the time between the planning and the pinning.
-- **Suggested fix, untested.** Pin the assessed freshness of the catalog.
+- **Fix.** The pins get the assessed freshness of the catalog, aged by their wait on the node. From feature level 3 on, that includes `incomplete`.
+- **Cost.** A new encoding of one field of the pinning request.
 - **Script.** `system-tests/cases/search/trace_2_pinned_page_understates_staleness.py`

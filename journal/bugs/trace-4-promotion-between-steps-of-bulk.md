@@ -1,6 +1,6 @@
 # trace-4: a follower that is promoted during a bulk answers an item with 503, and stores a later one of its id
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of client histories, from what remained of [access-4](access-4-later-item-passes-failed-delete.md). Kind: broken order.
   Trigger: a promotion during a bulk that has over 10,000 items for a local index between two items for a followed one. 034bf420 has it too.
@@ -9,5 +9,6 @@ Status: open
   the acknowledged document.
 - **Cause.** The first step refuses the delete as read-only, which `ItemOrder.addResult` ignores. The second step runs on the new leader. `ForwardedWrite`
   then knows no address of the leader, which is its own cluster.
-- **Suggested fix, untested.** Give the later items of a refused id the same refusal, so that they are forwarded or failed together.
+- **Fix.** A step that refuses an item as read-only also refuses every later item of the request that is read-only under the same state.
+- **Cost.** After such a promotion, those items get 503 too.
 - **Script.** `system-tests/cases/writes/trace_4_promotion_between_steps_of_bulk.py`

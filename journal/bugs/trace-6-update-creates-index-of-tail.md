@@ -1,6 +1,6 @@
 # trace-6: after a failover, an update in an index that only the former leader has gets 400, or displaces that index
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of client histories, under random faults. Kind: wrong answer, which loses the update. Trigger: a region failover just after a
   rollover or the creation of an index. 034bf420 has it too.
@@ -11,5 +11,6 @@ Status: open
 - **Cause.** `BulkWrite.findMissingTargets` creates the target of every item but a delete, before `WriteTarget` can make the item wait as in
   [merge-6](merge-6-delete-in-unknown-index.md). A backing index cannot be created.
 - **Same mistake, by reading.** A write with `if_seq_no`, and a delete whose bulk has such an item for the same index.
-- **Suggested fix, untested.** Never create a backing index. While a former leader is awaited, create no index for an item that cannot add a document.
+- **Fix.** While a leader awaits a former leader, only an item that can add a document creates its target, and never a backing index. The other items wait.
+- **Cost.** Such an update waits even if the index exists nowhere, and its 404 is then `index_not_found_exception`.
 - **Script.** `system-tests/cases/merge/trace_6_update_creates_index_of_tail.py`

@@ -2,8 +2,10 @@ package dev.convoy.protocol.read;
 
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
+import dev.convoy.model.Json;
 import dev.convoy.protocol.replication.CopyStatus;
 import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The {@code _freshness} of an answer.
@@ -45,6 +47,14 @@ public record Freshness(long stalenessNanos, boolean stale, boolean incomplete) 
   public Freshness addAge(long ageNanos) {
     return new Freshness(
         Math.min(stalenessNanos, UNBOUNDED - ageNanos) + ageNanos, stale, incomplete);
+  }
+
+  public ObjectNode toJson() {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("staleness_ms", getStalenessMillis())
+        .put("stale", stale)
+        .put("incomplete", incomplete);
   }
 
   public long getStalenessMillis() {

@@ -6,7 +6,6 @@ import dev.convoy.model.CheckpointToken;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
-import dev.convoy.model.WriteItem;
 import dev.convoy.model.WriteResult;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
@@ -84,7 +83,7 @@ public final class BulkWrite {
     this.token = new CheckpointToken.Builder(host.getState().cluster().getEpoch());
   }
 
-  /** Returns the unknown targets, and whether each is to be created. A delete creates nothing. */
+  /** Returns the unknown targets, and whether each is to be created. */
   public static Map<String, Boolean> findMissingTargets(
       ClusterState state, List<BulkItem> items, WriteAccess access) {
     Map<String, WriteTarget> targets = new HashMap<>();
@@ -95,9 +94,7 @@ public final class BulkWrite {
             targets.computeIfAbsent(item.getTarget(), name -> new WriteTarget(state, name, access));
         if (target.isMissing() && target.isPermitted(item.getWrite())) {
           missing.merge(
-              item.getTarget(),
-              item.getWrite().type() != WriteItem.Type.DELETE,
-              Boolean::logicalOr);
+              item.getTarget(), target.shouldBeCreated(item.getWrite()), Boolean::logicalOr);
         }
       }
     }

@@ -64,12 +64,16 @@ final class WritePlan {
    * take.
    */
   void addItems(List<BulkItem> items, int maxItemCount, long maxBytes) {
+    boolean hasReadOnlyItem = false;
     for (BulkItem item : items) {
       if (item.getResult() != null || order.failIfSuccessor(item)) {
         continue;
       }
       if (itemCount == maxItemCount
           || (itemCount > 0 && byteCount + item.getWrite().sourceLength() > maxBytes)) {
+        if (hasReadOnlyItem) {
+          items.forEach(this::failIfReadOnly);
+        }
         return;
       }
       try {
@@ -77,6 +81,27 @@ final class WritePlan {
       } catch (ConvoyException refusal) {
         item.fail(refusal);
         order.addResult(item);
+        hasReadOnlyItem |= refusal.hasCode(ErrorCode.FOLLOWER_READ_ONLY);
+      }
+    }
+  }
+
+  /**
+   * A follower's refusals are forwarded after the last step. They must all date from one state,
+   * since after a promotion a later item of the same id would run here first.
+   */
+  private void failIfReadOnly(BulkItem item) {
+    if (item.getResult() != null) {
+      return;
+    }
+    try {
+      routesByName
+          .computeIfAbsent(item.getTarget(), Route::new)
+          .target
+          .getWritableIndex(item.getWrite());
+    } catch (ConvoyException refusal) {
+      if (refusal.hasCode(ErrorCode.FOLLOWER_READ_ONLY)) {
+        item.fail(refusal);
       }
     }
   }
@@ -85,13 +110,14 @@ final class WritePlan {
     return new ArrayList<>(checks.values());
   }
 
-  /** Leaves out the items that a check has answered. */
+  /** Leaves out the items that a check has answered, and the successors of those that it failed. */
   List<ShardBatch> listWrites() {
     if (checks.isEmpty()) {
       return new ArrayList<>(writes.values());
     }
     List<ShardBatch> batches = new ArrayList<>(writes.size());
     for (ShardBatch planned : writes.values()) {
+      new ItemOrder(state).propagateFailures(planned.items);
       var batch = new ShardBatch(planned.shardId, planned.index);
       for (BulkItem item : planned.items) {
         if (item.getResult() == null) {

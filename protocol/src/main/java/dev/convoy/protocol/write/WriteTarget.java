@@ -13,7 +13,9 @@ import dev.convoy.model.WriteItem;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
 import dev.convoy.model.proto.StreamInfo;
+import dev.convoy.protocol.controller.BackingIndexNames;
 import dev.convoy.protocol.controller.Following;
+import dev.convoy.protocol.controller.Leadership;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -53,6 +55,18 @@ final class WriteTarget {
 
   boolean isMissing() {
     return index == null && !isAlias();
+  }
+
+  /**
+   * Returns whether {@code write} creates this missing target. A delete never does. While a former
+   * leader may have the index, only a write that can add a document to a new one does.
+   */
+  boolean shouldBeCreated(WriteItem write) {
+    if (Leadership.isLeader(state.cluster())
+        && OutstandingTails.awaitsFormerLeader(state.cluster())) {
+      return canAppend(write) && BackingIndexNames.parseStreamName(name).equals(name);
+    }
+    return write.type() != WriteItem.Type.DELETE;
   }
 
   boolean isPermitted(WriteItem write) {

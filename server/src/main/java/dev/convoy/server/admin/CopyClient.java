@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs an operation on every copy of some shards, with one request per node. */
 final class CopyClient {
@@ -50,13 +51,43 @@ final class CopyClient {
     this.nodes = nodes;
   }
 
-  /** Makes one attempt to bring every copy to {@code token}. Never fails, as {@link #run}. */
+  /**
+   * Makes one attempt to bring every copy to {@code token}, in which position 0 stands for all that
+   * the shard has committed. Never fails, as {@link #run}.
+   */
   CompletableFuture<List<CopyReport>> waitUntilApplied(CheckpointToken token) {
+    Map<ShardId, Long> unknownEnds = new HashMap<>(token.committedEnds());
+    unknownEnds.values().removeIf(end -> end != 0);
+    return run(Operation.READ_STATE, unknownEnds)
+        .thenCompose(
+            states -> {
+              Map<ShardId, Long> ends = new HashMap<>(token.committedEnds());
+              ends.putAll(getCommittedEnds(states));
+              // A copy that gave no state may know of a later end.
+              return waitUntilApplied(token, ends)
+                  .thenApply(
+                      reports ->
+                          Stream.concat(
+                                  reports.stream(), states.stream().filter(CopyReport::hasFailed))
+                              .toList());
+            });
+  }
+
+  /** Returns the highest committed end that any of {@code reports} has for each shard. */
+  static Map<ShardId, Long> getCommittedEnds(List<CopyReport> reports) {
+    Map<ShardId, Long> ends = new HashMap<>();
+    reports.forEach(
+        copy -> ends.merge(copy.shardId(), copy.status().getKnownCommittedEnd(), Math::max));
+    return ends;
+  }
+
+  private CompletableFuture<List<CopyReport>> waitUntilApplied(
+      CheckpointToken token, Map<ShardId, Long> ends) {
     ClusterState state = metadata.getState();
     Set<Branch> ownBranches = Set.of(Branch.of(state.cluster(), 0));
     return sendRequests(
         Operation.WAIT_UNTIL_APPLIED,
-        token.committedEnds(),
+        ends,
         shardId -> {
           // A position identifies a write only in the branch that this cluster writes. A follower's
           // forked log reaches it with other records, as does a log after a promotion or unfollow.

@@ -17,7 +17,6 @@ import dev.convoy.server.http.Route;
 import dev.convoy.server.http.Router;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.TargetResolver;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,14 +96,8 @@ final class CopyEndpoints {
     return copies
         .run(Operation.READ_STATE, request)
         .thenCompose(
-            reports -> {
-              Map<ShardId, Long> committedEnds = new HashMap<>();
-              for (CopyReport copy : reports) {
-                committedEnds.merge(
-                    copy.shardId(), copy.status().getKnownCommittedEnd(), Math::max);
-              }
-              return copies.run(Operation.WAIT_UNTIL_APPLIED, committedEnds);
-            });
+            reports ->
+                copies.run(Operation.WAIT_UNTIL_APPLIED, CopyClient.getCommittedEnds(reports)));
   }
 
   private CompletableFuture<RestResponse> flushCopies(RestRequest request) {

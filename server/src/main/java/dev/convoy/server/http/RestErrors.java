@@ -57,6 +57,10 @@ public final class RestErrors {
     ObjectNode details = response.putObject("error");
     details.putArray("root_cause").add(formatCause(error));
     details.setAll(formatCause(error));
-    return response.put("status", error.getStatus());
+    response.put("status", error.getStatus());
+    if (error instanceof MissingTargetException missing) {
+      response.set("_freshness", missing.freshness.toJson());
+    }
+    return response;
   }
 }

@@ -93,11 +93,7 @@ record CompletedRead<R>(
   }
 
   void renderFreshness(JsonGenerator json) {
-    json.writeObjectPropertyStart("_freshness");
-    json.writeNumberProperty("staleness_ms", freshness.getStalenessMillis());
-    json.writeBooleanProperty("stale", freshness.stale());
-    json.writeBooleanProperty("incomplete", freshness.incomplete());
-    json.writeEndObject();
+    json.writePOJOProperty("_freshness", freshness.toJson());
   }
 
   private String getIndexName(ShardId shardId) {

@@ -141,11 +141,24 @@ record DeleteByQueryEndpoint(
                             var _ = services.pointsInTime.release(opened.getResult());
                           }))
           .thenCompose(
-              _ ->
-                  refreshes
-                      ? services.refresher.apply(token.build(/* usesMarks= */ true))
-                      : CompletableFuture.completedFuture(token.build(/* usesMarks= */ true)))
-          .thenApply(this::renderResponse);
+              scroll ->
+                  refreshes ? refreshShards(scroll) : CompletableFuture.completedFuture(scroll))
+          .thenApply(_ -> renderResponse(token.build(/* usesMarks= */ true)));
+    }
+
+    /** Covers every searched shard, since an earlier request may have deleted the matches there. */
+    private CompletableFuture<Scroll> refreshShards(Scroll scroll) {
+      var positions = new CheckpointToken.Builder(NO_EPOCH);
+      positions.addToken(token.build(/* usesMarks= */ true));
+      scroll
+          .pointInTime()
+          .nodesByShard()
+          .keySet()
+          .forEach(shardId -> positions.addShard(shardId, null, 0));
+      return services
+          .refresher
+          .apply(positions.build(/* usesMarks= */ true))
+          .thenApply(_ -> scroll);
     }
 
     /**

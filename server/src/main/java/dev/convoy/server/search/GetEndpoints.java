@@ -12,6 +12,7 @@ import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.IndexInfo;
 import dev.convoy.model.proto.Resource;
+import dev.convoy.server.http.MissingTargetException;
 import dev.convoy.server.http.RestErrors;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
@@ -223,13 +224,7 @@ record GetEndpoints(ReadCoordinator coordinator) {
     if (!error.isIndexNotFound() && !error.hasCode(ErrorCode.RESOURCE_NOT_FOUND)) {
       return RestResponse.ofError(error);
     }
-    return ReadRoutes.renderObject(
-        404,
-        0,
-        output -> {
-          RestErrors.formatResponse(error).forEachEntry(output.getGenerator()::writePOJOProperty);
-          read.renderFreshness(output.getGenerator());
-        });
+    return RestResponse.ofError(new MissingTargetException(error, read.freshness()));
   }
 
   private static RestResponse renderSource(Item item, CompletedRead<?> read) {

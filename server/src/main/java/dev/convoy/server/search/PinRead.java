@@ -4,6 +4,8 @@ import dev.convoy.index.search.common.SearchBudget;
 import dev.convoy.model.ByteReader;
 import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ShardId;
+import dev.convoy.model.format.FeatureLevel;
+import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.protocol.read.Freshness;
 import dev.convoy.transport.Action;
 import java.util.HashSet;
@@ -14,10 +16,25 @@ import java.util.Set;
 /**
  * Pins the snapshots that it reads, or none if it fails. A node's result lists its shards.
  *
- * @param catalogStalenessNanos the staleness of the catalog that listed the shards
+ * @param catalog the freshness of the catalog that listed the shards, at {@code createdNanos}
  */
-record PinRead(LocalReader node, Pin pin, long catalogStalenessNanos)
+record PinRead(LocalReader node, Pin pin, Freshness catalog, long createdNanos)
     implements ShardRead<PointInTime> {
+  /** A node below feature level 3 reads no {@code incomplete} flag. */
+  static PinRead create(LocalReader node, Pin pin, ClusterInfo cluster, Freshness catalog) {
+    boolean isIncomplete = catalog.incomplete() && FeatureLevel.SAFETY_RULES.isActive(cluster);
+    return new PinRead(
+        node, pin, new Freshness(catalog.stalenessNanos(), false, isIncomplete), System.nanoTime());
+  }
+
+  /** The staleness of an incomplete catalog is sent as its bitwise complement. */
+  static PinRead readFrom(LocalReader node, ByteReader input) {
+    Pin pin = Pin.readFrom(input);
+    long encoded = input.readVarLong();
+    var catalog = new Freshness(encoded < 0 ? ~encoded : encoded, false, encoded < 0);
+    return new PinRead(node, pin, catalog, System.nanoTime());
+  }
+
   @Override
   public Action getAction() {
     return Action.PIN_SNAPSHOTS;
@@ -26,12 +43,12 @@ record PinRead(LocalReader node, Pin pin, long catalogStalenessNanos)
   @Override
   public void writeTo(ByteWriter output) {
     pin.writeTo(output);
-    output.writeVarLong(catalogStalenessNanos);
+    output.writeVarLong(
+        catalog.incomplete() ? ~catalog.stalenessNanos() : catalog.stalenessNanos());
   }
 
   @Override
   public PointInTime execute(ShardBatches shards, SearchBudget budget) {
-    var catalog = new Freshness(catalogStalenessNanos, false, false);
     Map<ShardId, String> nodesByShard = new LinkedHashMap<>();
     Set<ShardId> addedShards = new HashSet<>();
     try {
@@ -42,7 +59,11 @@ record PinRead(LocalReader node, Pin pin, long catalogStalenessNanos)
               .addShard(
                   pin,
                   new OpenShard(
-                      shard.index(), shard.shared(), shard.freshness().combine(catalog)))) {
+                      shard.index(),
+                      shard.shared(),
+                      shard
+                          .freshness()
+                          .combine(catalog.addAge(System.nanoTime() - createdNanos))))) {
             addedShards.add(shardId);
           }
           nodesByShard.put(shardId, node.nodeName());

@@ -11,7 +11,6 @@ import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.NodeInfo;
-import dev.convoy.protocol.read.Freshness;
 import dev.convoy.server.http.RestRequest;
 import dev.convoy.server.http.RestResponse;
 import dev.convoy.server.http.Route;
@@ -42,9 +41,7 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
 
   void registerActions() {
     LocalReader localReader = remoteReader.localReader();
-    remoteReader.registerRead(
-        Action.PIN_SNAPSHOTS,
-        input -> new PinRead(localReader, Pin.readFrom(input), input.readVarLong()));
+    remoteReader.registerRead(Action.PIN_SNAPSHOTS, input -> PinRead.readFrom(localReader, input));
     remoteReader.registerRead(Action.PINNED_MAPPINGS, _ -> new MappingRead());
     remoteReader.registerHandler(
         Action.RELEASE_SNAPSHOTS,
@@ -78,19 +75,15 @@ record PointInTimeService(ReadCoordinator coordinator, RemoteReader remoteReader
       throw ConvoyException.illegalArgument("[keep_alive] or [scroll] must be at least 1ms");
     }
     ReadOptions options = ReadOptions.parse(request, isRealtime);
-    long freshAtNanos = coordinator.metadata().getCatalogFreshAtNanos();
     var latestAttempt = new AtomicReference<>(new Attempt(UUID.randomUUID(), List.of()));
-    return coordinator.read(
+    return coordinator.readWithCatalogFreshness(
         options,
-        state -> {
+        (state, catalog) -> {
           // A pin keeps each shard's first snapshot, which a later attempt must not reuse.
           var pin = new Pin(UUID.randomUUID(), keepAlive);
           ReadCoordinator.Plan<PointInTime> plan =
               ReadCoordinator.Plan.ofIndices(
-                  new PinRead(
-                      remoteReader.localReader(),
-                      pin,
-                      Freshness.computeStalenessNanos(freshAtNanos, System.nanoTime())),
+                  PinRead.create(remoteReader.localReader(), pin, state.cluster(), catalog),
                   TargetResolver.resolveIndices(state, request));
           releaseAttempt(latestAttempt.getAndSet(new Attempt(pin.id(), plan.shardIds())));
           return plan;

@@ -14,6 +14,7 @@ import dev.convoy.protocol.read.MinCheckpoint;
 import dev.convoy.protocol.read.ReadAdmission;
 import dev.convoy.protocol.read.RemovalWatch;
 import dev.convoy.protocol.read.Violation;
+import dev.convoy.server.http.MissingTargetException;
 import dev.convoy.server.metadata.CatalogBarrier;
 import dev.convoy.server.metadata.MetadataService;
 import dev.convoy.server.rest.IndexLookup;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,14 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       ReadOptions options,
       Function<ClusterState, Plan<R>> planner,
       Function<CompletedRead<R>, T> finisher) {
+    return readWithCatalogFreshness(options, (state, _) -> planner.apply(state), finisher);
+  }
+
+  /** Like {@link #read}, for a planner that also needs the freshness of its catalog. */
+  <R, T> CompletableFuture<T> readWithCatalogFreshness(
+      ReadOptions options,
+      BiFunction<ClusterState, Freshness, Plan<R>> planner,
+      Function<CompletedRead<R>, T> finisher) {
     SearchBudget budget = options.createBudget(executor);
     return CompletableFuture.completedFuture(budget)
         .thenCompose(_ -> runAttempt(options, planner, budget, null, true))
@@ -111,7 +121,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
 
   private <R> CompletableFuture<CompletedRead<R>> runAttempt(
       ReadOptions options,
-      Function<ClusterState, Plan<R>> planner,
+      BiFunction<ClusterState, Freshness, Plan<R>> planner,
       SearchBudget budget,
       @Nullable WatchPeriod previousPeriod,
       boolean isFirst) {
@@ -146,7 +156,12 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
       }
       throw createCatalogError(violation, catalog);
     }
-    Plan<R> plan = expandCheckpointSets(planner.apply(state), state, options.minCheckpoint());
+    Plan<R> plan;
+    try {
+      plan = expandCheckpointSets(planner.apply(state, catalog), state, options.minCheckpoint());
+    } catch (ConvoyException error) {
+      throw error.isIndexNotFound() ? new MissingTargetException(error, catalog) : error;
+    }
     if (options.minCheckpoint().isPresent()
         && catalog.stalenessNanos() > requestAgeNanos
         && (plan.read.mayQueryAliases()
@@ -203,7 +218,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
   /** Repeats a read whose snapshots, the last at {@code endNanos}, may surround a removal. */
   private <R> CompletableFuture<CompletedRead<R>> confirmNoRemoval(
       ReadOptions options,
-      Function<ClusterState, Plan<R>> planner,
+      BiFunction<ClusterState, Freshness, Plan<R>> planner,
       WatchPeriod period,
       CompletedRead<R> completed,
       SearchBudget budget,
@@ -303,7 +318,7 @@ record ReadCoordinator(MetadataService metadata, ReadDispatcher dispatcher, Read
 
   private <R> CompletableFuture<CompletedRead<R>> retryLater(
       ReadOptions options,
-      Function<ClusterState, Plan<R>> planner,
+      BiFunction<ClusterState, Freshness, Plan<R>> planner,
       SearchBudget budget,
       WatchPeriod period) {
     var delay = new CompletableFuture<SearchBudget>();
