@@ -13,8 +13,9 @@ Status: open
     members (`LeaderRecords`, `MembershipWithoutGroupTest.leaderAwaitsAFollowerThatOnlyItsStoreRemembers`). The store answers about a second after the
     boot. Waiting for it would make every cluster without followers `incomplete` whenever it boots while its store is down.
   - `mark_restored` had no effect at feature level 1 (operator-5).
+  - A restore went unnoticed although the store held a later upload, or the backup was over 70 s old ([rollback-1](rollback-1-unmarked-restore-behind-store.md)).
 - **Why no fix is possible for the rest.**
-  - *An undetected restore, two lost clusters, or a lost manual leader that nobody heard of.* Every disk that knew of the write is gone. The remaining
+  - *A restore of which the store holds no evidence, two lost clusters, or a lost manual leader that nobody heard of.* Every disk that knew of the write is gone. The remaining
     disks, stores and members are in a state that a crash without that write produces too, after which reads must become complete. Only a record
     outside the cluster before each acknowledgement would tell the two apart, and that is synchronous replication between regions.
   - *Writes beside a forced leader, or of an excluded member after `accept_loss`.* Both calls exist to go on without a cluster that cannot be reached.
@@ -22,9 +23,3 @@ Status: open
   - *Writes before a join.* The leader does not know that the other cluster exists.
 - **Checks.** The simulator's `Exemptions` waive exactly these writes, so they stay.
 - **Script.** `system-tests/cases/journal/journal_14_undetected_restore_reads_complete.py`
-- **Review.** A model reviewer agrees for `force`, `accept_loss`, lost clusters and joins, but not for most restores. With a `_flush` after the second put, the
-  script's read is still complete, although the store holds a commit that the restored log lacks. Two partial fixes are possible, and neither was attempted.
-  - While it takes writes, a node raises a counter every few seconds, first on its disk and then in the store. A store that is ahead of the disk proves a restore,
-    which no crash can imitate, and can act as `mark_restored`. No acknowledgement waits for it. It misses only a backup from the last seconds, or a store that
-    was down or restored too. It needs a new record and a wait at each boot.
-  - A restore by copying files changes their inode and birth time, which the boot record could hold. That misses volume snapshots, and takes a moved directory for a restore.

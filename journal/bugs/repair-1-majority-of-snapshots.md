@@ -17,19 +17,19 @@ With home-2 down, home-0 and home-1 acknowledge 100 documents after snapshots of
 
 ## Why no fix is possible
 
-No disk holds the writes, so they cannot be kept. Nor can the loss be noticed: every disk is, byte for byte, what a power loss at the time of the
+No disk holds the writes, so they cannot be kept. Nor can the loss be noticed: every disk and the object store are, byte for byte, what a power loss at the time of the
 snapshots would have left. A rule that stops this cluster also stops it after every power loss. The same holds for a shard's only voter.
 
 The election begins an incarnation, so a follower that has the writes returns them. Where other evidence survives, see
 [repair-2](repair-2-old-disk-of-only-voter.md).
 
-## Review
+## Fixed part
 
-A model reviewer found that the argument holds only for writes that were not uploaded. With a `_flush` after the later writes, the script still gives 100 of 200
-and green health, while the store holds that commit. `Candidate` restores only the commit that the catalog names, and here the controllers' disks were restored too.
+[rollback-1](rollback-1-unmarked-restore-behind-store.md) notices the restore of a majority of the controllers if the store has received an upload or its minutely position since
+the snapshots. If the controllers were not restored, `Candidate` takes the uploaded writes from the commit that the catalog names.
 
-A partial fix is possible, and was not attempted: after a boot, compare each shard's log with the manifests whose generation is above the boot's state version, and
-restore or quarantine it. Elections would then depend on the store. The counter in [journal-14](journal-14-reads-claim-to-be-complete-after-restores-force.md) would detect the restore too.
+The loss therefore goes unnoticed only for writes that were not uploaded. If the controllers were restored too, the snapshots must also be from the last 70 s, or the store must
+be missing, down or restored with them. Only a store request before each acknowledgement would close that interval.
 
 ## Test
 

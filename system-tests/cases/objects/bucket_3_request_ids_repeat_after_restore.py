@@ -9,6 +9,7 @@ Actual: the retries are taken for requests from before the restore, get those re
 --control sends `mark_restored` and `accept_loss` after the restore.
 """
 import concurrent.futures
+import glob
 import os
 import signal
 
@@ -42,6 +43,9 @@ def run_steps(cluster):
 
     cluster.run_command("kill", "home")
     cluster.restore_data("home")
+    # A position from after the backup would reveal the restore.
+    for path in glob.glob(cluster.directory + "/home-store/**/boot-position-*", recursive=True):
+        os.remove(path)
     cluster.run_command("start", "home")
     if IS_CONTROL:
         call_api(port, "POST", "/_failover/mark_restored")

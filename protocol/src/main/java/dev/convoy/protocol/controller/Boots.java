@@ -31,6 +31,7 @@ public final class Boots {
     ClusterInfo before = transaction.getCluster();
     List<Long> ids = new ArrayList<>(before.getBoot().getIdsList());
     ids.add(transaction.getRandom().nextLong());
+    BootPositions.recordBootEnd(transaction);
     transaction.updateCluster(
         cluster ->
             cluster
@@ -67,6 +68,8 @@ public final class Boots {
       markRestored(transaction);
     } else if (stamp.hasLeaderRecord()) {
       LeaderRecords.applyRecord(transaction, stamp);
+    } else if (stamp.hasStoredPosition()) {
+      BootPositions.checkPosition(transaction, stamp.getStoredPosition());
     }
   }
 
@@ -79,6 +82,7 @@ public final class Boots {
     String uuid = ShardId.formatUuid(transaction.getRandom().nextLong());
     transaction.updateCluster(
         cluster -> cluster.setUuid(uuid).getBootBuilder().setOriginalUuid(getOriginalUuid(before)));
+    BootPositions.cancelChecks(transaction);
     Revocations.setMayLackRevocation(transaction, true);
     if (Leadership.isLeader(before) && !FeatureLevel.BRANCHES.isActive(before)) {
       // This level has neither packed epochs nor their proofs.

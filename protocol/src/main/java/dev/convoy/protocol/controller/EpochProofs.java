@@ -27,6 +27,13 @@ public final class EpochProofs {
         .toList();
   }
 
+  /** Returns whether a restore may have lost writes that {@code cluster} itself acknowledged. */
+  public static boolean hasUnacceptedRestore(ClusterInfo cluster) {
+    return !cluster.getBoot().getOriginalUuid().isEmpty()
+        && listUnproven(cluster).stream()
+            .anyMatch(record -> record.getLeader().equals(cluster.getName()));
+  }
+
   public static @Nullable EpochRecord findCurrent(ClusterInfo cluster) {
     for (EpochRecord record : cluster.getLeadership().getEpochsList().reversed()) {
       if (record.getEpoch() == cluster.getEpoch()) {

@@ -134,5 +134,6 @@ public final class MetadataRollbacks {
             transaction.getCluster().getHistory().getAcceptanceNumber() + 1,
             transaction.getNowMillis());
     transaction.updateCluster(cluster -> cluster.getHistoryBuilder().setAcceptanceNumber(number));
+    BootPositions.cancelChecks(transaction);
   }
 }

@@ -53,7 +53,9 @@ final class Reports {
   /** Succeeds for a deleted shard too: garbage collection uses the command as a read barrier. */
   static void applyStoreCommand(Transaction transaction, StoreCommand command) {
     ShardPlacement shard = transaction.getState().shards().get(ShardId.fromKey(command.getKey()));
-    if (shard != null) {
+    if (command.hasAdvanceVersion()) {
+      transaction.advanceVersion();
+    } else if (shard != null) {
       transaction.putShard(
           StoreCommands.apply(shard, command, transaction.getRunningMillis()).toBuilder());
     }

@@ -60,6 +60,7 @@ public final class StoreCommands {
               .clearGarbageSinceMillis();
         }
       }
+      case ADVANCE_VERSION -> {}
       case KIND_NOT_SET -> throw ConvoyException.illegalArgument("the store command has no kind");
     }
     return result

@@ -71,6 +71,11 @@ public final class Transaction {
     return 1 + committedState.version();
   }
 
+  /** Makes the pending version commit even without a change. */
+  void advanceVersion() {
+    applyStep(MetadataDelta.newBuilder());
+  }
+
   /** Returns the wall-clock time, which may be wrong. Ages and delays use running time. */
   public long getNowMillis() {
     return nowMillis;

@@ -8,6 +8,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.FailoverGroup;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.protocol.controller.Boots;
+import dev.convoy.protocol.controller.EpochProofs;
 import dev.convoy.protocol.controller.Upgrades;
 import dev.convoy.server.http.Privilege;
 import dev.convoy.server.http.RestRequest;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,6 +39,7 @@ public final class FailoverEndpoints {
     this.metadata = metadata;
     status = new FailoverStatus(metadata);
     status.registerMetrics(monitor);
+    monitor.addHealthCheck("restore", this::findRestoreProblem);
   }
 
   public void registerRoutes(Router router) {
@@ -87,6 +90,13 @@ public final class FailoverEndpoints {
         List.of(
             Command.newBuilder()
                 .setCheckBoot(Boots.createRestoreEvidence(state.cluster().getUuid()))));
+  }
+
+  private @Nullable String findRestoreProblem() {
+    return EpochProofs.hasUnacceptedRestore(metadata.getState().cluster())
+        ? "the cluster was restored and may lack writes that it acknowledged. Start it from its"
+            + " intact disks, or send POST /_failover/accept_loss to the leader"
+        : null;
   }
 
   private static List<String> parseGroup(RestRequest request) {

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a primary's flushed operations justify an upload. Thread-safe. */
 final class UploadPolicy {
-  /** An upload takes four billed requests, however few operations it adds. */
+  /** An upload takes five billed requests, however few operations it adds. */
   static final Duration SMALL_UPLOAD_INTERVAL = Duration.ofMinutes(15);
 
   // An upload is due once the copy has grown by a quarter, within these bounds. They also bound

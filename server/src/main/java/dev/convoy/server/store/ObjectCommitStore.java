@@ -69,6 +69,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
   private final CommitUploader uploader;
   private final CommitDownloader downloader;
   private final GarbageCollector collector;
+  private final PositionMarker positionMarker;
   private final RecoveryQueue recoveries;
 
   // Imports wait for another region, and share no limit with the downloads that follow them. An
@@ -115,6 +116,7 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
             createPool(executors, "store-download", MAX_CONCURRENT_DOWNLOADS),
             downloadSpace);
     collector = new GarbageCollector(control, localRepository);
+    positionMarker = new PositionMarker(nodeName, control, localRepository.getStore());
     recoveries = new RecoveryQueue(control);
   }
 
@@ -294,6 +296,10 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
     return localRepository;
   }
 
+  PositionMarker getPositionMarker() {
+    return positionMarker;
+  }
+
   GarbageCollector getCollector() {
     return collector;
   }
@@ -322,8 +328,12 @@ final class ObjectCommitStore implements CommitStore, AutoCloseable {
       if (files == null) {
         throw ConvoyException.shardUnavailable("shard [" + shardId + "] has no commit to upload");
       }
-      boolean collectsGarbage =
-          !writer.getPlan().mustRetainObjects(CommitUploader.summarizeCommit(files));
+      StoredCommit summary = CommitUploader.summarizeCommit(files);
+      if (writer.getPlan().findEquivalentBase(summary) == null) {
+        // A backup that lacks a stored operation must be behind a stored position.
+        positionMarker.advancePosition();
+      }
+      boolean collectsGarbage = !writer.getPlan().mustRetainObjects(summary);
       StoredCommit commit =
           storeCommit(
               shardId, writer, collectsGarbage, () -> uploader.upload(shardId, files, writer));

@@ -71,6 +71,11 @@ final class StoreControl {
                     new TransportException("no primary is known in cluster " + cluster, false)));
   }
 
+  /** Completes once this node's state holds the effect of {@code command}. */
+  CompletableFuture<?> submitLocally(Command.Builder command) {
+    return metadata.submit(command.build());
+  }
+
   CompletableFuture<?> recordOrphans(RecordOrphanedIndices.Builder sweep) {
     return metadata.submit(Command.newBuilder().setRecordOrphanedIndices(sweep).build());
   }
@@ -96,7 +101,9 @@ final class StoreControl {
   private CompletableFuture<byte[]> handleRemoteCommand(Peer sender, byte[] payload) {
     try {
       StoreCommand command = StoreCommand.parseFrom(payload);
-      if (command.hasRecordCommit() || payload.length > MAX_REMOTE_COMMAND_BYTES) {
+      if (command.hasRecordCommit()
+          || command.hasAdvanceVersion()
+          || payload.length > MAX_REMOTE_COMMAND_BYTES) {
         throw new ConvoyException(
             ErrorCode.ACCESS_DENIED, "another cluster may only pin commits and report damage");
       }

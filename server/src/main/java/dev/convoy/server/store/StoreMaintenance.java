@@ -35,6 +35,9 @@ final class StoreMaintenance implements MetadataService.Listener {
   /** Finds objects that an upload wrote after its shard had been deleted and swept. */
   private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(10);
 
+  /** Reveals the restore of an older backup even if nothing was uploaded since. */
+  private static final Duration POSITION_INTERVAL = Duration.ofMinutes(1);
+
   private final StoreControl control;
   private final ObjectCommitStore store;
   private final MonitoredStore localStore;
@@ -49,6 +52,7 @@ final class StoreMaintenance implements MetadataService.Listener {
   private final List<RetriedTask> tasks;
   private long nextSweepNanos;
   private long nextRecheckNanos;
+  private long nextPositionNanos;
 
   StoreMaintenance(
       String nodeName,
@@ -70,16 +74,19 @@ final class StoreMaintenance implements MetadataService.Listener {
     verifier = new CommitVerifier(control, store.getLocalRepository());
     nextSweepNanos = nanoClock.getAsLong();
     nextRecheckNanos = nextSweepNanos;
+    nextPositionNanos = nextSweepNanos + POSITION_INTERVAL.toNanos();
     tasks =
         List.of(
             new RetriedTask(this::probeStore, Duration.ofSeconds(4)),
+            new RetriedTask(this::checkEndedBoots, Duration.ofSeconds(4)),
             new RetriedTask(bootMarker::recordBoot, Duration.ofSeconds(4)),
             new RetriedTask(leaderMarker::updateRecord, Duration.ofSeconds(4)),
             new RetriedTask(this::repairDamagedShards, Duration.ofSeconds(10)),
             new RetriedTask(this::sweepDeletedShards, SWEEP_INTERVAL),
             new RetriedTask(store::runDueCollections, Duration.ofSeconds(30)),
             new RetriedTask(this::collectIdleShards, SWEEP_INTERVAL),
-            new RetriedTask(this::verifyCommits, Duration.ofSeconds(30)));
+            new RetriedTask(this::verifyCommits, Duration.ofSeconds(30)),
+            new RetriedTask(this::storePositionIfDue, POSITION_INTERVAL));
   }
 
   @Override
@@ -110,6 +117,19 @@ final class StoreMaintenance implements MetadataService.Listener {
     ClusterInfo cluster = control.getState().cluster();
     if (!cluster.getUuid().isEmpty()) {
       localStore.probeIfNeeded(ObjectKey.formatClusterDirectory(cluster) + "probe/");
+    }
+  }
+
+  private void checkEndedBoots() throws IOException, InterruptedException {
+    if (planner.isSweeper(control.getState())) {
+      store.getPositionMarker().checkEndedBoots();
+    }
+  }
+
+  private void storePositionIfDue() throws IOException, InterruptedException {
+    if (nanoClock.getAsLong() - nextPositionNanos >= 0 && planner.isSweeper(control.getState())) {
+      nextPositionNanos = nanoClock.getAsLong() + POSITION_INTERVAL.toNanos();
+      store.getPositionMarker().storePosition();
     }
   }
 

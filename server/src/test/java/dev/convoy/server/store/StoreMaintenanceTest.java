@@ -220,6 +220,22 @@ class StoreMaintenanceTest {
     assertThat(region.store.objects).hasSize(objectCount);
   }
 
+  @Test
+  void restoreOfAnOldBackupIsDetectedWithoutAnUpload() throws Exception {
+    activateSafetyRules();
+    region.bootFrom(region.control.getState());
+    runMaintenance(Duration.ofMinutes(2));
+    var backup = region.control.getState();
+    applyDelta(MetadataDelta.newBuilder());
+    runMaintenance(Duration.ofMinutes(1));
+
+    region.bootFrom(backup);
+    runMaintenance(Duration.ofSeconds(1));
+
+    assertThat(region.control.getState().cluster().getUuid())
+        .isNotEqualTo(backup.cluster().getUuid());
+  }
+
   private void activateSafetyRules() {
     applyDelta(
         MetadataDelta.newBuilder()

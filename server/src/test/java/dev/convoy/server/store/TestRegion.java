@@ -7,6 +7,7 @@ import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.MetadataDelta;
 import dev.convoy.model.proto.ShardPlacement;
+import dev.convoy.protocol.controller.Boots;
 import dev.convoy.protocol.controller.Controller;
 import dev.convoy.protocol.controller.StoreCommands;
 import dev.convoy.server.metadata.MetadataService;
@@ -31,6 +32,7 @@ final class TestRegion implements AutoCloseable {
   /** When set, the node sees this state until it next submits a command. */
   volatile ClusterState outdatedState;
 
+  private final Random random = new Random(1);
   private volatile ClusterState state = ClusterState.EMPTY;
 
   TestRegion(String name) throws IOException {
@@ -71,6 +73,20 @@ final class TestRegion implements AutoCloseable {
     state = state.apply(delta.setVersion(state.version() + 1).build());
   }
 
+  /** Boots the cluster on disks that hold {@code storedState}. */
+  synchronized void bootFrom(ClusterState storedState) {
+    state = storedState;
+    runController(
+        controller -> controller.update(0, transaction -> Boots.beginBoot(transaction, false)));
+  }
+
+  private void runController(Consumer<Controller> task) {
+    var controller = new Controller("", state, (current, _, _, _) -> current, random);
+    task.accept(controller);
+    controller.takeDelta();
+    state = controller.getState();
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The stub returns the future to its caller.
   private Object submitCommand(Object[] arguments) {
     return CompletableFuture.completedFuture((Command) arguments[0])
@@ -79,10 +95,8 @@ final class TestRegion implements AutoCloseable {
 
   private synchronized CommandResult executeCommand(Command command) {
     outdatedState = null;
-    if (command.hasRecordOrphanedIndices()) {
-      var controller = new Controller("", state, (current, _, _, _) -> current, new Random(1));
-      controller.execute(command, 0);
-      applyDelta(MetadataDelta.newBuilder().setCluster(controller.getState().cluster()));
+    if (!command.hasStore()) {
+      runController(controller -> controller.execute(command, 0));
     } else if (state.shards().containsKey(SHARD)) {
       applyDelta(
           MetadataDelta.newBuilder()

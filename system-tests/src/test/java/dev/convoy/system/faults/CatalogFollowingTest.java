@@ -31,6 +31,7 @@ class CatalogFollowingTest extends FaultScenario {
     cluster.waitUntilConverged("parcels");
     RestClient east = cluster.getClient("east");
     east.post("/parcels/_ccr/pause_follow", null);
+    DiskFaults.killAndDeleteRestoreEvidence(cluster, "home");
     restoreDisk("home-0", snapshot);
     cluster.waitUntilGreen("home");
     writeDocuments("replacement", 200);
@@ -63,6 +64,7 @@ class CatalogFollowingTest extends FaultScenario {
     // The follower must not see the leader before it has reused the versions.
     control.partition("home", "east");
 
+    DiskFaults.killAndDeleteRestoreEvidence(cluster, "home");
     restoreDisk("home-0", snapshot);
     cluster.waitUntilGreen("home");
     home.post("/events/_rollover", null);
@@ -91,6 +93,7 @@ class CatalogFollowingTest extends FaultScenario {
     home.post("/events/_doc", Map.of("@timestamp", 2));
     waitForFreshCount("east", "events", 2);
 
+    DiskFaults.killAndDeleteRestoreEvidence(cluster, "home");
     restoreDisk("home-0", snapshot);
 
     waitUntilAsserted(() -> home.get("/_index_template/filler-99"));
@@ -113,6 +116,7 @@ class CatalogFollowingTest extends FaultScenario {
     cluster.waitUntilConverged("parcels,events");
 
     control.partition("home", "east");
+    DiskFaults.killAndDeleteRestoreEvidence(cluster, "home");
     restoreDisk("home-0", snapshot);
     cluster.waitUntilGreen("home");
     // One log becomes longer than the follower's, one stays shorter, and one is new.

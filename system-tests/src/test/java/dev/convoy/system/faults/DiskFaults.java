@@ -2,6 +2,7 @@ package dev.convoy.system.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,10 +12,23 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 
 /** Damages the files of a test cluster. */
 public final class DiskFaults {
   private DiskFaults() {}
+
+  /**
+   * Kills a region's only node and deletes its positions from the store, so that a restore passes
+   * for a restart. A slow run can have stored a position since its snapshot.
+   */
+  static void killAndDeleteRestoreEvidence(TestCluster cluster, String region) throws IOException {
+    cluster.getControl().kill(region + "-0");
+    try (Stream<Path> paths = Files.walk(cluster.getStoreDirectory(region))) {
+      IOUtils.deleteFilesIfExist(
+          paths.filter(path -> path.toString().contains("/boot-position-")).toList());
+    }
+  }
 
   public static void copyDirectory(Path source, Path destination) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {

@@ -22,6 +22,7 @@ class LostIndexTest extends FaultScenario {
     Path snapshot = snapshotDisk("home-0");
     String lostToken = writeDocument("parcels");
 
+    DiskFaults.killAndDeleteRestoreEvidence(cluster, "home");
     restoreDisk("home-0", snapshot);
     cluster.waitUntilGreen("home-0");
     writeDocument("parcels");

@@ -1,0 +1,100 @@
+package dev.convoy.server.store;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.proto.BootPosition;
+import dev.convoy.model.proto.BootStamp;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.StoreCommand;
+import dev.convoy.protocol.controller.BootPositions;
+import dev.convoy.protocol.store.ObjectKey;
+import dev.convoy.storage.object.ObjectStore;
+import java.io.IOException;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the {@link BootPositions} in the object store, one per boot and node. Thread-safe. */
+final class PositionMarker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PositionMarker.class);
+  private static final int MAX_BYTES = 1_024;
+
+  private final String nodeName;
+  private final StoreControl control;
+  private final ObjectStore store;
+  private final ReentrantLock lock = new ReentrantLock();
+
+  /** Guarded by {@link #lock}. */
+  private long storedVersion;
+
+  PositionMarker(String nodeName, StoreControl control, ObjectStore store) {
+    this.nodeName = nodeName;
+    this.control = control;
+    this.store = store;
+  }
+
+  /** Stores a position that no backup from before this call has reached. Blocks. */
+  void advancePosition() throws IOException, InterruptedException {
+    if (BootPositions.isMaintained(control.getState().cluster())) {
+      TransferPool.waitForResult(
+          control.submitLocally(
+              Command.newBuilder().setStore(StoreCommand.newBuilder().setAdvanceVersion(true))));
+      storePosition();
+    }
+  }
+
+  /** Stores the position of this node's state, unless a concurrent call has done so. Blocks. */
+  void storePosition() throws IOException, InterruptedException {
+    long requiredVersion = control.getState().version();
+    lock.lockInterruptibly();
+    try {
+      ClusterState state = control.getState();
+      if (storedVersion < requiredVersion && BootPositions.isMaintained(state.cluster())) {
+        BootPosition position = BootPositions.getPosition(state);
+        store.putObject(
+            formatPrefix(state.cluster(), position.getBootId()) + nodeName, position.toByteArray());
+        storedVersion = state.version();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Hands the controller the highest stored position of each boot that it awaits. Blocks. */
+  void checkEndedBoots() throws IOException, InterruptedException {
+    ClusterInfo cluster = control.getState().cluster();
+    for (BootPosition end : cluster.getBoot().getUncheckedEndsList()) {
+      long maxVersion = 0;
+      for (String key : store.listObjects(formatPrefix(cluster, end.getBootId())).keySet()) {
+        maxVersion = Math.max(maxVersion, readVersion(key, end.getBootId()));
+      }
+      if (maxVersion > end.getVersion()) {
+        LOGGER.warn(
+            "the cluster was restored: its object store knows state version {} of a boot that the"
+                + " controllers know only up to version {}",
+            maxVersion,
+            end.getVersion());
+      }
+      BootStamp.Builder stamp =
+          BootStamp.newBuilder().setStoredPosition(end.toBuilder().setVersion(maxVersion));
+      TransferPool.waitForResult(control.submitLocally(Command.newBuilder().setCheckBoot(stamp)));
+    }
+  }
+
+  /** Returns 0 for a missing or unreadable object. */
+  private long readVersion(String key, long bootId) throws IOException {
+    byte[] content = store.getObject(key, MAX_BYTES);
+    try {
+      BootPosition position = content == null ? null : BootPosition.parseFrom(content);
+      return position != null && position.getBootId() == bootId ? position.getVersion() : 0;
+    } catch (InvalidProtocolBufferException corruption) {
+      LOGGER.warn("ignoring the unreadable object [{}]", key, corruption);
+      return 0;
+    }
+  }
+
+  private static String formatPrefix(ClusterInfo cluster, long bootId) {
+    return ObjectKey.formatClusterDirectory(cluster) + "boot-position-%016x-".formatted(bootId);
+  }
+}
