@@ -5,18 +5,21 @@ Status: open
 - **Found by** a model's reading of the fix of [journal-5](journal-5-restored-leader-with-slow-clock.md), and then shown on real processes.
 - **Kind.** Lost data. Trigger: a restore, a clock that is behind, an unreachable store and follower, and `accept_loss`, all without a group.
 - **Promise.** An acknowledged write survives any failover in the leader cluster.
-- **How it shows.** As in journal-5, but the operator ends the wait with `accept_loss`. The put gets 200, and after the reconnection the older deletion
-  has removed it. By reading, the same happens without that call if the store was restored with the disks, or if there is no store and the clock is
+- **How it shows.** As in journal-5, but the operator ends the wait with `accept_loss`. The put gets 200, and the leader restarts. After the reconnection the
+  older deletion has removed it. By reading, the same happens without that call if the store was restored with the disks, or if there is no store and the clock is
   behind the forgotten boot but not behind the backup.
 - **Cause.** Branches are ordered by number. The leader must choose one above a number that nothing within its reach knows, and only its clock hints at it.
-- **Why no fix is possible.** Whatever number it chooses from the backup and a wrong clock, an earlier boot from the same backup can have chosen a higher
-  one. Reordering at the merge needs to know which branch was later. The merge sees two branches that descend from one backup and know nothing of each
-  other, and the same pair results if the intact disks return after a backup has run in between. What remains is to refuse writes until every
-  follower has answered. `accept_loss` exists to end that, and without a store it would stop writes at each restart beside a dark follower.
+- **Fixed part.** A leader that merges during the boot in which it took the write keeps it: [rollback-2](rollback-2-forgotten-deletion-removes-new-write.md).
+- **Why no fix is possible after a further boot.** Whatever number the leader chooses from the backup and a wrong clock, an earlier boot from the same backup can have chosen a
+  higher one. Reordering at the merge needs to know which branch was later. Let boot D delete, and boot P, which reaches nobody, put, both from the same backup. The orders D, P and
+  P, D leave the same disks, store and follower, so a third boot on P's disks cannot tell them apart. The first requires the document, and the second its absence.
+  The same holds for another cluster that merges both. What remains is to refuse writes until every follower has answered. `accept_loss` exists to end that, and without a store
+  it would stop writes at each restart beside a dark follower.
+- **Not attempted.** These cases were read, not reproduced, and have no such proof. rollback-2 does not reorder:
+  - events of a stream, whose origins also identify duplicates in other generations, or catalog changes;
+  - an index that a follower or joiner has written, or any write once another cluster has led a later epoch, whose writes may be the later ones;
+  - before the leader knows of its restore.
+
+  Keeping the displaced version in `convoy-conflicts` would retain a deleted source in the order P, D.
 - **How to avoid it.** Correct the clock before a restore, and keep the store out of it, or use a group.
 - **Script.** `system-tests/cases/journal/restore_1_accepted_loss_with_slow_clock.py`
-- **Review.** A model reviewer found the argument too broad, by reading. No choice of a number in `Incarnations.beginAbove` is safe. But the two histories look
-  the same only after a further boot or failover. In the script the restored leader is still running when it merges, so it knows that its current boot is later than
-  every other branch of its own. It could log its writes since the boot again, above the forgotten branch. journal-5 rejected that as incomplete and large, which it is,
-  but it would save this write. Failing that, the merge could keep a version that a delete from an unrelated branch displaces in `convoy-conflicts`, at the price
-  of an exception to erasure. Neither was attempted.

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Plans the next log record of a {@link History}, from client writes or from a step of a merge. */
 final class SimulatedRecord implements MergeWriter {
@@ -194,8 +195,36 @@ final class SimulatedRecord implements MergeWriter {
           new DocumentChecker.Operation(
               WriteItem.Type.INDEX, record.id(), base, source, false, /* isReplay= */ false));
     }
+    recordReorderedOperation(record);
     changes.put(record.id(), record);
     operationCount++;
+  }
+
+  /** A join that gives a restored leader's write a new origin has logged that write again. */
+  private void recordReorderedOperation(DocumentRecord record) {
+    var origin = new Origin(branch, log.getEnd());
+    if (record.origins().streamOrigins().noneMatch(origin::equals)
+        || joinBranches.contains(branch)) {
+      return;
+    }
+    world.countEvent("writes ordered after a forgotten branch");
+    DocumentRecord current = findRecord(record.id());
+    ObjectNode content =
+        current.isLive()
+            ? (ObjectNode) Json.MAPPER.readTree(current.source().toByteArray())
+            : Json.MAPPER.createObjectNode();
+    WriteItem.Type type = current.isLive() ? WriteItem.Type.INDEX : WriteItem.Type.DELETE;
+    if (!record.origins().base().equals(origin)) {
+      type = WriteItem.Type.UPDATE;
+      content.retain(
+          record.origins().fields().entrySet().stream()
+              .filter(field -> field.getValue().equals(origin))
+              .flatMap(field -> field.getKey().names().stream())
+              .toList());
+    }
+    operations.add(
+        new DocumentChecker.Operation(
+            type, record.id(), origin, content, false, /* isReplay= */ false));
   }
 
   @Override

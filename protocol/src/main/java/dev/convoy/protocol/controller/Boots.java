@@ -37,6 +37,7 @@ public final class Boots {
             cluster
                 .getBootBuilder()
                 .setCount(before.getBoot().getCount() + 1)
+                .clearIncarnations()
                 .clearIds()
                 .addAllIds(ids.subList(Math.max(0, ids.size() - MAX_REMEMBERED_IDS), ids.size()))
                 .setWait(BootInfo.Wait.ALL_LEASES)

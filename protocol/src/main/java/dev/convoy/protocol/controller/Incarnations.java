@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.Branch;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.ClusterInfo;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  */
 public final class Incarnations {
   private static final int ID_BITS = 20;
+  private static final int MAX_RECORDED_PER_BOOT = 64;
 
   /** Bound the wall clock's part, so that no wrong clock leaves the range or exhausts it. */
   private static final long MIN_CLOCK_SECONDS = 1L << 20;
@@ -52,6 +54,24 @@ public final class Incarnations {
             transaction.getCluster(),
             number << ID_BITS | transaction.getRandom().nextInt(1 << ID_BITS));
     transaction.updateCluster(cluster -> cluster.setIncarnation(incarnation));
+    recordInBoot(transaction, incarnation);
+  }
+
+  /** Lets a merge tell the writes of this boot from those that a restore has forgotten. */
+  private static void recordInBoot(Transaction transaction, long incarnation) {
+    ClusterInfo current = transaction.getCluster();
+    if (FeatureLevel.SAFETY_RULES.isActive(current) && Leadership.isLeader(current)) {
+      List<Long> earlier = current.getBoot().getIncarnationsList();
+      List<Long> retained =
+          earlier.subList(Math.max(0, earlier.size() + 1 - MAX_RECORDED_PER_BOOT), earlier.size());
+      transaction.updateCluster(
+          cluster ->
+              cluster
+                  .getBootBuilder()
+                  .clearIncarnations()
+                  .addAllIncarnations(retained)
+                  .addIncarnations(incarnation));
+    }
   }
 
   /**

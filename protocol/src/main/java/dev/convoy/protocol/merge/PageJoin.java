@@ -59,7 +59,13 @@ final class PageJoin {
 
   void joinPage(MergeHost host, MergeHost.Continuation next) {
     separateDeletes = SeparateDeletes.fromIndex(task.getIndex(host.getState()));
-    new DisplacingStep<>(host, shardId, task.term(), this::planStep)
+    var forgottenBranches =
+        new ForgottenBranches(host.getState().cluster(), task.getIndex(host.getState()));
+    new DisplacingStep<Long>(
+            host,
+            shardId,
+            task.term(),
+            (writer, conflicts) -> planStep(writer, forgottenBranches, conflicts))
         .runStep(
             joinedEnd -> {
               records.headMap(joinedEnd).clear();
@@ -72,9 +78,11 @@ final class PageJoin {
   }
 
   /** Returns the position below which every record is planned. */
-  private long planStep(MergeWriter writer, List<@Nullable Conflict> conflicts) {
+  private long planStep(
+      MergeWriter writer, ForgottenBranches forgottenBranches, List<@Nullable Conflict> conflicts) {
     HighWaterMarks ownMarks = writer.getLineage().getMarks();
     long storedEnd = progress == null ? 0 : progress.findStoredEnd(ownMarks);
+    var nextOrigin = new Origin(writer.getBranch(), writer.getLineage().getEnd());
     long sourceBytes = 0;
     for (var entry : records.entrySet()) {
       if (sourceBytes >= TailExport.PAGE_SOURCE_BYTES) {
@@ -87,10 +95,22 @@ final class PageJoin {
       DocumentRecord own = writer.findRecord(offered.id());
       sourceBytes += own.source().size();
       if (progress == null) {
-        DocumentRecord ownAtHorizon = Purges.applyHorizon(own, findOwnHorizon(offered, ownMarks));
+        Origin ownHorizon = findOwnHorizon(offered, ownMarks);
+        DocumentRecord ownAtHorizon = Purges.applyHorizon(own, ownHorizon);
         DocumentRecord offeredAtHorizon =
             Purges.applyHorizon(offered, findHolderHorizon(own, writer.getLineage()));
-        planJoin(writer, ownAtHorizon, offeredAtHorizon, ownMarks, holderMarks, conflicts);
+        DocumentRecord reordered =
+            task.isFromOtherIndex() || hasRepeatedOrigins
+                ? own
+                : forgottenBranches.reorderRecord(own, offeredAtHorizon, nextOrigin);
+        planJoin(
+            writer,
+            ownAtHorizon,
+            Purges.applyHorizon(reordered, ownHorizon),
+            offeredAtHorizon,
+            ownMarks,
+            holderMarks,
+            conflicts);
         // A version that the holder only merged came from this index, and its source must stay
         // erased.
         if (offered.origins().streamOrigins().anyMatch(origin -> mayHaveWritten(holder, origin))) {
@@ -105,7 +125,7 @@ final class PageJoin {
           DocumentOrigins put =
               DocumentOrigins.NONE.applyPut(new Origin(branch, entry.getKey()), EventVersion.NONE);
           HighWaterMarks seen = HighWaterMarks.EMPTY.raise(branch, entry.getKey());
-          planJoin(writer, own, offered.withOrigins(put), ownMarks, seen, conflicts);
+          planJoin(writer, own, own, offered.withOrigins(put), ownMarks, seen, conflicts);
         }
       }
     }
@@ -169,18 +189,19 @@ final class PageJoin {
         && log.getBranch(origin.seqNo()).equals(origin.branch());
   }
 
+  /** {@code own} is {@code stored}, possibly with origins from {@link ForgottenBranches}. */
   private void planJoin(
       MergeWriter writer,
+      DocumentRecord stored,
       DocumentRecord own,
       DocumentRecord offered,
       HighWaterMarks ownMarks,
       HighWaterMarks offeredMarks,
       List<@Nullable Conflict> conflicts) {
-    DocumentRecord stored = own;
     if (!task.isFromOtherIndex()) {
       own =
           separateDeletes.limitDelete(
-              stored, offered, origin -> !hasRepeatedOrigins && ownMarks.covers(origin));
+              own, offered, origin -> !hasRepeatedOrigins && ownMarks.covers(origin));
       offered =
           separateDeletes.limitDelete(
               offered, stored, origin -> !hasRepeatedOrigins && holderMarks.covers(origin));
