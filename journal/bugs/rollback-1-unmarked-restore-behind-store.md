@@ -27,6 +27,7 @@ Health reports `restore` until the epoch of the lost disks is proven or `accept_
 |---|---|
 | Crash, power loss, lagging controller | Only committed versions are stored, and the Raft leader compares them |
 | Store outage, delayed or lost request | The stored version is then lower. The comparison stays pending, over up to 32 boots |
+| Corrupt object | It has a checksum |
 | Restore drill | It stores only positions of its own boots, which the original never reads. The drill itself counts as restored |
 | Rolling upgrade | Nothing is stored or compared below feature level 3 |
 | `_trust_local_log` | It accepts the lost metadata, and cancels the comparison |
@@ -40,7 +41,7 @@ a cluster that has not booted since the first release, is noticed only by a late
 
 ## Cost
 
-One Raft commit and one small `PUT` per upload, and one `PUT` per minute and cluster. One object of about 15 bytes per node and boot stays in the store, because the same backup
+One Raft commit and one small `PUT` per upload, and one `PUT` per minute and cluster. One object of 20 bytes per node and boot stays in the store, because the same backup
 can be restored again. An unmarked restore of a leader now needs `accept_loss` even if a follower returns every write, as a marked one does.
 
 ## Test

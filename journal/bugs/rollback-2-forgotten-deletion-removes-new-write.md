@@ -13,4 +13,5 @@ Status: fixed
 - **Not reordered.** See restore-1.
 - **Cost.** Up to 64 numbers in the cluster state. It needs feature level 3, also of the backup.
 - **Checks.** The simulator's sequential model takes a reordered write as logged again (`SimulatedRecord.recordReorderedOperation`), with the content that the leader had before the join.
-- **Test.** `ForgottenBranchesTest`, and `system-tests/cases/journal/rollback_2_forgotten_deletion_removes_new_write.py`.
+- **Test.** `ForgottenBranchesTest`, `ScriptedFailoverTest.restoredLeaderWithASlowClockKeepsItsWritesOverAForgottenBranch`, and
+  `system-tests/cases/journal/rollback_2_forgotten_deletion_removes_new_write.py`.

@@ -167,14 +167,51 @@ class ScriptedFailoverTest extends ScriptedTestCase {
   }
 
   /** No client awaits the write, so the checkers allow the deletion of its index. */
+  @Test
+  void restoredLeaderWithASlowClockKeepsItsWritesOverAForgottenBranch() {
+    runScript(
+        1,
+        () -> {
+          ShardId shardId = ShardId.fromKey(getPlainShard().getKey());
+          var faults = new RegionFaultInjector(world, operator, scheduler::schedule);
+          scheduler.runFor(3 * SECOND);
+          faults.backUp(home);
+          faults.restart(home, SECOND);
+          scheduler.runFor(12 * SECOND);
+          writeItem(home, shardId, WriteItem.Type.DELETE);
+          scheduler.runFor(2 * SECOND);
+
+          Runnable heal = disruptHomeLinks(Effect.DROP, 1);
+          home.store.available = false;
+          faults.restore(home, /* isDeclared= */ false, SECOND);
+          home.machines.forEach(machine -> machine.host.wallClockOffsetMillis -= 3_600_000);
+          scheduler.runFor(3 * SECOND);
+          Runbook.acceptLoss(world);
+          scheduler.runFor(10 * SECOND);
+          writeItem(home, shardId, WriteItem.Type.INDEX);
+          scheduler.runFor(SECOND);
+          heal.run();
+          home.store.available = true;
+          scheduler.runFor(30 * SECOND);
+
+          assertThat(world.counters).containsKey("joined records");
+          assertThat(getPrimary(east, shardId).getApplied().findRecord(home.name).isLive())
+              .isTrue();
+          Runbook.acceptLoss(world);
+        });
+  }
+
   private static void writeDocument(Region region, ShardId shardId) {
+    writeItem(region, shardId, WriteItem.Type.CREATE);
+  }
+
+  private static void writeItem(Region region, ShardId shardId, WriteItem.Type type) {
     SimulatedCopy primary = getPrimary(region, shardId);
     byte[] source = {'{', '}'};
     primary.node.machine.execute(
         _ -> {
           SimulatedRecord record = primary.getWriter().startRecord();
-          record.addItem(
-              new WriteItem(WriteItem.Type.CREATE, region.name, -1, -1, source, 0, source.length));
+          record.addItem(new WriteItem(type, region.name, -1, -1, source, 0, source.length));
           record.createRecords(RequestId.INTERNAL).forEach(primary.getWriter()::appendRecord);
         });
   }

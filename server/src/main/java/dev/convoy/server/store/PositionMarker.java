@@ -1,6 +1,5 @@
 package dev.convoy.server.store;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.proto.BootPosition;
 import dev.convoy.model.proto.BootStamp;
@@ -11,7 +10,10 @@ import dev.convoy.protocol.controller.BootPositions;
 import dev.convoy.protocol.store.ObjectKey;
 import dev.convoy.storage.object.ObjectStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class PositionMarker {
   private static final Logger LOGGER = LoggerFactory.getLogger(PositionMarker.class);
   private static final int MAX_BYTES = 1_024;
+  private static final int OBJECT_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private final String nodeName;
   private final StoreControl control;
@@ -53,7 +56,8 @@ final class PositionMarker {
       if (storedVersion < requiredVersion && BootPositions.isMaintained(state.cluster())) {
         BootPosition position = BootPositions.getPosition(state);
         store.putObject(
-            formatPrefix(state.cluster(), position.getBootId()) + nodeName, position.toByteArray());
+            formatPrefix(state.cluster(), position.getBootId()) + nodeName,
+            encodePosition(position.getBootId(), position.getVersion()));
         storedVersion = state.version();
       }
     } finally {
@@ -82,16 +86,26 @@ final class PositionMarker {
     }
   }
 
-  /** Returns 0 for a missing or unreadable object. */
+  /** Returns 0 for a missing or corrupt object. */
   private long readVersion(String key, long bootId) throws IOException {
     byte[] content = store.getObject(key, MAX_BYTES);
-    try {
-      BootPosition position = content == null ? null : BootPosition.parseFrom(content);
-      return position != null && position.getBootId() == bootId ? position.getVersion() : 0;
-    } catch (InvalidProtocolBufferException corruption) {
-      LOGGER.warn("ignoring the unreadable object [{}]", key, corruption);
+    if (content == null) {
       return 0;
     }
+    long version = content.length == OBJECT_BYTES ? ByteBuffer.wrap(content).getLong() : 0;
+    if (!Arrays.equals(content, encodePosition(bootId, version))) {
+      LOGGER.warn("ignoring the corrupt object [{}]", key);
+      return 0;
+    }
+    return version;
+  }
+
+  /** The checksum keeps a corrupt version from passing for evidence. */
+  private static byte[] encodePosition(long bootId, long version) {
+    ByteBuffer buffer = ByteBuffer.allocate(OBJECT_BYTES).putLong(version).putLong(bootId);
+    var checksum = new CRC32C();
+    checksum.update(buffer.array(), 0, buffer.position());
+    return buffer.putInt((int) checksum.getValue()).array();
   }
 
   private static String formatPrefix(ClusterInfo cluster, long bootId) {

@@ -87,6 +87,17 @@ class PositionMarkerTest {
   }
 
   @Test
+  void corruptPositionIsNoEvidence() throws Exception {
+    uploadCommit();
+    byte[] content = region.store.objects.get(region.store.writtenKeys.element());
+    for (int offset = 0; offset < content.length; offset++) {
+      content[offset] ^= 0x40;
+      assertThat(bootAndDetectRestore(backup)).isFalse();
+      content[offset] ^= 0x40;
+    }
+  }
+
+  @Test
   void earlierFeatureLevelStoresNoPosition() throws Exception {
     setFeatureLevel(FeatureLevel.BRANCHES);
     uploadCommit();
