@@ -12,6 +12,6 @@ Status: fixed
 - **Fix.** A rollover sets `stream_was_local` in the new generation if any generation was outside the catalog or has that flag. A rollover below feature
   level 3 sets nothing ([residual-9](residual-9-fixes-wait-for-upgrade.md)).
 - **Cost.** Such a stream's deletion never covers a stream of that name from an earlier epoch.
-- **Same mistake, not examined.** `MergedRetention` and `LocalPolicyRepair` also infer a formerly local stream from its remaining generations.
+- **Same mistake.** [workload-5](workload-5-rolled-local-stream-gets-shorter-policy.md). `LocalPolicyRepair` runs only below feature level 3, where no entry has the flag.
 - **Test.** `TombstoneScopeTest.deletionOfALocalStreamAfterARolloverSparesTheFormerLeadersStream`.
 - **Script.** `system-tests/cases/catalog/fixcheck_1_rolled_local_stream_drops_leader_stream.py`, also with `--partial-catalog`.

@@ -22,6 +22,9 @@ final class CatalogChecker {
   /** The indices that a region created before it joined. They are local until it offers them. */
   final Set<Long> indicesOfJoiners = new HashSet<>();
 
+  /** The indices that a follower has created or unfollowed. */
+  final Set<Long> localIndices = new HashSet<>();
+
   /** Whether every disk that held the catalog was lost before a rebuilt region had mirrored it. */
   boolean wereAllIndicesDestroyed;
 
@@ -65,12 +68,12 @@ final class CatalogChecker {
       List<Long> order = List.copyOf(stream.getIndexUuidsList());
       boolean isLocal =
           !Leadership.isLeader(cluster)
-              && indicesOfJoiners.contains(order.getFirst())
+              && mayBeLocal(order.getFirst())
               && !state
                   .indices()
                   .getOrDefault(order.getFirst(), IndexInfo.getDefaultInstance())
                   .hasFollow();
-      if (isLocal) {
+      if (isLocal && indicesOfJoiners.contains(order.getFirst())) {
         indicesOfJoiners.addAll(order);
       }
       // One commit can hold both a rollover and the loss of leadership.
@@ -92,12 +95,25 @@ final class CatalogChecker {
     return leadersByEpoch.size();
   }
 
+  /** Returns the first epoch from {@code minEpoch} on that {@code cluster} led, or MAX_VALUE. */
+  long findLedEpoch(String cluster, long minEpoch) {
+    return minEpoch == 1 && cluster.equals(World.REGION_NAMES.getFirst())
+        ? 1
+        : leadersByEpoch.keySet().stream()
+            .filter(epoch -> epoch >= minEpoch && cluster.equals(leadersByEpoch.get(epoch)))
+            .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private boolean mayBeLocal(long uuid) {
+    return indicesOfJoiners.contains(uuid) || localIndices.contains(uuid);
+  }
+
   /** Only an old generation may get its role late, and a former leader is fenced until then. */
   private boolean isUsable(ClusterState state, long uuid) {
     IndexInfo index = state.indices().get(uuid);
     return index != null
         && (index.hasFollow() != Leadership.isLeader(state.cluster())
-            || (!index.hasFollow() && indicesOfJoiners.contains(uuid))
+            || (!index.hasFollow() && mayBeLocal(uuid))
             || (RoleChanges.isPending(state.cluster())
                 && index.getRolledOverMillis() != 0
                 && (index.hasFollow() || Leadership.isFenced(state.cluster()))))

@@ -38,9 +38,11 @@ public final class CatalogSimulation {
   private final PolicyCommands commands;
   private final RetentionChecker checker = new RetentionChecker();
   private final List<Controller> clusters;
+  private final boolean unfollows;
   private long epoch = 1;
 
-  private CatalogSimulation(long seed, @Nullable PrintStream traceOutput) {
+  private CatalogSimulation(long seed, boolean unfollows, @Nullable PrintStream traceOutput) {
+    this.unfollows = unfollows;
     random = new SplittableRandom(seed);
     this.traceOutput = traceOutput;
     commands = new PolicyCommands(random.split());
@@ -49,7 +51,17 @@ public final class CatalogSimulation {
 
   /** Runs one seed. */
   public static Simulation.Result runSeed(long seed, @Nullable PrintStream traceOutput) {
-    var simulation = new CatalogSimulation(seed, traceOutput);
+    return runSteps(seed, false, traceOutput);
+  }
+
+  /** Runs one seed in which users also send {@link FollowerCommands}. */
+  public static Simulation.Result runLocalSeed(long seed, @Nullable PrintStream traceOutput) {
+    return runSteps(seed, true, traceOutput);
+  }
+
+  private static Simulation.Result runSteps(
+      long seed, boolean unfollows, @Nullable PrintStream traceOutput) {
+    var simulation = new CatalogSimulation(seed, unfollows, traceOutput);
     String failure =
         Simulation.findFailure(
             () -> {
@@ -85,7 +97,7 @@ public final class CatalogSimulation {
           .addCommandsBuilder()
           .getPutResourceBuilder()
           .setKind(Resource.Kind.AUTO_FOLLOW_PATTERN)
-          .setName("pattern")
+          .setName(FollowerCommands.PATTERN_NAME)
           .setJson("{\"remote_cluster\": \"home\", \"leader_index_patterns\": [\"*-0\"]}");
     }
     cluster.execute(Command.newBuilder().setBatch(setup).build(), NOW_MILLIS);
@@ -96,10 +108,13 @@ public final class CatalogSimulation {
     Controller cluster = clusters.get(random.nextInt(clusters.size()));
     Controller other = clusters.get(random.nextInt(clusters.size()));
     ClusterInfo info = cluster.getState().cluster();
-    int choice = random.nextInt(20);
-    if (choice < 12) {
-      Command command = commands.sampleCommand(cluster.getState());
-      if (checker.tryCommand(cluster, command, NOW_MILLIS)) {
+    int choice = random.nextInt(unfollows ? 26 : 20);
+    if (choice < 12 || choice >= 22) {
+      Command command =
+          choice < 12
+              ? commands.sampleCommand(cluster.getState())
+              : commands.sampleFollowerCommand(cluster.getState());
+      if (command != null && checker.tryCommand(cluster, command, NOW_MILLIS)) {
         trace(cluster, "runs " + PolicyCommands.format(command));
       }
     } else if (choice == 12 && !Leadership.isJoining(info)) {
@@ -122,6 +137,7 @@ public final class CatalogSimulation {
   private void exchangeCatalogs(Controller leader, Controller member) {
     ClusterInfo info = leader.getState().cluster();
     String name = member.getState().cluster().getName();
+    boolean wasLeader = Leadership.isLeader(member.getState().cluster());
     runStep(
         member,
         "follows " + info.getName(),
@@ -134,6 +150,7 @@ public final class CatalogSimulation {
           RoleChanges.applyBatch(transaction);
         });
     ClusterState reported = member.getState();
+    ClusterState unmerged = leader.getState();
     if (info.getFailover().getUnadoptedClustersList().contains(name)
         || !CatalogMarks.coversReader(
             info.getCatalog(), name, reported.cluster().getCatalog().getSeenVersionsMap())) {
@@ -154,11 +171,15 @@ public final class CatalogSimulation {
           leader,
           "merges the catalog of " + name,
           transaction -> CatalogAdoption.apply(transaction, export(reported, info.getName())));
+      if (wasLeader) {
+        RetentionChecker.checkUnitedCopies(unmerged, reported, leader.getState());
+      }
     }
     if (!isInterrupted()) {
       leader.update(NOW_MILLIS, RoleChanges::applyBatch);
       MetadataDelta update = export(leader.getState(), name);
       runStep(member, "mirrors", transaction -> CatalogMirror.apply(transaction, update));
+      RetentionChecker.checkMirroring(reported, member.getState());
     }
   }
 

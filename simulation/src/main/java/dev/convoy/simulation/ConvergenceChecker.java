@@ -185,6 +185,7 @@ record ConvergenceChecker(World world) {
             .anyMatch(ClusterState.getAccessName(index)::startsWith)
         && !index.getStream().equals(RetentionWorkload.STREAM)
         && !ClusterState.getAccessName(index).startsWith(PolicyCommands.PREFIX)
+        && !LocalDataWorkload.includesIndex(index)
         && ClusterState.isVisible(index)
         && !index.getName().contains("-recovered-")
         && (stream == null || stream.getIndexUuidsList().getLast() == uuid);

@@ -206,7 +206,12 @@ final class DocumentChecker {
                   .add(write);
             }
           }
-          if (!rejectedIds.contains(id)) {
+          // Origin order is not the rule for a follower's writes. LocalDataChecker has theirs.
+          boolean wasLocal =
+              logged.stream()
+                  .anyMatch(
+                      write -> world.catalogs.localIndices.contains(write.shardId.indexUuid()));
+          if (!rejectedIds.contains(id) && !wasLocal) {
             writesByTarget.values().forEach(writes -> checkId(world, state, contents, id, writes));
           }
         });

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -48,6 +49,17 @@ final class PolicyCommands {
           default -> createOrRollOver(state, name, isStream);
         })
         .build();
+  }
+
+  @Nullable Command sampleFollowerCommand(ClusterState state) {
+    List<IndexInfo> indices = List.copyOf(state.indicesByName().values());
+    Command.Builder command =
+        FollowerCommands.sampleCommand(
+            random,
+            state,
+            List.of("*-0", "*-1"),
+            indices.isEmpty() ? null : indices.get(random.nextInt(indices.size())));
+    return command == null ? null : command.build();
   }
 
   static String format(Command command) {

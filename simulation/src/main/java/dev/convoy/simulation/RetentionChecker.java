@@ -44,6 +44,9 @@ final class RetentionChecker {
   /** The templates that users stored on followers. They replace none of the shared catalog. */
   private final Set<Integer> localSerials = new HashSet<>();
 
+  /** The indices that a follower has held as its own, after an unfollow or from their creation. */
+  private final Set<Long> localUuids = new HashSet<>();
+
   private int latestSerial;
 
   /**
@@ -128,6 +131,11 @@ final class RetentionChecker {
             .collect(Collectors.toSet());
     for (Target target : targets) {
       clustersByTarget.computeIfAbsent(target, _ -> new HashSet<>()).add(after.cluster().getName());
+    }
+    if (!Leadership.isLeader(after.cluster())) {
+      listIndices(after).stream()
+          .filter(index -> !index.hasFollow())
+          .forEach(index -> localUuids.add(index.getUuid()));
     }
     Resource put = command.getPutResource();
     if (put.getKind() == Resource.Kind.LIFECYCLE_POLICY) {
@@ -267,14 +275,49 @@ final class RetentionChecker {
     }
   }
 
+  /** No change of the leader shortens the retention of a local or unfollowed index. */
+  static void checkMirroring(ClusterState before, ClusterState after) {
+    listIndices(before).stream()
+        .filter(index -> !index.hasFollow())
+        .forEach(index -> checkRetained(before, after, index));
+  }
+
+  /**
+   * The merge of two leaders' copies that an unfollow has separated keeps the retention of both.
+   */
+  static void checkUnitedCopies(ClusterState leader, ClusterState member, ClusterState merged) {
+    for (IndexInfo index : listIndices(leader)) {
+      IndexInfo other = member.indices().get(index.getUuid());
+      if (other != null
+          && !Set.copyOf(other.getUnfollowIdsList())
+              .equals(Set.copyOf(index.getUnfollowIdsList()))) {
+        checkRetained(leader, merged, index);
+        checkRetained(member, merged, index);
+      }
+    }
+  }
+
+  private static void checkRetained(ClusterState before, ClusterState after, IndexInfo index) {
+    long formerMillis = getRetentionMillis(before, index);
+    long millis =
+        after.indices().containsKey(index.getUuid()) ? getRetentionMillis(after, index) : 0;
+    check(
+        millis >= formerMillis,
+        after,
+        index,
+        "keeps the copy of %s for %d ms in place of %d ms"
+            .formatted(before.cluster().getName(), millis, formerMillis));
+  }
+
   /** Returns each index's name, policy and retention in milliseconds, for a trace. */
   static List<String> describeRetentions(ClusterState state) {
     return listIndices(state).stream()
         .map(
             index ->
-                "%s %s=%d"
+                "%s (%d) %s=%d"
                     .formatted(
                         index.getName(),
+                        index.getUuid(),
                         LifecyclePolicies.getPolicyName(index.getSettingsMap()),
                         getRetentionMillis(state, index)))
         .sorted()
@@ -370,7 +413,8 @@ final class RetentionChecker {
               && Objects.equals(
                   templateNamesBySerial.get(getSerial(index)), templateNamesBySerial.get(serial));
       record.newestSerial = Math.max(record.newestSerial, serial);
-      if (isStale && !record.target.wasLocal) {
+      boolean wasLocal = record.target.wasLocal || localUuids.contains(uuid);
+      if (isStale && !wasLocal) {
         check(!index.equals(writeIndex), after, index, "writes to it under a replaced template");
         long millis = getRetentionMillis(after, index);
         PolicyChange change = policyChanges.get(millis);

@@ -125,7 +125,7 @@ public final class Simulation {
         });
   }
 
-  private void waitUntilEmpty(LongFunction<Optional<String>> findProblemSince) {
+  void waitUntilEmpty(LongFunction<Optional<String>> findProblemSince) {
     long startNanos = scheduler.getNowNanos();
     boolean resolved =
         scheduler.runUntil(

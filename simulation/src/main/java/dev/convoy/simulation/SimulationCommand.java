@@ -40,6 +40,9 @@ public final class SimulationCommand implements Callable<Integer> {
   @Option(names = "--catalogs", description = "Simulate only the catalogs, with local policies.")
   boolean isCatalogOnly;
 
+  @Option(names = "--local", description = "Let followers unfollow, and change their patterns.")
+  boolean hasLocalData;
+
   @Option(names = "--trace", description = "Print every fault, metadata change and write.")
   boolean tracing;
 
@@ -70,8 +73,12 @@ public final class SimulationCommand implements Callable<Integer> {
     PrintStream traceOutput = tracing ? System.out : null;
     Simulation.Result result =
         isCatalogOnly
-            ? CatalogSimulation.runSeed(seed, traceOutput)
-            : Simulation.runSeed(seed, nodeCount, traceOutput);
+            ? hasLocalData
+                ? CatalogSimulation.runLocalSeed(seed, traceOutput)
+                : CatalogSimulation.runSeed(seed, traceOutput)
+            : hasLocalData
+                ? LocalDataSimulation.runSeed(seed, traceOutput)
+                : Simulation.runSeed(seed, nodeCount, traceOutput);
     result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
     if (result.failure() != null) {
       System.out.println("seed " + seed + ": " + result.failure());

@@ -39,6 +39,11 @@ abstract class MutationTestCase {
     return Simulation.class;
   }
 
+  /** A subclass may name another method of that signature. */
+  String getRunMethodName() {
+    return "runSeed";
+  }
+
   @ParameterizedTest
   @MethodSource("listMutations")
   void simulatorDetectsMutation(Mutation mutation, @TempDir Path outputDirectory) throws Exception {
@@ -101,8 +106,8 @@ abstract class MutationTestCase {
     }
   }
 
-  private static Method getRunMethod(Class<?> simulationClass) throws NoSuchMethodException {
-    return simulationClass.getMethod("runSeed", long.class, PrintStream.class);
+  private Method getRunMethod(Class<?> simulationClass) throws NoSuchMethodException {
+    return simulationClass.getMethod(getRunMethodName(), long.class, PrintStream.class);
   }
 
   private static String findFailure(Method runSeed, long seed) {

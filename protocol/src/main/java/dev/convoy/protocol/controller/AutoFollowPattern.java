@@ -4,7 +4,9 @@ import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.Json;
 import dev.convoy.model.proto.Resource;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -62,6 +64,51 @@ record AutoFollowPattern(String remoteCluster, List<String> included, List<Strin
     return state.listResources(Resource.Kind.AUTO_FOLLOW_PATTERN).stream()
         .map(Resource::getJson)
         .toList();
+  }
+
+  /**
+   * Returns patterns that select only names that both lists select. Of two expressions that merely
+   * overlap, such as {@code a*} and {@code *z}, neither remains.
+   */
+  static List<String> intersectBodies(List<String> bodies, List<String> otherBodies) {
+    List<AutoFollowPattern> others =
+        otherBodies.stream().map(AutoFollowPattern::parseJson).toList();
+    Set<String> result = new LinkedHashSet<>();
+    for (String body : bodies) {
+      AutoFollowPattern pattern = parseJson(body);
+      if (others.stream().anyMatch(other -> other.containsPattern(pattern))) {
+        result.add(body);
+      } else {
+        others.stream()
+            .map(pattern::intersectPattern)
+            .filter(common -> !common.included.isEmpty())
+            .forEach(common -> result.add(common.toJson()));
+      }
+    }
+    return List.copyOf(result);
+  }
+
+  /** An expression that matches the text of another one matches all of that one's names. */
+  private boolean containsPattern(AutoFollowPattern other) {
+    return other.included.stream().allMatch(text -> Names.matchesAny(included, text))
+        && other.excluded.containsAll(excluded);
+  }
+
+  private AutoFollowPattern intersectPattern(AutoFollowPattern other) {
+    return new AutoFollowPattern(
+        remoteCluster,
+        Lists.computeUnion(included, other.included).stream()
+            .filter(
+                text -> Names.matchesAny(included, text) && Names.matchesAny(other.included, text))
+            .toList(),
+        Lists.computeUnion(excluded, other.excluded));
+  }
+
+  private String toJson() {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("remote_cluster", remoteCluster);
+    included.forEach(body.putArray("leader_index_patterns")::add);
+    excluded.forEach(body.putArray("leader_index_exclusion_patterns")::add);
+    return body.toString();
   }
 
   static boolean hasFailbackPattern(ClusterState state) {

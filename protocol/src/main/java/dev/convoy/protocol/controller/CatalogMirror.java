@@ -108,11 +108,7 @@ public final class CatalogMirror {
             .filter(index -> findFollowedIndex(index.getUuid()) == null)
             .toList();
     boolean skippedIndex = !skippedIndices.isEmpty();
-    if (leader.getCatalog().getPartial()) {
-      FollowedNames.clearRecord(transaction);
-    } else {
-      FollowedNames.recordSkipped(transaction, skippedIndices, isSnapshot);
-    }
+    FollowedNames.recordSkipped(transaction, leader.getCatalog(), skippedIndices, isSnapshot);
     List<IndexOrigin> forgottenOrigins = listForgottenOrigins();
     transaction.updateCluster(
         cluster -> {

@@ -24,35 +24,40 @@ final class FollowedNames {
   /**
    * Call it for each mirrored update and each unfollow, before the catalog becomes partial.
    *
+   * @param leader the mirrored catalog, whose skipped names this one lacks too
    * @param isSnapshot whether {@code skippedIndices} replaces those of the earlier calls
    */
   static void recordSkipped(
-      Transaction transaction, List<IndexInfo> skippedIndices, boolean isSnapshot) {
+      Transaction transaction,
+      CatalogInfo leader,
+      List<IndexInfo> skippedIndices,
+      boolean isSnapshot) {
     CatalogInfo catalog = transaction.getCluster().getCatalog();
     boolean hasEarlierSkips = catalog.getPartial() && !isSnapshot;
-    // A new pattern may select a name that was skipped earlier.
-    List<String> patterns =
-        AutoFollowPattern.listBodies(transaction.getState()).stream()
-            .filter(body -> !hasEarlierSkips || catalog.getFollowedPatternsList().contains(body))
-            .toList();
-    Set<String> names = new TreeSet<>(hasEarlierSkips ? catalog.getSkippedNamesList() : List.of());
+    List<String> patterns = AutoFollowPattern.listBodies(transaction.getState());
+    Set<String> names = new TreeSet<>();
+    if (leader.getPartial()) {
+      patterns = AutoFollowPattern.intersectBodies(patterns, leader.getFollowedPatternsList());
+      names.addAll(leader.getSkippedNamesList());
+    }
+    if (hasEarlierSkips) {
+      // A new pattern may select a name that was skipped earlier.
+      patterns = AutoFollowPattern.intersectBodies(catalog.getFollowedPatternsList(), patterns);
+      names.addAll(catalog.getSkippedNamesList());
+    }
     skippedIndices.stream()
         .map(ClusterState::getAccessName)
         .filter(AutoFollowPattern.createMatcher(patterns))
         .forEach(names::add);
     // A controller of an earlier release would skip names without updating the record.
-    if ((hasEarlierSkips || !skippedIndices.isEmpty())
+    if ((hasEarlierSkips || leader.getPartial() || !skippedIndices.isEmpty())
         && names.size() <= MAX_SKIPPED_NAMES
         && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
       putRecord(transaction, patterns, names);
     } else {
-      clearRecord(transaction);
+      // Every name of a partial catalog counts as possibly skipped, until the next snapshot.
+      putRecord(transaction, List.of(), Set.of());
     }
-  }
-
-  /** Makes every name of a partial catalog count as possibly skipped, until the next snapshot. */
-  static void clearRecord(Transaction transaction) {
-    putRecord(transaction, List.of(), Set.of());
   }
 
   private static void putRecord(Transaction transaction, List<String> patterns, Set<String> names) {

@@ -19,6 +19,7 @@ import dev.convoy.model.proto.Unfollow;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, pauses and stops following. A cluster follows at most one leader. */
@@ -258,7 +259,7 @@ public final class Following {
             "index [%s] backs data stream [%s]: unfollow the whole stream"
                 .formatted(index.getName(), stream.getName()));
       }
-      checkMergesFinished(transaction.getCluster(), index);
+      checkMergesFinished(transaction, index);
       index
           .getMergedUuidsList()
           .forEach(merged -> transaction.removeIndex(transaction.getIndex(merged)));
@@ -274,7 +275,8 @@ public final class Following {
               .clearIncompleteClusters()
               .build(),
           List.of());
-      FollowedNames.recordSkipped(transaction, List.of(index), false);
+      FollowedNames.recordSkipped(
+          transaction, CatalogInfo.getDefaultInstance(), List.of(index), false);
       transaction.updateCluster(
           cluster -> cluster.getCatalogBuilder().setPartial(true).setSkipsIndices(true));
     }
@@ -285,12 +287,20 @@ public final class Following {
    * Fails while the leader needs this copy for its tail, or while the copy lacks the documents of a
    * hidden index. Neither merge would continue for a local index.
    */
-  private static void checkMergesFinished(ClusterInfo cluster, IndexInfo index) {
+  private static void checkMergesFinished(Transaction transaction, IndexInfo index) {
+    ClusterInfo cluster = transaction.getCluster();
+    // The leader withholds the upstream from a tail source, also if the index is not incomplete.
+    boolean isTailSource =
+        Stream.concat(
+                Stream.of(index), index.getMergedUuidsList().stream().map(transaction::getIndex))
+            .flatMap(part -> transaction.listShards(part).stream())
+            .anyMatch(
+                shard -> !shard.hasUpstream() && shard.getImportedEpoch() != cluster.getEpoch());
     boolean mayHoldTail =
         index.getIncompleteClustersList().contains(cluster.getName())
             || (index.getFollow().getListedEpoch() != cluster.getEpoch()
                 && cluster.getCatalog().getAppliedEpoch() != cluster.getEpoch());
-    if (mayHoldTail || index.getMergePending()) {
+    if (isTailSource || mayHoldTail || index.getMergePending()) {
       throw new ConvoyException(
           ErrorCode.CATALOG_NOT_READY,
           "cannot unfollow [%s] until the leader cluster [%s] has finished merging it; retry, or promote this cluster"

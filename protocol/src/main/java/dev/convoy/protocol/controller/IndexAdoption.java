@@ -73,6 +73,7 @@ final class IndexAdoption {
           || !index.getStream().isEmpty()
           || !wasDeletedByMember(index)
           || hasUnknownPolicy(index)
+          || state.changes().containsKey(ChangeKeys.forDeletion(index))
           || PendingDeletions.findTombstone(state, index).isPresent()) {
         continue;
       }
@@ -166,8 +167,11 @@ final class IndexAdoption {
     IndexInfo local = transaction.getIndex(remote.getUuid());
     boolean isUnfollowedByMember = UnfollowedCopies.hasUnknownCopy(remote, local);
     if (isUnfollowedByMember || UnfollowedCopies.hasUnknownCopy(local, remote)) {
-      new RetentionGuard(transaction, source)
-          .extendPolicy(remote.getUuid(), LifecyclePolicies.getPolicyName(remote.getSettingsMap()));
+      var guard = new RetentionGuard(transaction, source);
+      String policyName = LifecyclePolicies.getPolicyName(remote.getSettingsMap());
+      guard.extendPolicy(remote.getUuid(), policyName);
+      // The name may mean a shorter policy here than on the member.
+      guard.preserveIndex(remote.getUuid(), policyName);
     }
     UnfollowedCopies.mergeEntries(transaction, source.cluster(), remote);
     if (isUnfollowedByMember) {

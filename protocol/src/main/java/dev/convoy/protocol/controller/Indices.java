@@ -149,6 +149,9 @@ final class Indices {
           "index [%s] is the write index for data stream [%s] and cannot be deleted"
               .formatted(index.getName(), index.getStream()));
     }
+    if (index.getStream().isEmpty()) {
+      UnfollowedCopies.renewLocalBranch(transaction, List.of(index));
+    }
     remove(transaction, index);
   }
 

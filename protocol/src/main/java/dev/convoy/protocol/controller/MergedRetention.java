@@ -55,7 +55,7 @@ final class MergedRetention {
     this.isTargetKnown = isTargetKnown;
     this.isUseKnown = isUseKnown;
     for (IndexInfo index : holder.indices().values()) {
-      if (index.getCreatedOutsideCatalog()) {
+      if (CatalogChanges.wasOutsideCatalog(index)) {
         formerlyLocalNames.add(ClusterState.getAccessName(index));
       }
       if (!index.getStream().isEmpty() && isUseKnown.test(index)) {
@@ -97,7 +97,8 @@ final class MergedRetention {
             isKnown.and(
                 index ->
                     coversPolicyName(marks, before, index)
-                        && hasSamePolicy(before, index, transaction.getState())))
+                        && hasSamePolicy(before, index, transaction.getState())
+                        && !mayHaveDeleted(source, transaction.getState(), index)))
         .applyGuard(guard);
     // A restored leader's write index is known, but takes events that belong in a later generation.
     guard.extendToCurrentTemplates(
@@ -273,6 +274,14 @@ final class MergedRetention {
     return entry != null
         && RetentionGuard.getEffectivePolicyName(other, entry)
             .equals(RetentionGuard.getEffectivePolicyName(state, index));
+  }
+
+  /** A cluster that has deleted {@code index} chooses no policy for it, but a write can keep it. */
+  private static boolean mayHaveDeleted(ClusterState source, ClusterState merged, IndexInfo index) {
+    return !source.indices().containsKey(index.getUuid())
+        && PendingDeletions.findTombstone(merged, index)
+            .filter(tombstone -> CatalogMarks.covers(getMarks(source), tombstone))
+            .isPresent();
   }
 
   /** Returns whether {@code marks} cover the last change of the policy name of {@code index}. */

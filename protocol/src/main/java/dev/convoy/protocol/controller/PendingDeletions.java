@@ -120,6 +120,7 @@ public final class PendingDeletions {
                     CatalogChange.newBuilder()
                         .setKey(key)
                         .setOrigin(tombstone.getOrigin())
+                        .setIsExpiry(tombstone.getIsExpiry())
                         .setMinEpoch(tombstone.getMinEpoch())
                         .build()));
   }

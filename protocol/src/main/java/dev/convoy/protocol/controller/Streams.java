@@ -42,9 +42,12 @@ public final class Streams {
   }
 
   static void delete(Transaction transaction, String name) {
-    for (long uuid : getStream(transaction, name).getIndexUuidsList()) {
-      transaction.removeIndex(Indices.getWritableIndex(transaction, uuid));
-    }
+    List<IndexInfo> generations =
+        getStream(transaction, name).getIndexUuidsList().stream()
+            .map(uuid -> Indices.getWritableIndex(transaction, uuid))
+            .toList();
+    UnfollowedCopies.renewLocalBranch(transaction, generations);
+    generations.forEach(transaction::removeIndex);
     transaction.removeStream(name);
     Aliases.removeDeletedTarget(transaction, name);
   }

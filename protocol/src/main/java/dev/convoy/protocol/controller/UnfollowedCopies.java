@@ -1,6 +1,7 @@
 package dev.convoy.protocol.controller;
 
 import dev.convoy.model.Branch;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CatalogChange;
 import dev.convoy.model.proto.ClusterInfo;
 import dev.convoy.model.proto.IndexInfo;
@@ -34,6 +35,18 @@ final class UnfollowedCopies {
         Lists.copyWithout(
             Lists.computeUnion(index.getOwnSettingKeysList(), keys), IndexSettings.LIFECYCLE_NAME);
     return index.toBuilder().clearOwnSettingKeys().addAllOwnSettingKeys(ownKeys).build();
+  }
+
+  /**
+   * Call it when a user deletes a stream or index with the entries {@code deleted}. A follower can
+   * follow and unfollow those UUIDs again, and must not repeat the origins of the deleted copy.
+   */
+  static void renewLocalBranch(Transaction transaction, List<IndexInfo> deleted) {
+    if (!Leadership.isLeader(transaction.getCluster())
+        && FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())
+        && deleted.stream().anyMatch(CatalogChanges::wasOutsideCatalog)) {
+      Incarnations.beginAbove(transaction, 0);
+    }
   }
 
   /** Call it when a promotion makes the local {@code index} enter the catalog. */

@@ -194,6 +194,11 @@ public final class ConflictErasure {
   /** A delete in an earlier generation does not affect a document that stays in its own. */
   private static boolean hasLaterDelete(EventCopy copy, EventCopy displaced, Origin version) {
     Origin lastDelete = copy.record().origins().lastDelete();
+    if (Stream.of(copy, displaced)
+        .anyMatch(side -> SeparateDeletes.fromIndex(side.index()).isSeparate(lastDelete))) {
+      // The copy that logged this delete may never have had the version.
+      return false;
+    }
     return copy.generation() == displaced.generation()
         ? lastDelete.isAfter(version)
         : (copy.generation() > displaced.generation() || !displaced.record().isLive())

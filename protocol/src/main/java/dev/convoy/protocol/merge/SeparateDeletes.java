@@ -21,6 +21,11 @@ record SeparateDeletes(Branch separateUntil) {
         new Branch(index.getSeparateUntil().getEpoch(), index.getSeparateUntil().getIncarnation()));
   }
 
+  /** Returns whether {@code delete} was meant for one copy only. */
+  boolean isSeparate(Origin delete) {
+    return delete.branch().compareTo(separateUntil) < 0;
+  }
+
   /**
    * Returns {@code record} without its last delete, if that must spare {@code other}.
    *
@@ -31,7 +36,7 @@ record SeparateDeletes(Branch separateUntil) {
     DocumentOrigins origins = record.origins();
     Origin delete = origins.lastDelete();
     if (!delete.isAfter(Origin.NONE)
-        || delete.branch().compareTo(separateUntil) >= 0
+        || !isSeparate(delete)
         || !other.isLive()
         || delete.equals(other.origins().lastDelete())
         || other

@@ -142,6 +142,45 @@ class TombstoneScopeTest extends TwoClusterTestCase {
     assertThat(east.getState().indices()).containsKey(uuid);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "events-*", "events-0"})
+  void followerOfAPartialLeaderDeletesANameThatBothFollowed(String pattern) {
+    var west = new ControllerFixture("west", 3, "home", "east");
+    home.putStreamTemplate("{}");
+    home.create("orders");
+    west.follow(home, "events-*");
+    east.follow(home, pattern.equals("*") ? "other-*" : pattern);
+    if (pattern.equals("*")) {
+      selectAllNames();
+    }
+    long uuid = createStream(home).getUuid();
+    west.promote(2);
+    east.enterEpochOf(west);
+    east.mirror(west);
+    east.promote(3);
+    createStream(east);
+
+    deleteStream(east);
+    exchangeCatalogs(east, home);
+
+    assertThat(east.getState().indices()).doesNotContainKey(uuid);
+  }
+
+  @Test
+  void tombstoneOfARenamedExpiredIndexRemainsAnExpiry() {
+    home.create("orders");
+    home.create("other");
+    east.follow(home, "orders");
+    east.promote(2);
+    IndexInfo expired = east.getIndex("orders");
+    east.update(transaction -> Retention.removeExpiredIndex(transaction, expired));
+    String name = Names.formatRecoveredName("orders", expired.getOrigin());
+
+    east.update(transaction -> PendingDeletions.copyTombstone(transaction, expired, name));
+
+    assertThat(east.getState().changes().get(ChangeKeys.forDeletion(name)).getIsExpiry()).isTrue();
+  }
+
   private boolean hasTombstone(IndexInfo index) {
     return PendingDeletions.findTombstone(east.getState(), index).isPresent();
   }

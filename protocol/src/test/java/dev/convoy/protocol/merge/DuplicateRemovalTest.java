@@ -363,6 +363,20 @@ class DuplicateRemovalTest implements MergeHost {
   }
 
   @Test
+  void deleteInAnUnfollowedCopyErasesNoEntry() throws IOException {
+    var generation = new Generation(FIRST, FIRST, MILLIS);
+    generation.index.getSeparateUntilBuilder().setEpoch(CURRENT.epoch());
+    checkAllGenerations();
+    ConflictErasure erasure = generation.createErasure();
+
+    generation.deleteEvents(SECOND);
+    assertThat(findErasedEntries(erasure)).isEmpty();
+
+    generation.deleteEvents(CURRENT);
+    assertThat(findErasedEntries(erasure)).hasSize(1);
+  }
+
+  @Test
   void entryOfARemovedCopyIsErasedWithTheIndexOfTheSurvivor() throws IOException {
     var removed = new Generation(FIRST, FIRST, MILLIS);
     var _ = new Generation(SECOND, SECOND, MILLIS);

@@ -1,0 +1,287 @@
+package dev.convoy.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.convoy.model.ClusterState;
+import dev.convoy.model.HighWaterMarks;
+import dev.convoy.model.ShardId;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.IndexInfo;
+import dev.convoy.protocol.controller.CatalogMarks;
+import dev.convoy.protocol.controller.Leadership;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Checks that each committed write of {@link LocalDataWorkload} ends in an index or in the conflict
+ * stream, unless a user removed it, and that what a user removed does not return.
+ */
+final class LocalDataChecker {
+  private final World world;
+  private final List<Write> writes = new ArrayList<>();
+  private final List<Deletion> deletions = new ArrayList<>();
+  private final List<Deletion> committedDeletions = new ArrayList<>();
+  private final Set<Long> unfollowedUuids = new HashSet<>();
+
+  /** A put or a delete. {@code cluster} and {@code index} are the writer's at that time. */
+  private record Write(ClusterInfo cluster, IndexInfo index, String id, History log, long nanos) {
+    ShardId getShardId() {
+      return new ShardId(index.getUuid(), 0);
+    }
+
+    /** Returns the unique source of a put, or an empty one. */
+    ByteString getSource() {
+      return log.findRecord(id).source();
+    }
+
+    boolean replaces(Write other) {
+      return log.getParent().findRecord(id).source().equals(other.getSource());
+    }
+
+    @Override
+    public String toString() {
+      return "%s=%s of %s in %s %s at %s"
+          .formatted(
+              id,
+              getSource().toStringUtf8(),
+              cluster.getName(),
+              index.getName(),
+              getShardId(),
+              log);
+    }
+  }
+
+  /**
+   * A user's deletion of the stream or index {@code name}.
+   *
+   * @param heldMarks the writes that its cluster held
+   */
+  private record Deletion(
+      ClusterInfo cluster,
+      String name,
+      Map<Long, IndexInfo> indicesByUuid,
+      Map<ShardId, HighWaterMarks> heldMarks) {
+    boolean removes(Write write) {
+      HighWaterMarks marks = heldMarks.getOrDefault(write.getShardId(), HighWaterMarks.EMPTY);
+      return indicesByUuid.containsKey(write.index.getUuid())
+          && marks.getEnd(write.log.branch) >= write.log.getEnd();
+    }
+  }
+
+  LocalDataChecker(World world) {
+    this.world = world;
+  }
+
+  void recordWrite(SimulatedCopy copy, String id, History log) {
+    var write =
+        new Write(
+            copy.node.getState().cluster(),
+            copy.getIndex(),
+            id,
+            log,
+            world.scheduler.getNowNanos());
+    world.scheduler.trace(copy, () -> "writes " + write);
+    world.countEvent(Leadership.isLeader(write.cluster) ? "leader writes" : "follower writes");
+    writes.add(write);
+  }
+
+  /** Call it once {@code process} has executed {@code command} on the state {@code before}. */
+  void recordCommand(ControllerProcess process, Command command, ClusterState before) {
+    ClusterState after = process.controller.getState();
+    if (command.hasUnfollow()) {
+      world.countEvent("unfollows");
+      unfollowedUuids.addAll(command.getUnfollow().getIndexUuidsList());
+      world.catalogs.localIndices.addAll(unfollowedUuids);
+    } else if (command.hasDeleteIndex() || command.hasDeleteStream()) {
+      Map<Long, IndexInfo> deleted = new HashMap<>(before.indices());
+      deleted.keySet().removeAll(after.indices().keySet());
+      String name =
+          command.hasDeleteStream()
+              ? command.getDeleteStream()
+              : requireNonNull(deleted.get(command.getDeleteIndex())).getName();
+      var deletion =
+          new Deletion(before.cluster(), name, deleted, Map.copyOf(process.region.committedMarks));
+      deletions.add(deletion);
+      process.runAfterCommit(() -> committedDeletions.add(deletion));
+    } else if (!Leadership.isLeader(after.cluster())) {
+      after.indices().keySet().stream()
+          .filter(uuid -> !before.indices().containsKey(uuid))
+          .forEach(world.catalogs.localIndices::add);
+    }
+  }
+
+  /** Returns a region's own write index that has committed nothing since {@code sinceNanos}. */
+  Optional<String> findUnwritableIndex(long sinceNanos) {
+    for (Region region : world.regions) {
+      for (IndexInfo index : region.getState().indicesByName().values()) {
+        if (LocalDataWorkload.includesIndex(index)
+            && !index.hasFollow()
+            && index.getRolledOverMillis() == 0
+            && writes.stream()
+                .filter(write -> write.nanos >= sinceNanos && isCommitted(write))
+                .filter(write -> write.cluster.getName().equals(region.name))
+                .noneMatch(write -> write.index.getUuid() == index.getUuid())) {
+          return Optional.of("no write commits in " + region + "/" + index.getName());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Call it once all regions have converged. */
+  void checkWrites() {
+    Region leader = world.findLeader();
+    Map<ByteString, Long> uuidsBySource = new HashMap<>();
+    for (SimulatedCopy copy :
+        requireNonNull(leader.machines.getFirst().getProcess()).copies.values()) {
+      IndexInfo index = copy.getIndex();
+      if (LocalDataWorkload.includesIndex(index) && ClusterState.isVisible(index)) {
+        copy.getApplied()
+            .streamDocuments()
+            .forEach(document -> uuidsBySource.put(document.source(), index.getUuid()));
+      }
+    }
+    // What a follower wrote and then deleted with its local index has no effect elsewhere.
+    writes.removeIf(
+        write ->
+            !isCommitted(write)
+                || deletions.stream().anyMatch(deletion -> deletesLocally(deletion, write)));
+    for (Write write : writes) {
+      if (uuidsBySource.containsKey(write.getSource())) {
+        checkVisible(write, uuidsBySource.get(write.getSource()));
+        checkOrder(write, uuidsBySource.get(write.getSource()));
+      } else if (!write.getSource().isEmpty()) {
+        Invariant.ACKNOWLEDGED_WRITES_SURVIVE.check(
+            world.documents.conflicts.stream()
+                    .anyMatch(
+                        entry ->
+                            entry.documentId().equals(write.id)
+                                && entry.source().equals(write.getSource()))
+                || writes.stream().anyMatch(other -> mayReplace(other, write))
+                || deletions.stream().anyMatch(deletion -> mayDelete(deletion, write)),
+            () -> "no request explains the loss of " + write);
+      }
+    }
+  }
+
+  /** A deleted index returns only with a later leader's write, or from an unfollowed copy. */
+  private void checkVisible(Write write, long visibleUuid) {
+    for (Deletion deletion : committedDeletions) {
+      Invariant.ACKNOWLEDGED_CATALOG_CHANGES_STAY.check(
+          !deletion.removes(write)
+              || deletion.indicesByUuid.keySet().stream().anyMatch(unfollowedUuids::contains)
+              || writes.stream()
+                  .filter(other -> getEntryEpoch(other) > deletion.cluster.getEpoch())
+                  .map(other -> other.index.getUuid())
+                  .anyMatch(uuid -> uuid == visibleUuid || uuid == write.index.getUuid()),
+          () -> "%s outlives its deletion by %s".formatted(write, deletion.cluster.getName()));
+    }
+  }
+
+  /** Checks that no other write to its index should have replaced the visible {@code write}. */
+  private void checkOrder(Write write, long visibleUuid) {
+    ClusterState state = world.findLeader().getState();
+    IndexInfo index = requireNonNull(state.indices().get(visibleUuid));
+    // A group stores the documents of a follower's copy as new writes, and ignores its deletes.
+    boolean mayBeOffered =
+        getEntryEpoch(write) == Long.MAX_VALUE
+            || (Leadership.hasGroup(state.cluster())
+                && unfollowedUuids.contains(write.index.getUuid()));
+    for (Write other : writes) {
+      long uuid = other.index.getUuid();
+      if (!other.id.equals(write.id)
+          || (uuid != visibleUuid && !index.getMergedUuidsList().contains(uuid))
+          || deletions.stream().anyMatch(deletion -> mayDelete(deletion, other))) {
+        continue;
+      }
+      boolean isOffered = getEntryEpoch(other) == Long.MAX_VALUE;
+      boolean isFinalPut =
+          !other.getSource().isEmpty()
+              && writes.stream().noneMatch(later -> mayReplace(later, other));
+      boolean isLater =
+          isFinalPut
+              ? other.replaces(write)
+                  || (!mayBeOffered
+                      && (isOffered || other.log.branch.compareTo(write.log.branch) > 0))
+              : other.replaces(write) && !isOffered;
+      Invariant.DOCUMENTS_ARE_SEQUENTIAL.check(
+          !isLater, () -> "%s is visible after %s".formatted(write, other));
+    }
+  }
+
+  /** Only a leader's delete removes a version unseen, and only one that was in the catalog. */
+  private boolean mayReplace(Write later, Write write) {
+    return later.id.equals(write.id)
+        && (later.replaces(write)
+            || (later.getSource().isEmpty()
+                && Leadership.isLeader(later.cluster)
+                && later.cluster.getEpoch() >= getEntryEpoch(write)
+                && (later.cluster.getEpoch() > write.cluster.getEpoch()
+                    || later.nanos > write.nanos)));
+  }
+
+  private boolean deletesLocally(Deletion deletion, Write write) {
+    return deletion.cluster.getName().equals(write.cluster.getName())
+        && deletion.indicesByUuid.containsKey(write.index.getUuid())
+        && deletion
+            .indicesByUuid
+            .get(write.index.getUuid())
+            .getUnfollowIdsList()
+            .equals(write.index.getUnfollowIdsList())
+        && deletion.cluster.getEpoch() >= write.cluster.getEpoch()
+        && deletion.cluster.getEpoch() < getEntryEpoch(write);
+  }
+
+  /** The model of a leader's deletion in docs/catalog.md. */
+  private boolean mayDelete(Deletion deletion, Write write) {
+    long entryEpoch = getEntryEpoch(write);
+    if (!Leadership.isLeader(deletion.cluster) || deletion.cluster.getEpoch() < entryEpoch) {
+      return false;
+    }
+    boolean isListed = deletion.indicesByUuid.containsKey(write.index.getUuid());
+    boolean isPartial = deletion.cluster.getCatalog().getPartial();
+    // Once a leader has merged the shared copy into an unfollowed one, they are one index.
+    boolean isMerged =
+        !isPartial
+            || !deletion
+                .cluster
+                .getFailover()
+                .getUnadoptedClustersList()
+                .contains(write.cluster.getName());
+    boolean wasSkipped =
+        isPartial
+            && !isListed
+            && Leadership.isLeader(write.cluster)
+            && CatalogMarks.covers(
+                deletion.cluster.getCatalog().getSeenVersionsMap(), write.index.getOrigin());
+    Collection<IndexInfo> deleted = deletion.indicesByUuid.values();
+    boolean sparesEpoch =
+        (wasSkipped || deleted.stream().anyMatch(IndexInfo::getWasLocal))
+            && deleted.stream()
+                .map(index -> index.hasStreamOrigin() ? index.getStreamOrigin() : index.getOrigin())
+                .allMatch(origin -> origin.getEpoch() > entryEpoch);
+    return deletion.removes(write)
+        || (isListed && isMerged)
+        || (!sparesEpoch
+            && (isListed || deletion.name.equals(ClusterState.getAccessName(write.index))));
+  }
+
+  /**
+   * Returns the epoch in which {@code write} entered the catalog: a follower's at its promotion.
+   */
+  private long getEntryEpoch(Write write) {
+    return world.catalogs.findLedEpoch(write.cluster.getName(), write.cluster.getEpoch());
+  }
+
+  private boolean isCommitted(Write write) {
+    return world.histories.isCommitted(write.getShardId(), write.log);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.convoy.simulation;
+
+import java.util.List;
+
+class UnfollowMutationTest extends MutationTestCase {
+  static List<Mutation> listMutations() {
+    return List.of(
+        new Mutation(
+            "the policy of an unfollowed copy applies to the former leader's documents",
+            "controller.IndexAdoption",
+            "if (isUnfollowedByMember || UnfollowedCopies.hasUnknownCopy(local, remote)) {",
+            "if (false) {"),
+        new Mutation(
+            "a mirrored policy shortens the retention of an unfollowed index",
+            "controller.CatalogMirror",
+            "index -> !index.hasFollow(), template",
+            "index -> !index.hasFollow() && !index.getWasLocal(), template"));
+  }
+
+  @Override
+  Class<?> getSimulationClass() {
+    return CatalogSimulation.class;
+  }
+
+  @Override
+  String getRunMethodName() {
+    return "runLocalSeed";
+  }
+}
