@@ -1,6 +1,6 @@
 # oracle-1: the term directory turns the 400 for a path under a disabled object into a partial answer
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of searches, mappings and clients.
 - **Kind.** Wrong answer. Trigger: plain use, a template that enables an object which earlier generations have disabled.
@@ -10,5 +10,6 @@ Status: open
   Release 034bf420 always answers 200 with 1, so this remains from [search-3](search-3-unknown-matches-read-as-none.md).
 - **Cause.** `ShardTerms.scanShard` lists only mapped leaf fields as uncovered. A path under a disabled object therefore counts as covered with no
   match, and `DeferredShards` drops the shard before its plan's rejection is raised.
-- **Suggested fix, not tried.** Treat the count as unknown in `DeferredShards` if the index's mapping has the looked-up field under a disabled object.
+- **Fix.** A shard's summary lists its disabled objects as uncovered, and a lookup checks each parent of its field. The runs of 034bf420 are rebuilt anyway, for search-2.
+- **Cost.** A search of such a path opens those shards.
 - **Script.** `system-tests/cases/search/oracle_1_term_directory_hides_disabled_object.py`

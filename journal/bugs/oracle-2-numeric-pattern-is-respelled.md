@@ -1,6 +1,6 @@
 # oracle-2: a prefix, wildcard or query string that is a JSON number is respelled as a double
 
-Status: open
+Status: fixed
 
 - **Found by** a model tester of searches, mappings and clients.
 - **Kind.** Wrong answer: an unlisted difference from OpenSearch. Trigger: plain use.
@@ -9,5 +9,6 @@ Status: open
   `query_string` use the same texts. A search in OpenSearch takes the number as written in these three queries. It respells the number in `term`,
   `terms`, `match` and `range`, and in the `prefix` of a `_delete_by_query`, so those agree. Release 034bf420 has it too.
 - **Cause.** The body's tree holds a double, and `Options.toText` prints it. `NumericIds` restores the text of ids only.
-- **Suggested fix, not tried.** Restore the text at these positions too.
+- **Fix.** `NumericIds` restores the text at these positions too. That includes `_delete_by_query`, which must delete what the same search finds.
+- **Cost.** A body with one of these queries is parsed twice.
 - **Script.** `system-tests/cases/search/oracle_2_numeric_pattern_is_respelled.py`

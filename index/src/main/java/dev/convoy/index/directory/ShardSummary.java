@@ -30,10 +30,20 @@ public record ShardSummary(
   /**
    * What a lookup must know of a shard's mapping and data.
    *
-   * @param uncovered the mapped fields that are not indexed keywords
+   * @param uncovered the mapped fields that are not indexed keywords, and each disabled object's
+   *     name followed by a dot
    * @param multiValued the covered fields in which some document has several values
    */
-  public record FieldSets(Set<String> uncovered, Set<String> multiValued) {}
+  public record FieldSets(Set<String> uncovered, Set<String> multiValued) {
+    /** Returns the entries of {@link #uncovered} that would apply to {@code field}. */
+    static List<String> listUncoveredKeys(String field) {
+      List<String> keys = new ArrayList<>(List.of(field, field + "."));
+      for (int end = field.indexOf('.'); end >= 0; end = field.indexOf('.', end + 1)) {
+        keys.add(field.substring(0, end + 1));
+      }
+      return keys;
+    }
+  }
 
   static long createKey(String stream, long sequence) {
     return ((long) stream.hashCode() << SEQUENCE_BITS | sequence) & Long.MAX_VALUE;

@@ -30,7 +30,9 @@ final class ShardTerms {
     ShardSnapshot.LoggedMapping mapping = snapshot.getMapping();
     var covered = new ArrayList<>(List.of(ColumnSet.ID_FIELD));
     var uncovered = new HashSet<String>();
-    for (MappedField field : Mapping.parse(mapping == null ? "" : mapping.json()).listFields()) {
+    Mapping parsedMapping = Mapping.parse(mapping == null ? "" : mapping.json());
+    parsedMapping.listDisabledObjectNames().forEach(name -> uncovered.add(name + "."));
+    for (MappedField field : parsedMapping.listFields()) {
       (field.type() == FieldType.KEYWORD && field.indexed() ? covered : uncovered)
           .add(field.name());
     }

@@ -3,6 +3,7 @@ package dev.convoy.index.directory;
 import dev.convoy.model.ShardId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class TermMatches {
   private final CopyCoverage coverage;
   private final TermDirectory.View view;
   private final String field;
+  private final List<String> uncoveredKeys;
 
   /** One per run of the view, sorted and combined. */
   private final List<Postings> postingsByRun;
@@ -34,6 +36,7 @@ public final class TermMatches {
     this.coverage = coverage;
     this.view = view;
     this.field = field;
+    this.uncoveredKeys = ShardSummary.FieldSets.listUncoveredKeys(field);
     this.postingsByRun = postingsByRun;
     this.namedShards = namedShards;
   }
@@ -43,7 +46,7 @@ public final class TermMatches {
     ShardSummary summary = coverage.findSummary(shardId);
     return summary == null
             || summary.getSequence() > view.lastSequence()
-            || summary.fields().uncovered().contains(field)
+            || isUncovered(summary.fields().uncovered())
             || namedShards.contains(shardId)
         ? null
         : summary;
@@ -81,7 +84,11 @@ public final class TermMatches {
   }
 
   boolean covers(long lastSequence, Set<String> uncoveredFields) {
-    return lastSequence <= view.lastSequence() && !uncoveredFields.contains(field);
+    return lastSequence <= view.lastSequence() && !isUncovered(uncoveredFields);
+  }
+
+  private boolean isUncovered(Set<String> uncoveredFields) {
+    return !Collections.disjoint(uncoveredFields, uncoveredKeys);
   }
 
   /** Returns the matches among the covered summaries that have one of {@code ascendingKeys}. */

@@ -87,7 +87,9 @@ final class TermRun implements Closeable {
 
   /** Returns, in groups, the shards that map {@code field} as anything but an indexed keyword. */
   List<List<ShardId>> listShardsNotCovering(String field) {
-    return shardsByUncoveredField.getOrDefault(field, List.of());
+    return ShardSummary.FieldSets.listUncoveredKeys(field).stream()
+        .flatMap(key -> shardsByUncoveredField.getOrDefault(key, List.of()).stream())
+        .toList();
   }
 
   static long computeChecksum(byte[] bytes, int length, long fileOffset) {

@@ -2,6 +2,8 @@ package dev.convoy.server.search;
 
 import dev.convoy.model.Json;
 import dev.convoy.server.http.RestRequest;
+import java.util.List;
+import java.util.Set;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamContext;
@@ -10,19 +12,26 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Keeps the text of document ids that a read spells as JSON numbers. A tree holds a number's value,
- * in which the ids 7.10 and 7.1 are the same.
+ * Keeps the text of the document ids and search patterns that a read spells as JSON numbers. A tree
+ * holds a number's value, in which the ids 7.10 and 7.1 are the same.
  */
 final class NumericIds {
+  private static final List<String> TEXT_KEYS =
+      List.of("ids", "_id", "prefix", "wildcard", "query_string");
+
+  /** Below these, {@code prefix} or {@code wildcard} is the name of a field. */
+  private static final Set<String> FIELD_QUERIES =
+      Set.of("term", "terms", "match", "match_phrase", "range", "prefix", "wildcard");
+
   private NumericIds() {}
 
   static ObjectNode parseBody(RestRequest request) {
     return restoreText(request.parseBody(), request.body(), 0, request.body().length);
   }
 
-  /** Replaces such ids in {@code tree}, which was parsed from the given range, by strings. */
+  /** Replaces such numbers in {@code tree}, which was parsed from the given range, by strings. */
   static ObjectNode restoreText(ObjectNode tree, byte[] json, int offset, int length) {
-    if (tree.findValue("ids") == null && tree.findValue("_id") == null) {
+    if (TEXT_KEYS.stream().allMatch(key -> tree.findValue(key) == null)) {
       return tree;
     }
     try (JsonParser parser = Json.MAPPER.createParser(json, offset, length)) {
@@ -30,7 +39,8 @@ final class NumericIds {
         boolean losesText =
             token == JsonToken.VALUE_NUMBER_FLOAT
                 || (token == JsonToken.VALUE_NUMBER_INT && parser.getString().equals("-0"));
-        if (losesText && isId(parser.streamReadContext())) {
+        if (losesText
+            && (isId(parser.streamReadContext()) || isPattern(parser.streamReadContext()))) {
           replaceValue(tree, parser.streamReadContext(), parser.getString());
         }
       }
@@ -48,6 +58,26 @@ final class NumericIds {
       case "value", "query" -> "_id".equals(outerName);
       default -> false;
     };
+  }
+
+  private static boolean isPattern(TokenStreamContext context) {
+    TokenStreamContext parent = context.getParent();
+    return isPatternQuery(parent)
+        || switch (String.valueOf(context.currentName())) {
+          case "value", "prefix", "wildcard" ->
+              !parent.inRoot() && isPatternQuery(parent.getParent());
+          case "query" -> isQuery(parent, "query_string");
+          default -> false;
+        };
+  }
+
+  private static boolean isPatternQuery(TokenStreamContext context) {
+    return isQuery(context, "prefix") || isQuery(context, "wildcard");
+  }
+
+  private static boolean isQuery(TokenStreamContext context, String type) {
+    return type.equals(context.currentName())
+        && !FIELD_QUERIES.contains(String.valueOf(context.getParent().currentName()));
   }
 
   private static void replaceValue(ObjectNode tree, TokenStreamContext context, String text) {
