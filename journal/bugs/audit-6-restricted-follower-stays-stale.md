@@ -25,7 +25,10 @@ leader gone they never do.
 
 Once the leader is complete, let a restricted follower set its tail aside and rebuild, or let `_repair?accept_data_loss=true` do that.
 
-No fix was tried. The tail may be the only copy of acknowledged writes, and a reading of the code shows what a fix must solve first:
+The outcome `LOSS_ACCEPTED` of an `EpochRecord` could be the consent: it is durable, and followers already copy it. The leader would also have to tell a
+follower that its scope is limited. That change was begun and not finished.
+
+The tail may be the only copy of acknowledged writes, and a reading of the code shows what a fix must solve first:
 
 - Three checks protect the tail: `Rollback.plan`, `UploadPlan.checkImport` and `Rebuild.installUnlessTailIsLost`. All must get the same consent.
 - `accepts_data_loss` ends with `repair_finished`, which the primary reports as soon as it is active. A failed rebuild is retried later, so the consent
