@@ -1,6 +1,6 @@
 # audit-6: a follower with a restricted certificate stays stale after `accept_loss`
 
-Status: open
+Status: fixed
 
 Found by a model tester of recorded histories with security on. Kind: outage without an end. Trigger: the leader's region is lost for good, and a
 follower with a restricted certificate holds a write that the successor lacks. Reads report `stale`.
@@ -21,25 +21,23 @@ On the follower, `accept_loss` gets 403, and `_repair?accept_data_loss=true` get
 `Rebuild` replaces a diverged copy only if the leader's marks cover the copy's. A leader never takes the tail of a restricted follower, so with the former
 leader gone they never do.
 
-## Proposed fix, untested
+## Fix
 
-Once the leader is complete, let a restricted follower set its tail aside and rebuild, or let `_repair?accept_data_loss=true` do that.
+The leader tells a follower that its scope is limited. Once the leader is complete, such a follower may discard what it holds of each epoch whose outcome is
+`LOSS_ACCEPTED` (`AbandonedTails`). Its rebuild then needs only the marks of the other epochs, and it removes the indices that no leader has listed since.
 
-The outcome `LOSS_ACCEPTED` of an `EpochRecord` could be the consent: it is durable, and followers already copy it. The leader would also have to tell a
-follower that its scope is limited. That change was begun and not finished.
+Rejected: `_repair?accept_data_loss=true` as the consent, which ends before a failed rebuild is retried; and setting the copy aside as damaged, whose files are
+deleted once the replacement has caught up.
 
-The tail may be the only copy of acknowledged writes, and a reading of the code shows what a fix must solve first:
+## Cost
 
-- Three checks protect the tail: `Rollback.plan`, `UploadPlan.checkImport` and `Rebuild.installUnlessTailIsLost`. All must get the same consent.
-- `accepts_data_loss` ends with `repair_finished`, which the primary reports as soon as it is active. A failed rebuild is retried later, so the consent
-  must last longer. It must also be a separate one: on other followers, the repair of a damaged shard must not drop a tail that the leader will still merge.
-- Setting the copy aside as damaged keeps nothing: `CopyFailurePolicy.isRepaired` deletes those files once the replacement has caught up.
+`accept_loss` now also gives up the writes that only a restricted follower holds. One catalog field, from feature level 3 on.
 
 ## Same mistake
 
-`CatalogMirror` also keeps the indices and generations that the successor never had. Their staleness is unbounded, and `mirrorStream` lists those
+`CatalogMirror` also kept the indices and generations that the successor never had. Their staleness was unbounded, and `mirrorStream` listed those
 generations before all others, as in 7, 8, 1, 2.
 
 ## Test
 
-`system-tests/cases/security/audit_6_restricted_follower_stays_stale.py`
+`AbandonedTailsTest`, and `system-tests/cases/security/audit_6_restricted_follower_stays_stale.py`

@@ -1,6 +1,7 @@
 package dev.convoy.model;
 
 import java.util.Map;
+import java.util.Set;
 import org.pcollections.TreePMap;
 
 /**
@@ -68,6 +69,13 @@ public final class HighWaterMarks {
   /** Returns marks in which that of {@code branch} is at least {@code end}. */
   public HighWaterMarks raise(Branch branch, long end) {
     return end <= getEnd(branch) ? this : new HighWaterMarks(ends.plus(branch.dropTerm(), end));
+  }
+
+  /** Returns the marks of the branches outside {@code epochs}. */
+  public HighWaterMarks removeEpochs(Set<Long> epochs) {
+    return new HighWaterMarks(
+        ends.minusAll(
+            ends.keySet().stream().filter(branch -> epochs.contains(branch.epoch())).toList()));
   }
 
   public HighWaterMarks union(HighWaterMarks other) {

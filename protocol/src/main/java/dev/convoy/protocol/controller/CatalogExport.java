@@ -68,7 +68,11 @@ public final class CatalogExport {
     if (delta.hasCluster() || !update.build().equals(MetadataDelta.getDefaultInstance())) {
       update.setCluster(state.cluster().toBuilder().clearSettings());
       if (isLeader) {
-        update.getClusterBuilder().getCatalogBuilder().setSkipsIndices(false);
+        update
+            .getClusterBuilder()
+            .getCatalogBuilder()
+            .setSkipsIndices(false)
+            .clearHasLimitedScope();
       }
     }
     return update.setBaseVersion(base.version()).setVersion(state.version()).build();

@@ -119,6 +119,7 @@ public final class CatalogMirror {
                   skippedIndex
                       || Following.skipsIndices(leader.getCatalog())
                       || (Following.skipsIndices(catalog) && !isSnapshot))
+              .setHasLimitedScope(leader.getCatalog().getHasLimitedScope())
               .setAppliedEpoch(leader.getEpoch())
               .setAppliedVersion(update.getVersion())
               .setPartial(
@@ -135,6 +136,7 @@ public final class CatalogMirror {
                       catalog, CatalogMarks.formatKey(origin), origin.getVersion()));
         });
     Completeness.copyFromLeader(transaction, leader);
+    AbandonedTails.removeIndices(transaction);
   }
 
   private boolean isSettingOfSkippedIndex(String changeKey) {

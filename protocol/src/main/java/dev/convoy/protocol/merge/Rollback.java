@@ -11,6 +11,7 @@ import dev.convoy.model.proto.ForkRequest;
 import dev.convoy.model.proto.ForkResponse;
 import dev.convoy.model.proto.UpstreamRecords;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,13 @@ public final class Rollback {
   private final ShardContents old;
   private final Upstream upstream;
   private final long sharedEnd;
+  private final HighWaterMarks required;
 
-  private Rollback(ShardContents old, Upstream upstream, long sharedEnd) {
+  private Rollback(ShardContents old, Upstream upstream, long sharedEnd, HighWaterMarks required) {
     this.old = old;
     this.upstream = upstream;
     this.sharedEnd = sharedEnd;
+    this.required = required;
   }
 
   /** The primary that the copy follows. */
@@ -85,6 +88,14 @@ public final class Rollback {
    * @throws ConvoyException if the upstream has not merged the old copy's tail
    */
   public static @Nullable Rollback plan(ShardContents old, Upstream upstream) throws IOException {
+    return plan(old, upstream, Set.of());
+  }
+
+  /**
+   * As {@link #plan(ShardContents, Upstream)}, but discards the tails of {@code abandonedEpochs}.
+   */
+  public static @Nullable Rollback plan(
+      ShardContents old, Upstream upstream, Set<Long> abandonedEpochs) throws IOException {
     LogLineage lineage = old.getLineage();
     if (lineage.getEnd() == 0) {
       return null;
@@ -99,13 +110,14 @@ public final class Rollback {
       return null;
     }
 
-    if (fork.hasMarks()
-        && !HighWaterMarks.parse(fork.getMarks().toByteArray()).covers(lineage.getMarks())) {
+    HighWaterMarks required = lineage.getMarks().removeEpochs(abandonedEpochs);
+    if (fork.hasMarks() && !HighWaterMarks.parse(fork.getMarks().toByteArray()).covers(required)) {
       throw createUnmergedError();
     }
-    return fork.getIsCompacted() || sharedEnd < old.getHistoryStart()
+    boolean keepsNothing = sharedEnd == 0 && !abandonedEpochs.isEmpty() && required.isEmpty();
+    return keepsNothing || fork.getIsCompacted() || sharedEnd < old.getHistoryStart()
         ? null
-        : new Rollback(old, upstream, sharedEnd);
+        : new Rollback(old, upstream, sharedEnd, required);
   }
 
   /**
@@ -113,7 +125,6 @@ public final class Rollback {
    * that covers the old copy.
    */
   public void buildReplacement(long prefixEnd, Replacement replacement) throws IOException {
-    HighWaterMarks required = old.getLineage().getMarks();
     ShardContents built = replacement.applyRecords(RecordBatch.empty(prefixEnd));
     if (built.getLineage().getEnd() > sharedEnd) {
       throw ConvoyException.shardUnavailable(

@@ -4,7 +4,9 @@ import dev.convoy.model.HighWaterMarks;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.StoredCommit;
+import dev.convoy.protocol.controller.AbandonedTails;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -69,7 +71,7 @@ final class Rebuild {
     } else if (request.remoteCluster() == null) {
       host.stageStoredCommit(continueWith(staged -> install(staged.copy())));
     } else {
-      adoptUpstreamHistory(request);
+      adoptUpstreamHistory(request.withAbandonedEpochs(listAbandonedEpochs()));
     }
   }
 
@@ -181,8 +183,15 @@ final class Rebuild {
             marks ->
                 nextStep.accept(
                     FeatureLevel.BRANCHES.isActive(node.state.cluster())
-                        ? marks
+                        ? marks.removeEpochs(listAbandonedEpochs())
                         : HighWaterMarks.EMPTY)));
+  }
+
+  /** Only an upstream's history may replace a tail. */
+  private Set<Long> listAbandonedEpochs() {
+    return request == null || request.remoteCluster() == null
+        ? Set.of()
+        : AbandonedTails.listEpochs(node.state.cluster());
   }
 
   private void salvageCopy(long term) {

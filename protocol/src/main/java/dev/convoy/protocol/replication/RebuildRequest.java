@@ -1,6 +1,7 @@
 package dev.convoy.protocol.replication;
 
 import dev.convoy.model.proto.StoredCommit;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,27 @@ import org.jspecify.annotations.Nullable;
  * @param remoteCluster the source's cluster if this copy is a follower primary. It must then make
  *     {@code commit} this region's stored commit before it replaces itself.
  * @param commit the source's stored commit, or the default instance if it has none
+ * @param abandonedEpochs the epochs whose operations the replacement may lack
  */
 public record RebuildRequest(
     long term,
     boolean diverged,
     String sourceAddress,
     @Nullable String remoteCluster,
-    StoredCommit commit) {}
+    StoredCommit commit,
+    Set<Long> abandonedEpochs) {
+
+  /** Creates a request whose replacement must cover the whole copy. */
+  public RebuildRequest(
+      long term,
+      boolean diverged,
+      String sourceAddress,
+      @Nullable String remoteCluster,
+      StoredCommit commit) {
+    this(term, diverged, sourceAddress, remoteCluster, commit, Set.of());
+  }
+
+  RebuildRequest withAbandonedEpochs(Set<Long> epochs) {
+    return new RebuildRequest(term, diverged, sourceAddress, remoteCluster, commit, epochs);
+  }
+}

@@ -325,7 +325,7 @@ public final class ControllerFixture {
     update(transaction -> CatalogAdoption.apply(transaction, snapshot));
   }
 
-  private MetadataDelta exportCatalog(int knownVersion, String reader) {
+  MetadataDelta exportCatalog(int knownVersion, String reader) {
     ClusterState state = getState();
     ClusterState base = states.get(knownVersion);
     return CatalogExport.export(

@@ -88,7 +88,7 @@ public record PrefixRollback(EngineResources resources, Transport transport) {
     return Blocking.callAsync(
         () -> {
           try {
-            Rollback rollback = Rollback.plan(index, upstream);
+            Rollback rollback = Rollback.plan(index, upstream, request.abandonedEpochs());
             if (rollback == null) {
               return false;
             }
