@@ -1,15 +1,40 @@
 # boot-1: a controller's snapshot and an empty controller lose committed metadata unnoticed
 
-Status: suspected
+Status: fixed
 
-Found by reading, by a model that looked for the mistake of [journal-3](journal-3-snapshot-and-lost-disk-lose-writes.md) in `VoteGuard`. Not reproduced.
-Kind: lost data. Trigger: several faults.
+Found by reading, by a model that looked for the mistake of [journal-3](journal-3-snapshot-and-lost-disk-lose-writes.md) in `VoteGuard`, and then reproduced.
+Kind: lost data. Trigger: several faults. 034bf420 has the bug too.
 
-- Sequence: with controller C down, A and B commit a change, such as a new index. A returns from an earlier snapshot, B returns empty, and C starts.
-- Cause: `VoteGuard.recordPeer` counts B's answer although B has lost its log. Every poll completes, no log has the change, and A or C is elected.
-- Limit: `Nodes.register` detects the loss if some node's disk has recorded a later metadata position. On three nodes no such disk remains.
+## How it shows
 
-## Proposed fix, untested
+With controller C down, A and B commit a new index. A returns from an earlier snapshot, B returns empty, and C starts. The cluster runs, and the index gets 404.
 
-A poll does not count the answer of a controller with an empty log, unless the polling controller has a confirmed clean stop or a peer has kept running with
-a current log. A crash of all controllers that destroys one disk would then need `_trust_local_log`.
+## Cause
+
+`VoteGuard.recordPeer` counted B's answer although B had lost its log. Every poll completed, no log had the change, and A or C was elected.
+
+## Fix
+
+A controller that has seen a commit does not count the answer of a peer with an empty data directory. It abstains until that peer has copied the log, its own clean stop is
+confirmed, or an operator sends `_trust_local_log`, which its `problem` names. A disk that is lost beside running peers needs no operator.
+
+## Rejected
+
+*Counting the answer if a third controller has kept running.* That controller may have been cut off while the other two committed (`--pause` in the script).
+
+## What remains
+
+- A peer that has lost only its Raft files still counts, so that corrupt files need no operator. The loss is then noticed only if that node's copies depend on the lost
+  metadata, which `Nodes.register` checks.
+- A peer that has copied part of the log counts too. It is like a second snapshot: [repair-1](repair-1-majority-of-snapshots.md).
+
+## Cost
+
+- An empty disk together with the restart of a second controller needs `_trust_local_log`, although usually nothing is lost. That includes a disk replaced while the whole
+  cluster is stopped, and a controller that has received no entry since the cluster's first start.
+- `OldDiskTest`, `RandomFaultTest`, `VoteGuardTest`, the simulator and the script of journal-3 expected that state to heal unaided. Their operator now sends the call.
+  Their faults and checks are unchanged.
+
+## Test
+
+`VoteGuardTest.answerFromAnEmptyDiskCountsOnceThePeerHasALog`, and `system-tests/cases/operator/boot_1_old_and_empty_controller.py`.

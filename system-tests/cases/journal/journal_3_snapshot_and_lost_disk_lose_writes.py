@@ -8,7 +8,7 @@ Expected: health that is not green, or a failed read, until an operator accepts 
 """
 from _journal import IS_CONTROL, index_documents, save_snapshot
 
-from common import count_documents, wait_until
+from common import count_documents, send_request, wait_until
 from faults import get_health, run_fault_scenario
 
 
@@ -24,7 +24,12 @@ def check_election(cluster):
     cluster.erase_data("home-1")
     if not IS_CONTROL:
         cluster.restore_data("home-0")
-    cluster.run_command("start", "home")
+    cluster.run_command("start", "home", check=False)
+    # The controllers wait for the same reason as the shard.
+    for node_port in (port, cluster.get_port("home-2")):
+        wait_until(lambda: send_request(node_port, "POST", "/_cluster/controllers/_trust_local_log?accept_data_loss=true")[0] == 200,
+                   60, "the controller trusts its log")
+    wait_until(lambda: send_request(port, "GET", "/accounts/_settings")[0] == 200, 60, "the controllers have a leader")
     # A quarantine must not end by itself.
     wait_until(lambda: count_documents(port, "accounts", "max_staleness=2s")[0] == 200 and get_health(port) == "green", 50)
     status, document_count, freshness = count_documents(port, "accounts", "max_staleness=2s")

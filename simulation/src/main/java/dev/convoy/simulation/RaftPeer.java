@@ -2,6 +2,7 @@ package dev.convoy.simulation;
 
 import dev.convoy.model.proto.ControllerStatus;
 import dev.convoy.model.proto.RaftBootMessage;
+import dev.convoy.model.proto.RaftIdentity;
 import dev.convoy.model.proto.RaftMemberStatus;
 import dev.convoy.model.proto.RaftStopRecord;
 import dev.convoy.protocol.controller.StopWitness;
@@ -40,11 +41,21 @@ final class RaftPeer {
     term = files.term;
     lastEntry = files.lastEntry;
     guard = new VoteGuard(name);
-    guard.recordLocalLog(RaftGroup.MEMBERS, term, lastEntry, files.stop);
+    String clusterUuid = lastEntry.equals(LogEntryId.NONE) ? "" : "uuid";
+    guard.recordLocalLog(
+        RaftIdentity.newBuilder().setClusterUuid(clusterUuid).build(),
+        RaftGroup.MEMBERS,
+        term,
+        lastEntry,
+        files.stop);
   }
 
   void pollPeer(RaftPeer peer) {
     guard.recordPeer(peer.name, peer.answerProbe(name, guard.createPollMessage(bootId)));
+    // The operator follows the runbook. No checker excuses a lost entry.
+    if (guard.isBlockedByEmptyDisks()) {
+      guard.trustDisk();
+    }
   }
 
   ControllerStatus.Builder createStatus() {

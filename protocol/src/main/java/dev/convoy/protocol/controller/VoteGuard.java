@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * every majority that it may have been part of, and then supports only candidates, itself included,
  * whose log reaches the best one that it saw.
  *
+ * <p>The answer of a peer with an empty disk does not count once this controller has seen a commit:
+ * the two may have committed further entries, of which no disk has a trace if this one is old. A
+ * peer that has lost only its Raft files counts, because its registration reveals lost metadata.
+ *
  * <p>A clean stop can replace the poll. The stopping controller names witnesses, so many that every
  * complete poll includes one. If all of them confirm that no boot has followed the stop that the
  * disk records, the controller has not taken part in Raft since, and the disk is current.
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class VoteGuard {
   private final String nodeName;
   private final Set<String> polledPeers = new TreeSet<>();
+  private final Set<String> peersWithData = new TreeSet<>();
   private final Set<String> confirmingPeers = new TreeSet<>();
   private RaftStopRecord stop = RaftStopRecord.getDefaultInstance();
 
@@ -36,6 +41,7 @@ public final class VoteGuard {
   private LogEntryId minLastEntry = LogEntryId.NONE;
   private long highestTerm;
   private long localTerm;
+  private boolean hasSeenCommit;
   private boolean isDiskTrusted;
 
   /** Abstains until {@link #recordLocalLog} has been called and the poll is complete. */
@@ -73,11 +79,13 @@ public final class VoteGuard {
 
   /** {@code storedStop} counts only if it was written with this same log. */
   public synchronized void recordLocalLog(
+      RaftIdentity identity,
       Collection<String> localMembers,
       long term,
       LogEntryId lastEntry,
       @Nullable RaftStopRecord storedStop) {
     localTerm = term;
+    hasSeenCommit = !lastEntry.isEmptyLog() && !identity.getClusterUuid().isEmpty();
     if (lastEntry.compareTo(membersEntry) >= 0) {
       members = Set.copyOf(localMembers);
       membersEntry = lastEntry;
@@ -95,6 +103,9 @@ public final class VoteGuard {
     }
     LogEntryId lastEntry = LogEntryId.fromStatus(status);
     polledPeers.add(name);
+    if (!lastEntry.isEmptyLog() || !status.getMember().getIdentity().getClusterUuid().isEmpty()) {
+      peersWithData.add(name);
+    }
     if (status.getMember().getStopConfirmed()) {
       confirmingPeers.add(name);
     }
@@ -156,7 +167,12 @@ public final class VoteGuard {
   public synchronized boolean isPollComplete() {
     return isDiskTrusted
         || (stop.getWitnessesCount() > 0 && confirmingPeers.containsAll(stop.getWitnessesList()))
-        || (!members.isEmpty() && countMissingAnswers() <= 0);
+        || (!members.isEmpty() && countMissingAnswers(getCountedPeers()) <= 0);
+  }
+
+  /** Returns whether the poll is incomplete only because peers have answered from empty disks. */
+  public synchronized boolean isBlockedByEmptyDisks() {
+    return hasSeenCommit && !isPollComplete() && countMissingAnswers(polledPeers) <= 0;
   }
 
   /** A disk that forgot a newer term would let a deposed leader of {@code term} commit again. */
@@ -184,9 +200,14 @@ public final class VoteGuard {
     }
     Set<String> silentPeers = new TreeSet<>(members);
     silentPeers.remove(nodeName);
-    silentPeers.removeAll(polledPeers);
-    return "the controller abstains until %d of the controllers %s have answered"
-        .formatted(countMissingAnswers(), silentPeers);
+    silentPeers.removeAll(getCountedPeers());
+    String advice =
+        isBlockedByEmptyDisks()
+            ? " from a disk that is not empty; restore that disk, or send POST /_cluster/controllers/"
+                + "_trust_local_log?accept_data_loss=true to this controller"
+            : "";
+    return "the controller abstains until %d of the controllers %s have answered%s"
+        .formatted(countMissingAnswers(getCountedPeers()), silentPeers, advice);
   }
 
   private void requireEntry(LogEntryId entry) {
@@ -195,10 +216,13 @@ public final class VoteGuard {
     }
   }
 
-  private long countMissingAnswers() {
+  private Set<String> getCountedPeers() {
+    return hasSeenCommit ? peersWithData : polledPeers;
+  }
+
+  private long countMissingAnswers(Set<String> peers) {
     int memberCount = members.size() + (members.contains(nodeName) ? 0 : 1);
-    return getRequiredPeerCount(memberCount)
-        - polledPeers.stream().filter(members::contains).count();
+    return getRequiredPeerCount(memberCount) - peers.stream().filter(members::contains).count();
   }
 
   private static int getRequiredPeerCount(int memberCount) {

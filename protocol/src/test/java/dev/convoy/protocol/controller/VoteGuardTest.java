@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the guard in Raft elections among controllers that return with any earlier disk. */
 class VoteGuardTest {
   private static final int SEED_COUNT = 1_000;
+  private static final RaftIdentity IDENTITY =
+      RaftIdentity.newBuilder().setClusterUuid("uuid").build();
 
   enum Defect {
     NONE,
@@ -81,7 +83,7 @@ class VoteGuardTest {
   @Test
   void oldDiskPollsTheMembersOfTheBestLog() {
     var guard = new VoteGuard("a");
-    guard.recordLocalLog(List.of("a", "b", "c"), 1, new LogEntryId(1, 5), null);
+    guard.recordLocalLog(IDENTITY, List.of("a", "b", "c"), 1, new LogEntryId(1, 5), null);
     ControllerStatus status =
         ControllerStatus.newBuilder()
             .setLastLogTerm(1)
@@ -105,6 +107,39 @@ class VoteGuardTest {
     guard.trustDisk();
     assertThat(guard.maySupport(new LogEntryId(1, 8), 2, false)).isFalse();
     assertThat(guard.maySupport(new LogEntryId(1, 9), 2, false)).isTrue();
+  }
+
+  @Test
+  void answerFromAnEmptyDiskCountsOnceThePeerHasALog() {
+    VoteGuard guard = pollPeerWithEmptyLog(IDENTITY, RaftIdentity.getDefaultInstance());
+    assertThat(guard.maySupport(new LogEntryId(1, 5), 2, false)).isFalse();
+    assertThat(guard.describeAbstention()).contains("[b]", "_trust_local_log");
+
+    guard.recordPeer(
+        "b", ControllerStatus.newBuilder().setLastLogTerm(1).setLastLogIndex(5).build());
+
+    assertThat(guard.maySupport(new LogEntryId(1, 5), 2, false)).isTrue();
+  }
+
+  @Test
+  void emptyLogCountsBeforeTheFirstCommitOrIfItsDataDirectoryRemains() {
+    RaftIdentity unknown = RaftIdentity.getDefaultInstance();
+    assertThat(pollPeerWithEmptyLog(unknown, unknown).isPollComplete()).isTrue();
+    assertThat(pollPeerWithEmptyLog(IDENTITY, IDENTITY).isPollComplete()).isTrue();
+  }
+
+  private static VoteGuard pollPeerWithEmptyLog(RaftIdentity local, RaftIdentity peer) {
+    var guard = new VoteGuard("a");
+    guard.recordLocalLog(local, List.of("a", "b", "c"), 1, new LogEntryId(1, 5), null);
+    guard.recordPeer(
+        "b",
+        ControllerStatus.newBuilder()
+            .setLastLogIndex(-1)
+            .setMember(RaftMemberStatus.newBuilder().setIdentity(peer))
+            .build());
+    guard.recordPeer(
+        "c", ControllerStatus.newBuilder().setLastLogTerm(1).setLastLogIndex(5).build());
+    return guard;
   }
 
   private record Disk(long term, LogEntryId lastEntry, RaftStopRecord stop) {}
@@ -153,6 +188,9 @@ class VoteGuardTest {
           electAndCommit(member, reachablePeers);
         } else {
           reachablePeers.forEach(peer -> pollPeer(member, peer));
+          if (member.guard.isBlockedByEmptyDisks()) {
+            member.guard.trustDisk();
+          }
         }
       }
       return hasLostEntry;
@@ -172,7 +210,7 @@ class VoteGuardTest {
       member.witness = new StopWitness();
 
       member.guard = new VoteGuard(member.name);
-      member.guard.recordLocalLog(names, disk.term, disk.lastEntry, disk.stop);
+      member.guard.recordLocalLog(IDENTITY, names, disk.term, disk.lastEntry, disk.stop);
       member.boot = member.guard.createPollMessage(random.nextLong());
       if (defect == Defect.TRUST_EVERY_DISK) {
         member.guard.trustDisk();

@@ -288,7 +288,11 @@ final class RaftSupervisor implements Closeable {
     var started = new RaftMember(nodeName, directory, group, rpc, boot.voteGuard, history);
     started.setLeaderReadyListener(leaderReadyListener);
     boot.voteGuard.recordLocalLog(
-        started.getMembers(), started.getTerm(), started.getLastEntry(), stop);
+        directory.getIdentity(),
+        started.getMembers(),
+        started.getTerm(),
+        started.getLastEntry(),
+        stop);
     rpc.attachMember(started);
     startFailure = null;
     member = started;

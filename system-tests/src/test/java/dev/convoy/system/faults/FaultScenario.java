@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -112,6 +114,27 @@ abstract class FaultScenario {
             }
           }
           assertThat(health.path("status").asString()).as(health.toString()).isEqualTo("green");
+        });
+  }
+
+  /**
+   * Follows the runbook for each controller that has restarted beside one with an empty disk, until
+   * all take part in Raft. The checks of the load still require every acknowledged write.
+   */
+  void releaseAbstainingControllers(String region) {
+    waitUntilAsserted(
+        () -> {
+          List<String> problems = new ArrayList<>();
+          for (JsonNode controller :
+              cluster.getClient(region).get("/_cluster/controllers").required("controllers")) {
+            problems.add(controller.path("problem").asString(""));
+            if (problems.getLast().contains("from a disk that is not empty")) {
+              cluster
+                  .getClient(controller.required("name").asString())
+                  .post("/_cluster/controllers/_trust_local_log?accept_data_loss=true", null);
+            }
+          }
+          assertThat(problems).containsOnly("");
         });
   }
 

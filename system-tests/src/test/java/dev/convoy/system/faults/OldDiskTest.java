@@ -52,7 +52,9 @@ class OldDiskTest extends FaultScenario {
     Thread.sleep(FAULT_DURATION);
     control.start(intactNode);
     // The node that crashed could be a snapshot, and no other disk would then hold the writes.
-    if (diskKind.equals("EMPTY") && damagedNode.equals("home-4")) {
+    if (diskKind.equals("EMPTY") && damagedNode.equals("home-1")) {
+      releaseAbstainingControllers("home");
+    } else if (diskKind.equals("EMPTY")) {
       waitUntilAsserted(
           () ->
               assertThat(client.send("GET", "/_cluster/health", null).body())

@@ -78,6 +78,9 @@ class RandomFaultTest extends FaultScenario {
       for (Executable repair : repairs) {
         repair.execute();
       }
+      regionsWithLostDisk.stream()
+          .filter(regionsWithCrash::contains)
+          .forEach(this::releaseAbstainingControllers);
       Thread.sleep(random.nextInt(MAX_PAUSE_MILLIS));
     }
     for (Thread promotion : promotions) {
