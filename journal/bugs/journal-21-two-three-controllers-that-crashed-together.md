@@ -1,8 +1,8 @@
 # journal-21: two of three controllers that crashed together wait for the third
 
-Status: suspected
+Status: open
 
-Found by a model tester at commit 034bf420, by reading, and not reproduced. Kind: hang. Trigger: several faults.
+Found by a model tester at commit 034bf420, by reading, and later reproduced. Kind: hang. Trigger: several faults.
 
 ## Promises
 
@@ -11,17 +11,28 @@ Found by a model tester at commit 034bf420, by reading, and not reproduced. Kind
 
 ## How it shows
 
-By reading. After a power loss from which one machine does not return, the live majority elects no Raft leader and no primary until an
+After a power loss from which one machine does not return, the live majority elects no Raft leader and no primary until an
 operator acts.
 
 ## Cause
 
 VoteGuard and BootValidator.mayVote cannot tell a crashed disk from an old one.
 
-## Proposed fix, untested
+## Why no sound fix exists
 
-None without other evidence that a disk is current. Trusting it would widen journal-3.
+Take two histories, after each of which A and C run and B is down.
+
+1. C crashes, and then A and B lose power.
+2. C crashes. A's disk is copied at the moment of the power loss in history 1. A and B go on to acknowledge a change. B stops, and A returns from the copy.
+
+The disks of A and C are the same in both, byte for byte, and the change need not have reached the object store or a follower. A rule that elects a leader in the first
+history therefore elects one in the second, where it discards an acknowledged change that B still holds, after the restore of only one disk. `OldDiskTest` requires that this
+loses nothing. Only an operator can tell the histories apart, and `_trust_local_log` is that statement. The same holds for a shard's voters.
 
 ## Same mistake
 
 None found.
+
+## Test
+
+`system-tests/cases/operator/journal_21_crashed_majority_waits_for_third.py`
