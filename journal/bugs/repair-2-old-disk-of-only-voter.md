@@ -32,7 +32,8 @@ Fetching in every election without a reliable majority was rejected, because a s
 
 ## What remains
 
-Writes that no search replica or learner holds are still lost unnoticed: [stale-1](stale-1-missed-boot-is-not-reported.md).
+Writes that no search replica or learner holds were still lost unnoticed: [stale-1](stale-1-missed-boot-is-not-reported.md). Since that fix, this rule and its cost apply
+only to an old disk, or to a node without a confirmed boot.
 
 ## Cost
 

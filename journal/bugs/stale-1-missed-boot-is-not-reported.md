@@ -1,6 +1,6 @@
 # stale-1: an only voter's disk from before its previous boot loses writes while health is green
 
-Status: open
+Status: fixed
 
 Found by the model that fixed [repair-2](repair-2-old-disk-of-only-voter.md), as what remains of it. Kind: lost data. Trigger: the restore of an only voter's disk,
 or of a majority's.
@@ -18,25 +18,28 @@ A shard's only copy returns on a disk from before its previous boot. It has 100 
 No disk holds the writes, but the controllers know of a later boot. That causes no quarantine, because a crash between a registration and the write of the
 boot record leaves the same evidence, and would then need an operator although nothing is lost.
 
-## Same mistake
+## Fix
 
-These were read, not reproduced. The winner takes no records from a search replica, which is then reset, if:
+Once its boot record is durable, a node sends its session id in `ShardReports`, and starts its copies only after that has committed. A running node sends it when the
+feature level rises to 3. `NodeInfo` keeps the value across registrations. A crash during a boot cannot leave a disk from before a confirmed session.
 
-- its disk is a snapshot from its latest boot, as in [repair-1](repair-1-majority-of-snapshots.md);
-- it restarts once more before the election ends, so that its boot record is current again;
-- only the other voters have missed a boot;
-- its uncommitted records differ from the replica's.
+For such a disk, `BootValidator` records an unknown loss on every shard of which the node is a voter, except on one that has an upstream. The election rules for an empty
+disk then apply: one such voter catches up unaided, and an only voter or a majority is quarantined. The record is on the disk, so a further restart does not hide it.
+`accept_data_loss` keeps what the old disk and the other copies hold.
 
-## Proposed fix, untested
+## What remains
 
-Let a node tell the controllers once its boot record is durable, and record an unknown loss for a disk from before such a boot. A design without a new command, not yet compiled:
+- A snapshot from the latest boot, or a restore that includes the controllers, leaves no such evidence: [repair-1](repair-1-majority-of-snapshots.md).
+- `_remove` forgets a node's confirmed session, and a boot that ended below feature level 3 has none.
 
-- Once its boot record is durable, the node sends its session id in `ShardReports`, and starts its copies only after that commits.
-- `NodeInfo` keeps the value across registrations.
-- `BootValidator` records an unknown loss for an only copy whose disk has an older session. A crash during a boot cannot produce that evidence.
+## Cost
 
-The only voter of repair-2 would then need `accept_data_loss`. A majority on old disks needs a further rule.
+- One more Raft entry before a node's copies start, and a field each in `NodeInfo` and `ShardReports`, from feature level 3 on.
+- An old disk beside a crashed voter needs `accept_data_loss`, as an empty one does. So does an only voter whose search replica holds every write, and one that returns to
+  its own disk after a boot on an empty one.
+- The tests of [repair-2](repair-2-old-disk-of-only-voter.md) now expect the quarantine and accept the loss. They still require every write.
 
 ## Test
 
-`system-tests/cases/writes/stale_1_missed_boot_of_only_copy.py`
+`system-tests/cases/writes/stale_1_missed_boot_of_only_copy.py`, and `ScriptedRepairTest.votersOnDisksOfAnEarlierBootTakeTheRecordsOfASearchReplica` for a majority.
+`ScriptedRepairTest.crashesAtEachStepOfABootNeedNoOperator` limits the cost.

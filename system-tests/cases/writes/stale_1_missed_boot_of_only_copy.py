@@ -33,6 +33,10 @@ def run_case(cluster):
     wait_until(lambda: count_documents(port, index, parameters)[0] == 200 and get_health(port) == "green", 40)
     status, document_count, _ = count_documents(port, index, parameters)
     health = get_health(port)
+    if health == "red":
+        call_api(port, "POST", f"/{index}/_repair?accept_data_loss=true")
+        is_repaired = wait_until(lambda: count_documents(port, index, parameters)[:2] == (200, 100) and get_health(port) == "green", 60) is not None
+        return IS_CONTROL or not is_repaired, f"health was red; the repair {'kept' if is_repaired else 'did not keep'} 100 documents"
     return status == 200 and document_count < 200 and health == "green", (
         f"status {status}, {document_count} of 200 acknowledged documents, health {health}")
 

@@ -14,6 +14,7 @@ import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.ShardReport;
 import dev.convoy.model.proto.ShardReports;
 import dev.convoy.protocol.replication.BootValidator;
+import dev.convoy.protocol.replication.CopyStatus;
 import dev.convoy.protocol.replication.DamagedCopy;
 import dev.convoy.protocol.replication.HistoryDemand;
 import dev.convoy.protocol.replication.LogRetention;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** One boot of a data node: the simulated host of a real {@link ReplicationNode}. */
 final class NodeProcess implements ReplicationHost {
   private static final long HANDOVER_TIMEOUT_NANOS = SECOND;
+  private static final long CONFIRMATION_RETRY_NANOS = 300 * MILLISECOND;
   private static final long LOG_SEGMENT_BYTES = 500;
 
   final Machine machine;
@@ -72,15 +74,10 @@ final class NodeProcess implements ReplicationHost {
   }
 
   void startReplication(CommandResult registration) {
-    NodeInfo self = getState().nodes().get(machine.host.name);
-    if (self == null || self.getSessionId() != registration.getSessionId()) {
+    if (!isRegistered(registration.getSessionId())) {
       // The metadata client is about to restart this process.
       return;
     }
-    var node =
-        new ReplicationNode(
-            machine.host.name, registration.getSessionId(), world.scenario.settings(), this);
-    replication = node;
     lastCopyId = registration.getSessionId() << 24;
     Disk disk = machine.disk;
     Function<LongPredicate, BootValidator> validateDisk =
@@ -102,11 +99,38 @@ final class NodeProcess implements ReplicationHost {
       disk.isLogCorrupt = false;
     }
     disk.writeBootRecord(validator.getBootRecord());
+    confirmBoot(validator);
+  }
+
+  private void confirmBoot(BootValidator validator) {
+    Command confirmation = validator.getBootRecord().createConfirmation(getState().cluster());
+    if (confirmation == null) {
+      restoreCopies(validator);
+    } else if (replication == null) {
+      metadata.submitCommand(confirmation, () -> restoreCopies(validator));
+      loop.schedule(CONFIRMATION_RETRY_NANOS, () -> confirmBoot(validator));
+    }
+  }
+
+  private void restoreCopies(BootValidator validator) {
+    long sessionId = validator.getBootRecord().sessionId();
+    if (replication != null || !isRegistered(sessionId)) {
+      return;
+    }
+    var node = new ReplicationNode(machine.host.name, sessionId, world.scenario.settings(), this);
+    replication = node;
     validator.restoreCopies(
-        node, disk.getLostLogs(), copy -> openCopy(copy.getShardId(), copy.getCopyId()));
+        node, machine.disk.getLostLogs(), copy -> openCopy(copy.getShardId(), copy.getCopyId()));
     var retention = new LogRetention(node, log, LOG_SEGMENT_BYTES, Long.MAX_VALUE);
     loop.scheduleRepeatedly(
         ReplicationNode.TICK_INTERVAL.toNanos(), () -> callReplication(_ -> tick(node, retention)));
+    callReplication(
+        _ -> node.onStateChanged(getState(), getState().toSnapshot(), CopyStatus.NEVER));
+  }
+
+  private boolean isRegistered(long sessionId) {
+    NodeInfo self = getState().nodes().get(machine.host.name);
+    return self != null && self.getSessionId() == sessionId;
   }
 
   /** Delivers an event. Like a busy server, the node may handle several before it flushes. */

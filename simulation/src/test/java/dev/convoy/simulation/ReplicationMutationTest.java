@@ -64,8 +64,8 @@ class ReplicationMutationTest extends MutationTestCase {
         new Mutation(
             "every disk is treated as current",
             "replication.BootValidator",
-            "return diskIsCurrent &&",
-            "return"),
+            "this.diskIsCurrent = diskIsCurrent;",
+            "this.diskIsCurrent = true;"),
         new Mutation(
             "log segments are deleted although their records are not flushed",
             "replication.LogRetention",

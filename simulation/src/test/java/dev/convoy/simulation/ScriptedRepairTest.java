@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.model.ShardId;
 import dev.convoy.model.proto.Command;
+import dev.convoy.model.proto.NodeInfo;
 import dev.convoy.model.proto.RepairShards;
 import dev.convoy.model.proto.SettingsChange;
 import dev.convoy.model.proto.ShardPlacement;
 import dev.convoy.model.proto.UpdateIndexSettings;
 import dev.convoy.protocol.controller.IndexSettings;
+import dev.convoy.protocol.replication.CopyHealth;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,12 +54,7 @@ class ScriptedRepairTest extends ScriptedTestCase {
           }
           scheduler.runFor(SECOND);
           home.machines.forEach(machine -> machine.diskSpace = Machine.DiskSpace.SUFFICIENT);
-          home.submitCommand(
-              Command.newBuilder()
-                  .setRepairShards(
-                      RepairShards.newBuilder()
-                          .addAllKeys(listShards().stream().map(ShardPlacement::getKey).toList())
-                          .setAcceptDataLoss(true)));
+          acceptDataLoss();
           waitUntil(() -> getAppliedEnd(survivor) >= committedEnd);
 
           home.store.available = true;
@@ -112,6 +111,13 @@ class ScriptedRepairTest extends ScriptedTestCase {
             voters.get(position).disk = snapshots.get(position);
           }
           voters.forEach(Machine::startProcess);
+          waitUntil(this::isPlainShardQuarantined);
+          // The boot records are current after another restart, and the loss is not repaired.
+          voters.forEach(machine -> machine.stopProcess(true));
+          voters.forEach(Machine::startProcess);
+          scheduler.runFor(10 * SECOND);
+          assertThat(isPlainShardQuarantined()).isTrue();
+          acceptDataLoss();
           scheduler.runFor(15 * SECOND);
           assertThat(getAppliedEnd(listVotersWithPrimaryFirst().getFirst()))
               .isGreaterThanOrEqualTo(committedEnd);
@@ -159,6 +165,48 @@ class ScriptedRepairTest extends ScriptedTestCase {
           assertThat(getPlainShard().getSearchReplicasList()).contains(searchReplica.host.name);
           searchReplica.startProcess();
         });
+  }
+
+  @Test
+  void crashesAtEachStepOfABootNeedNoOperator() {
+    runScript(
+        3,
+        () -> {
+          for (Machine machine : home.machines) {
+            machine.stopProcess(false);
+          }
+          for (Machine machine : home.machines) {
+            Supplier<NodeInfo> info = () -> home.getState().nodes().get(machine.host.name);
+            for (LongSupplier step :
+                List.<LongSupplier>of(
+                    () -> info.get().getSessionId(),
+                    () -> machine.disk.sessionId,
+                    () -> info.get().getConfirmedSessionId())) {
+              long previousSessionId = step.getAsLong();
+              machine.startProcess();
+              waitUntil(() -> step.getAsLong() > previousSessionId);
+              machine.stopProcess(false);
+            }
+          }
+          home.machines.forEach(Machine::startProcess);
+        });
+    assertThat(world.counters).doesNotContainKey("quarantine events");
+  }
+
+  private void acceptDataLoss() {
+    home.submitCommand(
+        Command.newBuilder()
+            .setRepairShards(
+                RepairShards.newBuilder()
+                    .addAllKeys(listShards().stream().map(ShardPlacement::getKey).toList())
+                    .setAcceptDataLoss(true)));
+  }
+
+  private boolean isPlainShardQuarantined() {
+    ShardId shardId = ShardId.fromKey(getPlainShard().getKey());
+    return listVotersWithPrimaryFirst().getFirst().getProcess().listDamagedCopies().stream()
+        .anyMatch(
+            copy -> copy.shardId().equals(shardId) && copy.health() == CopyHealth.QUARANTINED);
   }
 
   private void addSearchReplicas() {

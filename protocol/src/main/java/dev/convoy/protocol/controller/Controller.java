@@ -174,11 +174,13 @@ public final class Controller {
           ClusterSettings.update(transaction, command.getUpdateClusterSettings());
       case SET_FOLLOW_PAUSED -> Following.setPaused(transaction, command.getSetFollowPaused());
       case UNFOLLOW -> Following.unfollow(transaction, command.getUnfollow());
-      case REPORT_SHARDS ->
-          command
-              .getReportShards()
-              .getReportsList()
-              .forEach(report -> Reports.apply(transaction, report));
+      case REPORT_SHARDS -> {
+        Nodes.confirmSession(transaction, command.getReportShards().getConfirmedSessionId());
+        command
+            .getReportShards()
+            .getReportsList()
+            .forEach(report -> Reports.apply(transaction, report));
+      }
       case REGISTER_NODE ->
           result.mergeFrom(Nodes.register(transaction, command.getRegisterNode()));
       case RAISE_FEATURE_LEVEL -> Upgrades.raiseLevel(transaction, command.getRaiseFeatureLevel());

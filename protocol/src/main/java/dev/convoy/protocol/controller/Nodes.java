@@ -3,6 +3,7 @@ package dev.convoy.protocol.controller;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.ConvoyException;
 import dev.convoy.model.ErrorCode;
+import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.CommandResult;
 import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.model.proto.NodeInfo;
@@ -35,6 +36,7 @@ public final class Nodes {
     transaction.putNode(
         request.getNode().toBuilder()
             .setSessionId(sessionId)
+            .setConfirmedSessionId(previous.getConfirmedSessionId())
             .setAlive(true)
             .setDraining(previous.getDraining())
             .build());
@@ -43,6 +45,18 @@ public final class Nodes {
         .setSessionId(sessionId)
         .setDiskIsCurrent(request.getPreviousSessionId() == previous.getSessionId())
         .build();
+  }
+
+  /** Records that the boot record of {@code sessionId} is durable. Ignores a superseded session. */
+  static void confirmSession(Transaction transaction, long sessionId) {
+    if (sessionId == 0 || !FeatureLevel.SAFETY_RULES.isActive(transaction.getCluster())) {
+      return;
+    }
+    for (NodeInfo node : transaction.getState().nodes().values()) {
+      if (node.getSessionId() == sessionId) {
+        transaction.putNode(node.toBuilder().setConfirmedSessionId(sessionId).build());
+      }
+    }
   }
 
   private static void checkIdentity(ClusterState state, RegisterNode request, NodeInfo previous) {

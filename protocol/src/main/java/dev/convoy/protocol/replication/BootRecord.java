@@ -5,9 +5,13 @@ import dev.convoy.model.ByteWriter;
 import dev.convoy.model.ClusterState;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.format.VersionRange;
+import dev.convoy.model.proto.ClusterInfo;
+import dev.convoy.model.proto.Command;
 import dev.convoy.model.proto.NodeInfo;
+import dev.convoy.model.proto.ShardReports;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a data directory remembers of its latest boot. The layout is in docs/formats-node.md.
@@ -55,6 +59,18 @@ public record BootRecord(
   /** Returns the record of a clean shutdown. The log of {@code node} must be durable. */
   public BootRecord recordShutdown(ReplicationNode node) {
     return new BootRecord(clusterUuid, nodeName, sessionId, node.listReliableCopies());
+  }
+
+  /**
+   * Returns the command that declares this record durable, or null below {@code SAFETY_RULES}. Once
+   * it has committed, the controllers recognize a disk from before this boot.
+   */
+  public @Nullable Command createConfirmation(ClusterInfo cluster) {
+    return FeatureLevel.SAFETY_RULES.isActive(cluster)
+        ? Command.newBuilder()
+            .setReportShards(ShardReports.newBuilder().setConfirmedSessionId(sessionId))
+            .build()
+        : null;
   }
 
   /** Fails unless this boot is the node's current one in {@code state}. */

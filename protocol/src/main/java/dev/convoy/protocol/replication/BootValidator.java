@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
  *       of every other copy that {@link #listCurrentCopies} omits.
  *   <li>It records {@link LostLog#UNKNOWN} for {@link #listShardsWithUnknownLoss}.
  *   <li>It writes {@link #getBootRecord}, after which a crash counts as unclean.
+ *   <li>It commits {@link BootRecord#createConfirmation}, if there is one.
  *   <li>It calls {@link #restoreCopies}.
  * </ol>
  */
@@ -122,7 +123,9 @@ public final class BootValidator {
                       && !foundShards.contains(shardId)
                       && (!diskIsCurrent || placement.getTerm() > 1)
                       && Quorum.isVoter(placement, bootRecord.nodeName());
-              if (wasOnAnotherDisk || (disk.isLogDamaged() && isPlacedHere(shardId))) {
+              if (wasOnAnotherDisk
+                  || isOutdatedVoter(shardId, placement)
+                  || (disk.isLogDamaged() && isPlacedHere(shardId))) {
                 shardIds.add(shardId);
               }
             });
@@ -138,7 +141,8 @@ public final class BootValidator {
       ReplicationNode node,
       Map<ShardId, LostLog> lostLogs,
       Function<RecoveredCopy, CopyHost> openCopy) {
-    if (!diskIsCurrent) {
+    // Without any confirmation, a missed boot may have acknowledged writes too.
+    if (isDiskOutdated() || (!diskIsCurrent && getConfirmedSessionId() == 0)) {
       node.recordMissedBoot();
     }
     lostLogs.forEach(node::restoreDamage);
@@ -175,6 +179,30 @@ public final class BootValidator {
     scanned.isLogged = false;
     // A sole voter never truncates, so its records are valid if their numbers are consecutive.
     return isOnlyVoter && !scanned.hasLostOperations() ? scanned : prefix;
+  }
+
+  /**
+   * A confirmed session after the disk's proves that the disk is an old one. A registration alone
+   * does not, because a crash can precede the write of the boot record.
+   */
+  private boolean isDiskOutdated() {
+    return !diskIsCurrent && disk.bootRecord().sessionId() < getConfirmedSessionId();
+  }
+
+  private long getConfirmedSessionId() {
+    return requireNonNull(state.nodes().get(bootRecord.nodeName())).getConfirmedSessionId();
+  }
+
+  /** Returns whether a boot that the disk has missed may have helped to commit to the shard. */
+  private boolean isOutdatedVoter(ShardId shardId, ShardPlacement placement) {
+    String nodeName = bootRecord.nodeName();
+    // The registration has ended the terms of this node's earlier primaries.
+    boolean isNewShard = placement.getTerm() == 1 && placement.getPrimary().equals(nodeName);
+    return isDiskOutdated()
+        && !isNewShard
+        && Quorum.isVoter(placement, nodeName)
+        && !CopyFailurePolicy.hasUpstream(
+            placement, requireNonNull(state.indices().get(shardId.indexUuid())));
   }
 
   /** Only the clean shutdown of the node's latest boot proves that a log is whole. */

@@ -9,6 +9,7 @@ import dev.convoy.model.ShardId;
 import dev.convoy.model.format.FeatureLevel;
 import dev.convoy.model.proto.DiskPosition;
 import dev.convoy.model.proto.MetadataDelta;
+import dev.convoy.protocol.replication.BootRecord;
 import dev.convoy.protocol.replication.BootValidator;
 import dev.convoy.protocol.replication.Sender;
 import dev.convoy.protocol.write.ShardWrite;
@@ -75,6 +76,9 @@ public final class DataNode implements ShardService, Closeable {
   private @Nullable ReplicationDriver driver;
   private @Nullable PositionRecorder positionRecorder;
   private @Nullable Long shutdownDeadlineNanos;
+
+  /** Set while the boot's confirmation waits for {@code SAFETY_RULES}. */
+  private @Nullable BootRecord unconfirmedBoot;
 
   private DataNode(
       NodeConfig config,
@@ -371,7 +375,7 @@ public final class DataNode implements ShardService, Closeable {
       DiskPosition position = PositionRecorder.createBootPosition(state, registration.sessionId());
       context.directory.writePosition(position);
       context.diskSpace.setWriteBlocked(false);
-      context.loop.execute(
+      Runnable startCopies =
           () -> {
             driver =
                 new ReplicationDriver(
@@ -391,9 +395,18 @@ public final class DataNode implements ShardService, Closeable {
             if (compactions != null) {
               compactions.start();
             }
+            if (!FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
+              unconfirmedBoot = validator.getBootRecord();
+              confirmBootIfDue(processed);
+            }
             recovery = null;
             diskThread.execute(disk::close);
-          });
+          };
+      BootConfirmation.confirmSession(
+          context.metadata,
+          validator.getBootRecord(),
+          diskThread,
+          () -> context.loop.execute(startCopies));
     } catch (IOException | RuntimeException failure) {
       if (!context.directory.isFullDisk(failure)) {
         FailStop.haltNode("the boot", failure);
@@ -409,6 +422,14 @@ public final class DataNode implements ShardService, Closeable {
     callDriver(current -> current.onStateChanged(state, delta));
     if (positionRecorder != null) {
       positionRecorder.onStateChanged(state, delta);
+    }
+    confirmBootIfDue(state);
+  }
+
+  private void confirmBootIfDue(ClusterState state) {
+    if (unconfirmedBoot != null && FeatureLevel.SAFETY_RULES.isActive(state.cluster())) {
+      BootConfirmation.confirmSession(context.metadata, unconfirmedBoot, diskThread, () -> {});
+      unconfirmedBoot = null;
     }
   }
 
